@@ -19,7 +19,7 @@ from dataclasses import dataclass
 import numpy as np
 import uvloop
 
-from benchmarks.scale.record_streams import RecordStreams
+from benchmarks.scale.record_streams import RecordStreams, open_data_stream
 from wedgeline.client.client import DEFAULT_LEASE_DURATION
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import StaleTokenError
@@ -28,7 +28,6 @@ from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.placement import Membership, Placement
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.rpc.control_driver import ControlDriver
-from wedgeline.rpc.framing import open_stream
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.worker.attempt import RENEWALS_PER_LEASE_DURATION
 
@@ -134,7 +133,7 @@ class LightweightClient:
         """Request frame 0 of `run` over and over, and receive it as over a slow link."""
         table = (await self._registry.call(control.GetFrameTable(run.run_id, 0, 1))).table
         receiver = Placement(run.frame_set_id, run.primaries, self._target.membership).get_preference_list(0)[0]
-        reader, writer = await open_stream(receiver, self._credential)
+        reader, writer = await open_data_stream(receiver, self._credential, self._target.membership.registry_id)
         writer.write(encode_message(data.ReadRecords(run.frame_set_id, None, table)) * 100)
         with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
             while time.monotonic() < end_time:

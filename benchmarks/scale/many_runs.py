@@ -86,7 +86,7 @@ def read_inventory(client, receiver, run):
                     break
         return [RecordSet(series, bitmaps.serialize_bitmap(numbers)) for series, numbers in inventory.items()]
 
-    return client.records.connections.run_exchange(receiver, 30, scan_collections)
+    return client.records.connections.run_exchange(receiver, 30, scan_collections, client.registry.registry_id)
 
 
 def sync_inventory(config_path, receiver, health, run_inventory, offsets):

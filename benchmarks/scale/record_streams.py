@@ -9,15 +9,24 @@ from collections import defaultdict
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.columns import list_sizes, split_payloads
+from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement
 from wedgeline.protocol.records import ObjectPointer, pack_rows, unpack_rows
 from wedgeline.rpc.framing import open_stream, read_message
+
+
+async def open_data_stream(receiver, credential, registry_id):
+    reader, writer = await open_stream(receiver, credential)
+    writer.write(encode_message(data.SelectRegistry(registry_id)))
+    unwrap_reply(await read_message(reader.read, data.data_reply_decoder), data.RegistrySelected)
+    return reader, writer
 
 
 class RecordStreams:
     def __init__(self, run, membership, credential):
         self._run = run
         self._credential = credential
+        self._registry_id = membership.registry_id
         self._frame_placement = Placement(run.frame_set_id, run.primaries, membership)
         self._object_placement = Placement(run.run_id, run.primaries, membership)
         self._idle_streams = defaultdict(list)  # By receiver name.
@@ -25,7 +34,9 @@ class RecordStreams:
     async def _send_request(self, receiver, request, payload=b""):
         """Return the reply and its payload."""
         idle_streams = self._idle_streams[receiver.name]
-        reader, writer = idle_streams.pop() if idle_streams else await open_stream(receiver, self._credential)
+        if not idle_streams:
+            idle_streams.append(await open_data_stream(receiver, self._credential, self._registry_id))
+        reader, writer = idle_streams.pop()
         writer.write(encode_message(request) + payload)
         while isinstance(reply := await read_message(reader.read, data.data_reply_decoder), data.Queued):
             pass

@@ -35,6 +35,10 @@ class RegistryMismatchError(WedgelineError):
     """The registry is not the one that this node used before, or it has lost confirmed writes."""
 
 
+class RegistryResetError(RegistryMismatchError):
+    """`wedgeline registry reset` has replaced the registry of this client. Only a new client reaches the new one."""
+
+
 class RunExistsError(WedgelineError):
     """A run with this name exists."""
 

@@ -9,17 +9,18 @@ from pyroaring import BitMap
 
 from tests.support import wait_until
 from wedgeline.protocol.control import Copy, Drop, Verify
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.receiver.repair import Repairer
 
 FAILING_RECEIVER = """
 from wedgeline.__main__ import main
-from wedgeline.storage.store import Store
+from wedgeline.storage.binding import RegistryBinding
 
-def save_registry_state(*_):
+def save_position(*_):
     raise OSError("injected save error")
 
-Store.save_registry_state = save_registry_state
+RegistryBinding.save_position = save_position
 main()
 """
 RECORDS = RecordSet.create(Series(1, 1), BitMap([0]))
@@ -30,7 +31,7 @@ def test_failed_save_of_the_registry_state_is_logged(cluster):
     cluster.signal_node("receiver-0", signal.SIGKILL)
     cluster.start()
     log_path = cluster.directory / "logs" / "receiver-0.log"
-    wait_until(lambda: "save_registry_state failed: injected save error" in log_path.read_text())
+    wait_until(lambda: "save_position failed: injected save error" in log_path.read_text())
 
 
 @pytest.mark.parametrize(
@@ -46,5 +47,5 @@ def test_exception_of_a_replica_task_is_logged(monkeypatch, caplog, task, method
         raise ValueError("injected task error")
 
     monkeypatch.setattr(Repairer, method_name, run_task)
-    Repairer(SimpleNamespace(credential=None), None, print).start_task(task)
+    Repairer(SimpleNamespace(credential=None), None, print).start_task(task, Position())
     wait_until(lambda: "run_task failed: injected task error" in caplog.messages)

@@ -7,7 +7,6 @@ import wedgeline
 from tests.support import wait_until
 
 
-@pytest.mark.xfail(strict=True, reason="startup finalizes open segments before the registry's id is known")
 @pytest.mark.timeout(300)
 def test_receiver_changes_no_byte_of_a_directory_of_another_cluster(create_cluster):
     first, second = create_cluster(receiver_count=2), create_cluster(receiver_count=2)

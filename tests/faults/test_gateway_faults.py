@@ -14,7 +14,7 @@ from wedgeline.gateway.service import SPARE_WRITER_THREAD_COUNT
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
-from wedgeline.transport.connection import Connection
+from wedgeline.rpc.connection_pool import open_data_connection
 
 LARGE_IMAGES = {"shape": (512, 512), "compression": None}  # 524 kB each.
 
@@ -204,7 +204,7 @@ def test_sigterm_during_an_outage_lists_the_unsaved_frames(cluster, start_gatewa
 
 
 def open_write_stream(client, receiver):
-    connection = Connection.open(receiver, client.registry.credential)
+    connection = open_data_connection(receiver, client.registry.credential, client.registry.registry_id)
     connection.set_timeouts(60, 60)
     connection.send_message(data.OpenWriteStream())
     return connection, connection.receive_message(data.data_reply_decoder).byte_count

@@ -6,11 +6,11 @@ import sys
 
 import wedgeline
 from tests.support import wait_until
+from tests.support.receivers import connect_to_receiver
 from wedgeline.errors import SessionSealedError
 from wedgeline.protocol import data
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
-from wedgeline.transport.connection import Connection
 
 # A receiver whose fdatasync blocks while the file DIRECTORY/NAME exists. Arguments: DIRECTORY receiver serve ...
 GATED_RECEIVER_PROGRAM = """
@@ -59,8 +59,7 @@ def start_cluster(create_cluster, receiver_program, *arguments):
 
 def write_frame(cluster, series):
     """Write frame 1 to receiver-0 directly, and return the failure or None."""
-    config = cluster.config
-    with contextlib.closing(Connection.open(config.receivers[0], config.load_credential(), 120)) as connection:
+    with contextlib.closing(connect_to_receiver(cluster.config, timeout=120)) as connection:
         connection.send_message(data.OpenWriteStream(is_copy=True))
         connection.send_message(data.WriteBatch(1, series, pack_rows([(1, 1, compute_checksum(b"a"))])), [b"a"])
         return receive_reply(connection, data.CopyOutcome).failure

@@ -13,12 +13,13 @@ import pytest
 
 import wedgeline
 from tests.support import wait_until
+from tests.support.receivers import connect_to_receiver, get_registry_id
 from wedgeline.config import Credential, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
 from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import PREFIX_SIZE, add_prefix, encode_message
 from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, compute_checksum, pack_rows
-from wedgeline.rpc.connection_pool import receive_reply
+from wedgeline.rpc.connection_pool import open_data_connection, receive_reply
 from wedgeline.transport.connection import Connection
 
 SERIES = Series(1, 1 << 60)
@@ -38,8 +39,7 @@ def check_cluster_works(client):
 
 
 def open_connection(cluster, role=Role.ADMIN):
-    config = cluster.config
-    return contextlib.closing(Connection.open(config.receivers[0], config.load_credential().derive(role), 30))
+    return contextlib.closing(connect_to_receiver(cluster.config, role, 30))
 
 
 def test_wrong_secret_is_refused(shared_cluster, tmp_path):
@@ -70,6 +70,32 @@ def test_worker_credential_cannot_write_frames_finish_or_delete(shared_cluster, 
         receive_reply(connection, data.Credit)
 
 
+@pytest.mark.parametrize(
+    "request_message",
+    [
+        data.ListStoredRegistries(),
+        data.ListStoredSegments("registry"),
+        data.ListStoredRecords("registry", 1, 1),
+        data.ReadStoredRecords("registry", 1, b""),
+        data.PurgeStoredRecords("registry", 1, 1, 0),
+    ],
+)
+def test_worker_credential_has_no_access_to_the_records_of_any_registry(shared_cluster, request_message):
+    with open_connection(shared_cluster, Role.WORKER) as connection, pytest.raises(AuthenticationError):
+        connection.send_message(request_message)
+        receive_reply(connection, data.Records)
+
+
+def test_connection_must_name_the_registry_of_the_receiver(shared_cluster):
+    receiver, credential = shared_cluster.config.receivers[0], shared_cluster.config.load_credential()
+    with pytest.raises(wedgeline.UnavailableError, match="does not serve registry other"):
+        open_data_connection(receiver, credential, "other", 30)
+    with contextlib.closing(Connection.open(receiver, credential, 30)) as connection:
+        connection.send_message(data.OpenWriteStream())
+        with pytest.raises(WedgelineError, match="must start with SelectRegistry"):
+            receive_reply(connection, data.Credit)
+
+
 def test_batch_with_a_wrong_checksum_is_not_acknowledged(shared_cluster):
     with open_connection(shared_cluster) as connection:
         connection.send_message(data.OpenWriteStream(is_copy=True))
@@ -86,6 +112,8 @@ def test_batch_with_a_wrong_checksum_is_not_acknowledged(shared_cluster):
         (encode_message(data.ReadRecords(1, None, pack_rows([(0, 2**31, 0)]))), "size of a batch"),
         (encode_message(data.WriteObject(ObjectPointer(1, 1, 2**40, bytes(8)))), "out of range"),
         (encode_message(data.DescribeRecords(RecordSet(SERIES, b"not a bitmap"))), "bitmap"),
+        (encode_message(data.SelectRegistry("again")), "first message"),
+        (encode_message(data.ReadStoredRecords("registry", 1, b"short")), "table of stored records"),
     ],
 )
 def test_invalid_request_gets_an_error(shared_cluster, message, expected):
@@ -97,6 +125,7 @@ def test_invalid_request_gets_an_error(shared_cluster, message, expected):
 def test_random_bytes_kill_no_node(cluster):
     generator, config = random.Random(0), cluster.config
     pids = [node.pid for node in cluster.get_nodes()]
+    receiver_registry_id = get_registry_id(config)
     table = pack_rows([(0, 100, 0), (1, 5, 1)])
     valid_messages = [
         encode_message(data.ReadRecords(1, None, table)),
@@ -112,7 +141,8 @@ def test_random_bytes_kill_no_node(cluster):
             message[:end] = add_prefix(bytes(message[PREFIX_SIZE:end]))
         with socket.create_connection((node.host, node.port), 30) as unauthenticated:
             unauthenticated.sendall(message)
-        with contextlib.closing(Connection.open(node, config.load_credential(), 30)) as connection:
+        registry_id = receiver_registry_id if node in config.receivers else None
+        with contextlib.closing(open_data_connection(node, config.load_credential(), registry_id, 30)) as connection:
             connection.socket.sendall(message)
     with wedgeline.connect(cluster.config_path) as client:
         check_cluster_works(client)

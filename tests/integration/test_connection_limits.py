@@ -7,15 +7,19 @@ import sys
 import pytest
 
 from tests.support import wait_until
+from tests.unit.storage.harness import RecordingStore
 from wedgeline.cluster import probes
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.protocol import data, limits
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.receiver import server
+from wedgeline.rpc.connection_pool import open_data_connection
 from wedgeline.rpc.data_channel import WriteStream
-from wedgeline.transport.connection import Connection
+from wedgeline.storage.binding import compute_cluster_id
 
 LIMIT = 4
+REGISTRY_ID = "registry"
 SERIES = Series(1, 1 << 60)
 LIMITED_RECEIVER_PROGRAM = """
 import {module}
@@ -31,6 +35,9 @@ main()
 def start_receiver(tmp_path):
     """A function that starts one receiver, without a registry, with a constant lowered to `LIMIT`."""
     cluster = LocalCluster.create(tmp_path, receiver_count=1, receiver_settings={"buffer_pool": "64MiB"})
+    cluster_id = compute_cluster_id(cluster.config.load_credential())
+    with RecordingStore(*cluster.config.receivers[0].data_directories, cluster_id=cluster_id) as store:
+        store.bind_registry(REGISTRY_ID, Position())
 
     def start_limited_receiver(module, constant):
         program = LIMITED_RECEIVER_PROGRAM.format(module=module, constant=constant, limit=LIMIT)
@@ -46,7 +53,7 @@ def start_receiver(tmp_path):
 def open_connection():
     with contextlib.ExitStack() as stack:
         yield lambda config: stack.enter_context(
-            contextlib.closing(Connection.open(config.receivers[0], config.load_credential(), 60))
+            contextlib.closing(open_data_connection(config.receivers[0], config.load_credential(), REGISTRY_ID, 60))
         )
 
 
@@ -95,7 +102,9 @@ def test_write_stream_limit_is_named_to_a_sender_and_excludes_no_copy_stream(sta
     for _ in range(LIMIT):
         call_receiver(open_connection(config), data.OpenWriteStream())
     reasons = queue.SimpleQueue()
-    with contextlib.closing(WriteStream(config.receivers[0], config.load_credential(), False, list, reasons.put)):
+    with contextlib.closing(
+        WriteStream(config.receivers[0], config.load_credential(), REGISTRY_ID, False, list, reasons.put)
+    ):
         wait_until(lambda: "limit of write streams" in reasons.get(timeout=60))
 
     copy_stream = open_connection(config)

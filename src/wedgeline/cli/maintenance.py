@@ -111,6 +111,21 @@ def drain_receiver(
 def _describe_obstacle(status: ClusterStatus, receiver: ReceiverStatus) -> str | None:
     """Return why the drain of `receiver` cannot end without an operator."""
     name, is_draining = receiver.name, receiver.state == ReceiverState.DRAINING
+    holds_earlier_records = (
+        other.health and other.health.earlier_registry_bytes
+        for other in status.receivers
+        if other.state != ReceiverState.RETIRED
+    )
+    if is_draining and not receiver.remaining_record_count and any(holds_earlier_records):
+        return (
+            f"{name} stays draining, because records from before a reset of the registry remain; run "
+            "`wedgeline export cluster DIR`, then `wedgeline cluster purge DIR`"
+        )
+    if is_draining and not receiver.remaining_record_count and receiver.has_unexamined_disk:
+        return (
+            f"{name} stays draining, because a disk that has been absent since the reset of the registry may hold "
+            f"earlier records; mount it and restart {name}, or give it up with `wedgeline receiver accept-disks {name}`"
+        )
     if status.repair_shortfall_bytes:
         return (
             f"{name} is {receiver.state}, but the other receivers lack {format_size(status.repair_shortfall_bytes)} "

@@ -64,7 +64,8 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
     """`on_progress` gets the number of bytes read so far, on any thread."""
     required = client.registry.call(control.GetRequiredRecords(run.info.run_id), control.RequiredRecords).records
     collection_ids = sorted({records.series.collection_id for records in required})
-    receivers = client.registry.get_membership().receivers
+    membership = client.registry.get_membership()
+    receivers, registry_id = membership.receivers, membership.registry_id
     scans = [_ReceiverScan(receiver) for receiver in receivers if receiver.state != ReceiverState.RETIRED]
 
     def scan_collection(scan: _ReceiverScan, collection_id: int, connection: Connection) -> None:
@@ -83,7 +84,7 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         try:
             for collection_id in collection_ids:
                 exchange = partial(scan_collection, scan, collection_id)
-                client.records.connections.run_exchange(scan.receiver, SCAN_SILENCE_TIMEOUT, exchange)
+                client.records.connections.run_exchange(scan.receiver, SCAN_SILENCE_TIMEOUT, exchange, registry_id)
         except CONNECTION_ERRORS as error:
             scan.error = describe_error(error)
 

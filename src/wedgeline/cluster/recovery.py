@@ -7,7 +7,7 @@ from typing import NamedTuple
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
 from wedgeline.cluster.quorum_rebuild import raise_epoch_past
-from wedgeline.config import ClusterConfig, NodeConfig, ReceiverConfig
+from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.protocol.records import EPOCH_MARGIN
 
@@ -81,19 +81,10 @@ def collect_seen_epoch(config: ClusterConfig) -> Evidence:
     get_report = functools.partial(probes.get_receiver_report, timeout=probes.COMMAND_TIMEOUT)
     ping_coordinator = functools.partial(probes.ping_coordinator, timeout=probes.COMMAND_TIMEOUT)
     reports = probes.probe_nodes(get_report, config.receivers, credential)
-    configured_names = {receiver.name for receiver in config.receivers}
-    added_receivers = {  # The cluster file may predate them.
-        info.name: NodeConfig(name=info.name, host=info.host, port=info.port)
-        for report in reports.values()
-        for info in report.members
-        if info.name not in configured_names
-    }
-    reports |= probes.probe_nodes(get_report, added_receivers.values(), credential)
     pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, credential)
     epochs = [*(report.seen_position.epoch for report in reports.values()), *(pong.epoch for pong in pongs.values())]
     registry_ids = {name: report.registry_id for name, report in reports.items() if report.registry_id}
-    mounted_names = {name for name in registry_ids if not reports[name].has_only_refused_disks}
-    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in mounted_names]
+    silent_receivers = [receiver for receiver in config.receivers if receiver.name not in registry_ids]
     return Evidence(max(epochs, default=0), silent_receivers, registry_ids)
 
 
@@ -109,12 +100,6 @@ def collect_conclusive_evidence(config: ClusterConfig) -> Evidence:
             "data directories, so the ids that were issued last are unknown; start them with their disks mounted, or "
             "pass --cluster with a copy of the cluster file that omits those that are retired, unused or lost for good"
         )
-        if refused_names := [each.name for each in evidence.silent_receivers if each.name in evidence.registry_ids]:
-            message += (
-                f". The registry has refused the disks of {', '.join(refused_names)}, so they count as empty; if they "
-                "are the current disks, run `wedgeline receiver accept-disks NAME` for each, or, if no registry runs, "
-                "omit all but one of these receivers"
-            )
         raise PreconditionError(message)
     return evidence
 

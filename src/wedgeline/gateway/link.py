@@ -86,6 +86,7 @@ class SendImage(Message, frozen=True):
     key: int
     batch: data.WriteBatch
     receiver: str
+    registry_id: str  # That of the ids in `batch`.
 
 
 class ReleaseImages(Message, frozen=True):

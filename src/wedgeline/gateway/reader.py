@@ -12,9 +12,10 @@ import socket
 import sys
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import msgspec
 
@@ -28,7 +29,7 @@ from wedgeline.gateway.source import create_source, drain_sources
 from wedgeline.observability import configure_logging, flush_log
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
-from wedgeline.protocol.placement import Membership, ReceiverState
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.sender.failover import COPY_COUNT
@@ -59,6 +60,7 @@ class ReceiverStreams:
     def __init__(self, credential: Credential, leader: link.Link) -> None:
         self._credential, self._leader = credential, leader
         self._lock = threading.RLock()
+        self._registry_id = ""  # That of `_streams`.
         self._streams: dict[str, WriteStream] = {}
         self._problems: dict[str, str] = {}  # Of the streams that are down.
         self._unanswered_copies: dict[str, set[tuple[int, str]]] = {}  # By stream: batch id and storing receiver.
@@ -70,6 +72,11 @@ class ReceiverStreams:
 
     def apply_membership(self, membership: Membership) -> None:
         with self._lock:
+            if membership.registry_id != self._registry_id:
+                self._registry_id = membership.registry_id
+                while self._streams:
+                    self._streams.popitem()[1].close()
+                self._unanswered_copies.clear()  # Their sender has failed.
             for receiver in membership.receivers:
                 stream = self._streams.get(name := receiver.name)
                 if stream and receiver.state == ReceiverState.RETIRED:
@@ -77,13 +84,25 @@ class ReceiverStreams:
                 elif stream:
                     stream.receiver = receiver
                 elif receiver.state != ReceiverState.RETIRED:
-                    callbacks = partial(self._forward_replies, name), partial(self._fail_copies, name)
-                    self._streams[name] = WriteStream(receiver, self._credential, False, *callbacks, shares_credit=True)
+                    self._streams[name] = self._open_stream(receiver, membership.registry_id)
 
-    def send_batch(self, name: str, batch: data.WriteBatch, payload: memoryview) -> None:
+    def _open_stream(self, receiver: ReceiverInfo, registry_id: str) -> WriteStream:
+        def call_if_current(handle_event: Callable[[str, Any], None], event: object) -> None:
+            """A stream that was closed at a reset must not change the state of its successor."""
+            with self._lock:
+                if registry_id == self._registry_id:
+                    handle_event(receiver.name, event)
+
+        callbacks = partial(call_if_current, self._forward_replies), partial(call_if_current, self._fail_copies)
+        return WriteStream(receiver, self._credential, registry_id, False, *callbacks, shares_credit=True)
+
+    def send_batch(self, name: str, registry_id: str, batch: data.WriteBatch, payload: memoryview) -> None:
+        copies = {(batch.batch_id, target) for target in (name, batch.forward_to) if target}
         with self._lock:
-            copies = self._unanswered_copies.setdefault(name, set())
-            copies.update((batch.batch_id, target) for target in (name, batch.forward_to) if target)
+            if registry_id != self._registry_id:
+                self._send_failures(name, copies, f"its streams are those of registry {self._registry_id}")
+                return
+            self._unanswered_copies.setdefault(name, set()).update(copies)
             if name in self._problems or name not in self._streams:
                 self._fail_copies(name, self._problems.get(name, "retired"))
             else:
@@ -98,12 +117,14 @@ class ReceiverStreams:
                 self._leader.send_message(link.Outcomes(name, outcomes))
 
     def _fail_copies(self, name: str, problem: str) -> None:
-        failure = Failure.create(UnavailableError(f"a reader of the gateway cannot reach {name}: {problem}"))
         with self._lock:
             self._problems[name] = problem
             if copies := self._unanswered_copies.pop(name, None):
-                outcomes = [data.CopyOutcome(*copy, failure=failure) for copy in copies]
-                self._leader.send_message(link.Outcomes(name, outcomes))
+                self._send_failures(name, copies, problem)
+
+    def _send_failures(self, name: str, copies: set[tuple[int, str]], problem: str) -> None:
+        failure = Failure.create(UnavailableError(f"a reader of the gateway cannot reach {name}: {problem}"))
+        self._leader.send_message(link.Outcomes(name, [data.CopyOutcome(*copy, failure=failure) for copy in copies]))
 
 
 class Reader:
@@ -146,8 +167,8 @@ class Reader:
         try:
             for message in self._leader.iter_messages():
                 match message:
-                    case link.SendImage(key, batch, receiver):
-                        self._streams.send_batch(receiver, batch, self._images[key])
+                    case link.SendImage(key, batch, receiver, registry_id):
+                        self._streams.send_batch(receiver, registry_id, batch, self._images[key])
                     case link.OfferAnswered(is_accepted):
                         self._answers.put(is_accepted)
                     case link.ReleaseImages(keys):

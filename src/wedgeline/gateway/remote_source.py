@@ -61,9 +61,11 @@ class RemoteSource(threading.Thread):
             self._membership = membership
             self._link.send_message(link.SetMembership(membership))
 
-    def send_payload(self, key: int, batch: data.WriteBatch, receiver: str, on_outcomes: OutcomesCallback) -> None:
+    def send_payload(
+        self, key: int, batch: data.WriteBatch, receiver: str, registry_id: str, on_outcomes: OutcomesCallback
+    ) -> None:
         self._on_outcomes = on_outcomes
-        self._link.send_message(link.SendImage(key, batch, receiver))
+        self._link.send_message(link.SendImage(key, batch, receiver, registry_id))
 
     def request_drain(self) -> None:
         self._link.send_message(link.StopReading())

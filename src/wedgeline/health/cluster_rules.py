@@ -1,10 +1,11 @@
 """The health of the cluster: its nodes, its data, and the findings of its runs."""
 
+import itertools
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from wedgeline.health.findings import StorageStatus, apply_rules, format_list, sort_findings
+from wedgeline.health.findings import StorageStatus, apply_rules, describe_disk_remedy, format_list, sort_findings
 from wedgeline.health.run_rules import UNCONFIRMED_TITLES, describe_down_receiver, select_current_run
 from wedgeline.health.space import (
     describe_storage_remedy,
@@ -57,6 +58,29 @@ def check_receivers(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[
             yield describe_down_receiver(name)
         elif problem and receiver.is_up and receiver.state == ReceiverState.ACTIVE:
             yield Finding(Health.WARNING, "Receiver degraded", f"receiver {name}: {problem}", needs_action=True)
+
+
+def check_earlier_records(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
+    """No repair protects the records of an earlier registry, and nothing else frees their space."""
+    receivers = [each for each in cluster.receivers if each.is_up or each.state != ReceiverState.RETIRED]
+    holders = {each.name: sizes for each in receivers if each.health and (sizes := each.health.earlier_registry_bytes)}
+    if holders:
+        registry_ids = list(dict.fromkeys(itertools.chain.from_iterable(holders.values())))
+        size = format_size(sum(sum(sizes.values()) for sizes in holders.values()))
+        option = f" --registry-id {registry_ids[0]}" if len(registry_ids) > 1 else ""
+        detail = (
+            f"{size} of records from before a reset of the registry remain on {format_list(list(holders))}; they get "
+            f"no repair, and no drain completes; run `wedgeline export cluster DIR{option}`, then "
+            "`wedgeline cluster purge DIR`"
+        )
+        yield Finding(Health.CRITICAL, "Records of an earlier registry", detail, needs_action=True)
+    for name in (each.name for each in receivers if each.has_unexamined_disk):
+        if name not in storage.unaccepted_disk_receivers:
+            detail = (
+                f"a disk of {name} has been absent since the reset of the registry, and may hold earlier records; "
+                f"{describe_disk_remedy([name])}"
+            )
+            yield Finding(Health.CRITICAL, "Disk absent since a reset", detail, needs_action=True)
 
 
 def check_copies(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -112,6 +136,7 @@ RULES = (
     check_registry,
     check_receivers,
     check_copies,
+    check_earlier_records,
     check_drains,
     check_recovery,
 )

@@ -890,10 +890,22 @@ class HungRecords(msgspec.Struct, frozen=True):
 
 
 class KnownDisks(msgspec.Struct, frozen=True):
-    """The known disks of one receiver."""
+    """The known disks of one receiver. It stores them, so that a registry that a reset has started inherits them."""
 
     mount_points: dict[str, str] = {}  # By disk id.
     abandoned_disk_ids: list[str] = []
+
+
+class GetRegistryIdentity(Message, frozen=True):
+    """Reply: `RegistryIdentity`. It is the only request that a registry answers to a client of another one."""
+
+
+class RegistryIdentity(Message, frozen=True):
+    """The fields of the registry's head by which a receiver decides whether to follow that registry."""
+
+    registry_id: str
+    generation: int = 0
+    earlier_registry_ids: list[str] = []
 
 
 class SyncReceiver(Message, frozen=True):
@@ -924,12 +936,10 @@ class SyncReceiver(Message, frozen=True):
     mount_points: dict[str, str] = {}  # By disk id.
     boot_id: str = ""  # Of its kernel. Cloned hosts share /etc/machine-id, and containers have names of their own.
     has_configured_domain: bool = False
-    retired_names: list[str] = []  # Of all its directives.
     has_hung_disk: bool = False
     hung_records: HungRecords | None = None  # While a read of that disk hangs. A frozen file system blocks only writes.
     # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
     entry_overheads: dict[int, tuple[Count, Count]] = {}
-    members: list[ReceiverInfo] = []  # With `sequence` 0: those that are not retired.
     unreadable_collection_ids: list[int] = []  # Each has a segment whose records are unknown, because of read errors.
     known_disks: KnownDisks = KnownDisks()  # Of the last directive.
     lists_failed_disk: bool = False  # Its inventory may have records of a disk that is not in `health.disk_ids`.
@@ -1028,6 +1038,7 @@ AdminRequest = (
     | CloseSender
     | DrainReceiver
     | AcceptDisks
+    | GetRegistryIdentity
     | SyncReceiver
 )
 Request = WorkerRequest | AdminRequest
@@ -1066,6 +1077,7 @@ Reply = (
     | ExportOpened
     | ExportEnded
     | ClusterStatusReply
+    | RegistryIdentity
     | ReceiverDirective
 )
 
@@ -1073,9 +1085,10 @@ Reply = (
 class Call(msgspec.Struct, frozen=True, array_like=True):
     """`registry_id` and `seen_position` are what the caller had seen before it built the request.
 
-    Another `registry_id` gets `RegistryMismatchError`. If the registry's history lacks `seen_position`, it has lost
-    confirmed writes, and it stops. It believes a worker credential only with the `position_proof` of the `Answer` that
-    carried that position. `request` is decoded separately, so that an invalid one gets a `Failure`.
+    Another `registry_id` gets `RegistryMismatchError`, or `RegistryResetError` from a registry that a reset has
+    started. If the registry's history lacks `seen_position`, it has lost confirmed writes, and it stops. It believes a
+    worker credential only with the `position_proof` of the `Answer` that carried that position. `request` is decoded
+    separately, so that an invalid one gets a `Failure`.
     """
 
     call_id: int

@@ -1,6 +1,7 @@
 """The data protocol: clients and other receivers to a receiver.
 
 A connection carries one request at a time, until `OpenWriteStream` turns it into a pipelined stream of `WriteBatch`.
+A connection that reads or writes the records of a registry starts with `SelectRegistry`.
 A payload follows its message directly: the records in the order of the table, with the sizes that the table gives.
 """
 
@@ -10,13 +11,28 @@ from typing import Annotated, Any
 import msgspec
 
 from wedgeline.protocol.messages import Failure, Message, Position
-from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import Identifier, ObjectPointer, RecordSet, Series
 from wedgeline.protocol.status import ReceiverHealth
 
 # The priority of a worker's read is its token, which is lower than these.
 ARCHIVE_READ_PRIORITY = 2**63 - 2
 BULK_READ_PRIORITY = 2**63 - 1
+MAX_PURGE_KEY_COUNT = 1 << 20
+
+Nonce = Annotated[int, msgspec.Meta(ge=0)]  # MessagePack limits it to 64 bits.
+
+
+class SelectRegistry(Message, frozen=True):
+    """Reply: `RegistrySelected`, if the receiver belongs to that registry. A reset ends every connection.
+
+    It is `RegistryResetError` if a reset has replaced that registry, and otherwise `UnavailableError`.
+    """
+
+    registry_id: Annotated[str, msgspec.Meta(max_length=64)]
+
+
+class RegistrySelected(Message, frozen=True):
+    pass
 
 
 class OpenWriteStream(Message, frozen=True):
@@ -144,12 +160,102 @@ class ReceiverReport(Message, frozen=True):
     health: ReceiverHealth
     usage: ResourceUsage | None = None
     is_free_threaded: bool = False
-    members: list[ReceiverInfo] = []  # As in `SyncReceiver`.
-    has_only_refused_disks: bool = False  # The registry knows none of its writable disks, but knows others.
+    generation: int = 0  # Of `registry_id`, as in `RegistryIdentity`.
+    is_of_other_cluster: bool = False  # Its directories have the id of a cluster with another secret.
 
 
-DataRequest = OpenWriteStream | WriteObject | ReadRecords | DescribeRecords | VerifyCollection | GetReceiverReport
-DataReply = Failure | Credit | CopyOutcome | Queued | Records | VerifyProgress | ReceiverReport
+class ListStoredRegistries(Message, frozen=True):
+    """Reply: `StoredRegistries`. This request and the next four are for the admin, and need no registry."""
+
+
+class ListStoredSegments(Message, frozen=True):
+    """Reply: `StoredSegments`. `collection_id` None means every collection."""
+
+    registry_id: str
+    collection_id: Identifier | None = None
+
+
+class ListStoredRecords(Message, frozen=True):
+    """Reply: `StoredRecords`, with every copy in one segment that has been neither dropped nor purged."""
+
+    registry_id: str
+    collection_id: Identifier
+    segment_nonce: Nonce
+
+
+class ReadStoredRecords(Message, frozen=True):
+    """Reply: `StoredPayloads`. `table` has rows of `STORED_RECORD_DTYPE`."""
+
+    registry_id: str
+    collection_id: Identifier
+    table: bytes
+
+
+class PurgeStoredRecords(Message, frozen=True):
+    """Durably remove copies from one segment of an earlier registry, and delete the segment if it then has none.
+
+    The payload is `key_count` values of `tables.get_copy_keys`. Reply: `Purged`.
+    """
+
+    registry_id: str
+    collection_id: Identifier
+    segment_nonce: Nonce
+    key_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_PURGE_KEY_COUNT)]
+
+
+class StoredRegistries(Message, frozen=True):
+    registry_id: str | None  # The registry that the receiver belongs to now.
+    earlier_registry_ids: list[str]  # Those that still have a segment, oldest first.
+    problems: list[str]  # One for each disk that is absent or unreadable, and so may hold further records.
+
+
+class StoredSegments(Message, frozen=True):
+    segments: list[tuple[int, int]]  # (collection id, nonce)
+
+
+class StoredRecords(Message, frozen=True):
+    table: bytes  # Rows of `STORED_RECORD_DTYPE`.
+    problems: list[str]  # Read errors that may hide further records.
+
+
+class StoredPayloads(Message, frozen=True):
+    """`is_valid` has one byte for each requested row. The payloads of the rows whose byte is 1 follow."""
+
+    is_valid: bytes
+
+
+class Purged(Message, frozen=True):
+    pass
+
+
+StoredDataRequest = (
+    ListStoredRegistries | ListStoredSegments | ListStoredRecords | ReadStoredRecords | PurgeStoredRecords
+)
+DataRequest = (
+    SelectRegistry
+    | OpenWriteStream
+    | WriteObject
+    | ReadRecords
+    | DescribeRecords
+    | VerifyCollection
+    | GetReceiverReport
+    | StoredDataRequest
+)
+DataReply = (
+    Failure
+    | RegistrySelected
+    | Credit
+    | CopyOutcome
+    | Queued
+    | Records
+    | VerifyProgress
+    | ReceiverReport
+    | StoredRegistries
+    | StoredSegments
+    | StoredRecords
+    | StoredPayloads
+    | Purged
+)
 
 data_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataRequest)
 data_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(DataReply)

@@ -30,6 +30,14 @@ class Failure(Message, frozen=True):
         return error
 
 
+def describe_reset(registry_id: str) -> str:
+    """Return the message of the `RegistryResetError` for a client of `registry_id`."""
+    return (
+        f"`wedgeline registry reset` has replaced registry {registry_id:.64}, and ended its runs; connect again for "
+        "new runs, and get the saved frames with `wedgeline export cluster DIR`"
+    )
+
+
 def format_call_key(call_id: int) -> str:
     """Return the `request_key` with which `CancelClaim` cancels the parked call with `call_id`."""
     return f"call {call_id}"

@@ -34,6 +34,7 @@ class Membership(msgspec.Struct, frozen=True):
 
     version: int
     receivers: list[ReceiverInfo]
+    registry_id: str = ""  # Each data connection to these receivers names it.
 
 
 class Partition(msgspec.Struct, frozen=True):

@@ -210,6 +210,8 @@ class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
     accepts_frames: bool = True
     is_full: bool = False  # It has a writable directory, but no space for the frames that it was offered last.
     quarantined_record_count: int = 0  # Copies that are out of the inventory until a read verifies them.
+    # The part of `used_bytes` that belongs to each earlier registry, by its id, until `cluster purge` has freed it.
+    earlier_registry_bytes: dict[str, int] = {}
 
 
 class ReceiverStatus(msgspec.Struct, kw_only=True):
@@ -223,6 +225,7 @@ class ReceiverStatus(msgspec.Struct, kw_only=True):
     write_bytes_per_second: float
     remaining_record_count: int  # While draining: its records that lack two copies on receivers that stay.
     unreadable_frame_count: int = 0  # Those that are unreported frames, and have no readable copy.
+    has_unexamined_disk: bool = False  # A disk that has been absent since a reset may hold earlier records.
 
 
 class ArchiveStatus(msgspec.Struct, kw_only=True):

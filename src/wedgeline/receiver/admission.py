@@ -4,8 +4,6 @@ A write is checked before it is stored, and again after it is durable and in the
 what makes a seal sound: an inventory taken after a directive was applied holds every record acknowledged before it.
 """
 
-from collections.abc import Collection
-
 from wedgeline.errors import RunNotFoundError, SessionSealedError, StorageError, WedgelineError
 from wedgeline.protocol.control import ReceiverDirective
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
@@ -20,15 +18,12 @@ class Admission:
         self._receivers: dict[str, ReceiverInfo] = {}
         self._sessions: tuple[frozenset[int], int] = frozenset(), 0
         self._deleted_collection_ids: set[int] = set()
-        self._deleting_ids: frozenset[int] = frozenset()
 
     @property
     def is_serving(self) -> bool:
         return self.membership.version >= 0
 
-    def apply_directive(self, directive: ReceiverDirective, deleting_ids: Collection[int] = ()) -> None:
-        """`deleting_ids` are collections whose files are still being deleted, as a new record would be."""
-        self._deleting_ids = frozenset(deleting_ids)
+    def apply_directive(self, directive: ReceiverDirective) -> None:
         self._sessions = frozenset(directive.open_session_ids), directive.next_id
         self._deleted_collection_ids.update(directive.deleted_collection_ids)
         self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}
@@ -50,6 +45,6 @@ class Admission:
         open_session_ids, next_id = self._sessions
         if series.holds_frames and not is_repair and series.origin < next_id and series.origin not in open_session_ids:
             return SessionSealedError(f"sender session {series.origin} has ended")
-        if series.collection_id in self._deleted_collection_ids or series.collection_id in self._deleting_ids:
+        if series.collection_id in self._deleted_collection_ids:
             return RunNotFoundError("the run was deleted")
         return None

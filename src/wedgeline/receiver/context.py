@@ -24,6 +24,7 @@ from wedgeline.receiver.inventory import InventoryChanges
 from wedgeline.receiver.scheduling import SchedulerDriver
 from wedgeline.receiver.senders import SenderActivity
 from wedgeline.storage import layout, watchdog
+from wedgeline.storage.binding import compute_cluster_id
 from wedgeline.storage.store import EntryLocation, Store
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
 from wedgeline.transport.connection import Connection, is_local_host
@@ -59,6 +60,7 @@ class ReceiverContext:
             result_reserve=config.result_reserve,
             capacity=config.capacity,
             on_change=self.inventory.record_change,
+            cluster_id=compute_cluster_id(self.credential),
         )
         self.scheduler = SchedulerDriver(self.store.get_pending_write_bytes)
         # The pools are separate because their buffers are released by different events. A copy waits for the local

@@ -51,7 +51,10 @@ class _PeerStream:
         self._callbacks: dict[int, OutcomeCallback] = {}
         self._batch_ids = itertools.count()
         self.answer_deadline = 0.0  # For the batch that was sent last.
-        self.stream = WriteStream(receiver, context.credential, True, self._handle_replies, self._handle_disconnect)
+        registry_id = context.admission.membership.registry_id
+        self.stream = WriteStream(
+            receiver, context.credential, registry_id, True, self._handle_replies, self._handle_disconnect
+        )
 
     def is_stalled(self) -> bool:
         return bool(self._callbacks) and time.monotonic() > self.answer_deadline

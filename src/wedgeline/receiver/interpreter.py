@@ -11,6 +11,7 @@ import platform
 import subprocess
 import sys
 from pathlib import Path
+from typing import NoReturn
 
 import xxhash
 
@@ -74,6 +75,11 @@ def replace_interpreter() -> None:
         return
     python = str(prefix / "bin/python")
     os.execve(python, [python, *INTERPRETER_OPTIONS, *sys.orig_argv[1:]], _create_environment())
+
+
+def restart_process() -> NoReturn:
+    """Start this program again, as the same process and on the same interpreter. Every connection and lock ends."""
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 def _create_environment() -> dict[str, str]:

@@ -1,7 +1,13 @@
-"""Reports the inventory to the coordinator, and applies its directives."""
+"""Reports the inventory to the coordinator, and applies its directives.
+
+Rules:
+- The receiver syncs only with the registry that its directories are confirmed to belong to. It asks any other for its
+  identity, and restarts under the new id if `storage/binding.py` permits that.
+- The position of a directive is durable before any drop or deletion of that directive is executed. A registry that has
+  forgotten the decision therefore lacks the position, and halts at this receiver's first call.
+"""
 
 import contextlib
-import itertools
 import logging
 import secrets
 import threading
@@ -10,11 +16,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import PreconditionError, StorageError, WedgelineError
+from wedgeline.errors import PreconditionError, RegistryMismatchError, StorageError, WedgelineError
 from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
+from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
@@ -30,29 +36,22 @@ MINIMUM_SYNC_INTERVAL = 0.02
 CALL_TIMEOUT = 10.0
 RETRY_DELAY = 1.0
 POSITION_SAVE_INTERVAL = 5.0
-MAX_RETIRED_NAMES_SIZE = 1024  # Bytes of JSON in the metadata block.
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-
-
-def select_retired_names(own_name: str, membership: Membership, stored_names: list[str]) -> list[str]:
-    """Return the retirements to store. If not all fit, `own_name` is kept, and then the receivers added last."""
-    names = [info.name for info in reversed(membership.receivers) if info.state == ReceiverState.RETIRED]
-    names = sorted(dict.fromkeys(names + stored_names), key=lambda name: name != own_name)
-    sizes = itertools.accumulate(len(name) + len('"",') for name in names)
-    return [name for name, size in zip(names, sizes, strict=True) if size <= MAX_RETIRED_NAMES_SIZE]
 
 
 class RegistryLink:
     def __init__(
         self, cluster: ClusterConfig, context: ReceiverContext, get_health: Callable[[], ReceiverHealth]
     ) -> None:
-        config, store = context.config, context.store
+        config, binding = context.config, context.store.binding
+        self.needs_restart = False
         self._context = context
+        self._binding = binding
         self._get_health = get_health
         self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
         self._boot_id = BOOT_ID_PATH.read_text().strip()
         self._registry = RegistryClient(
-            cluster.registry_nodes, context.credential, store.registry_id, store.seen_position, cluster.get_path()
+            cluster.registry_nodes, context.credential, binding.registry_id, binding.seen_position, cluster.get_path()
         )
         self._sync_requested = threading.Event()
         self._tasks = TaskTracker(context.inventory)
@@ -68,16 +67,46 @@ class RegistryLink:
         return self._registry.seen_position
 
     def run_syncs(self) -> None:
-        """Never returns."""
+        """Return only once `needs_restart` is set."""
         self._context.store.record_sync(time.monotonic())
-        while True:
+        while not self.needs_restart:
             try:
-                self._stream_inventory()
+                if self._binding.registry_id is None or not self._binding.is_confirmed:
+                    self._check_identity()
+                else:
+                    self._sync_until_mismatch()
             except WedgelineError as error:
                 logger.error("cannot sync with the registry", extra={"error": str(error)})
                 if not self._context.admission.is_serving:
                     self._context.admission.refusal = f"{self._info.name} is waiting for the registry: {error}"
                 time.sleep(RETRY_DELAY)
+
+    def _sync_until_mismatch(self) -> None:
+        try:
+            while True:
+                self._stream_inventory()
+        except RegistryMismatchError:
+            self._check_identity()
+            if not self.needs_restart:
+                raise
+
+    def _check_identity(self) -> None:
+        """Bind the directories to the registry that answers, or raise the reason why they must not follow it."""
+        binding = self._binding
+        identity = self._registry.call(control.GetRegistryIdentity(), control.RegistryIdentity, CALL_TIMEOUT)
+        if binding.registry_id is None:
+            self.needs_restart = identity.registry_id != self._registry.registry_id
+            if not self.needs_restart:
+                self._refuse_retired_name()
+                binding.bind_registry(identity)  # Before the first write, so that no other registry can delete it.
+        elif identity.registry_id != binding.registry_id or not binding.is_confirmed:
+            binding.validate_registry(identity)
+            self.needs_restart = binding.follow_registry(identity)
+
+    def _refuse_retired_name(self) -> None:
+        for info in self._registry.call(control.GetMembership(), control.MembershipReply).membership.receivers:
+            if (info.name, info.state) == (self._info.name, ReceiverState.RETIRED):
+                raise PreconditionError(f"{info.name} is the name of a retired receiver; give this one a new name")
 
     def _stream_inventory(self) -> None:
         """Send the whole inventory and then its changes. Return when the coordinator needs a new stream."""
@@ -110,13 +139,11 @@ class RegistryLink:
                 mount_points=context.store.mount_points,
                 boot_id=self._boot_id,
                 has_configured_domain=context.config.failure_domain is not None,
-                retired_names=context.store.retired_names,
                 has_hung_disk=context.store.has_hung_disk,
                 hung_records=scanner.take_report(),
                 entry_overheads=context.senders.get_entry_overheads(),
-                members=context.store.members if sequence == 0 else [],
                 unreadable_collection_ids=unreadable_collection_ids,
-                known_disks=context.store.known_disks,
+                known_disks=self._binding.known_disks,
                 lists_failed_disk=context.store.lists_failed_disk,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
@@ -137,42 +164,30 @@ class RegistryLink:
                 self._sync_requested.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
 
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
-        context, registry_id = self._context, self._registry.registry_id
+        context, binding = self._context, self._binding
         position = self._registry.seen_position  # That of this directive: the connection carries no other call.
-        assert registry_id is not None
-        retired_names = select_retired_names(self._info.name, directive.membership, context.store.retired_names)
-        if context.store.registry_id is None and self._info.name in retired_names:
-            raise PreconditionError(f"{self._info.name} is the name of a retired receiver; give this one a new name")
-        has_new_retirement = set(retired_names) != set(context.store.retired_names)
-        context.store.retired_names = retired_names
-        members = [info for info in directive.membership.receivers if info.state != ReceiverState.RETIRED]
-        # A coordinator that needs a new stream has not received the stored members, and may have forgotten some.
-        if members != context.store.members and not directive.needs_full_inventory:
-            context.store.members, self._save_time = members, 0.0
-        has_changed_disks = directive.known_disks != context.store.known_disks
-        context.store.known_disks = directive.known_disks
-        if context.store.registry_id is None:  # Before the first write, so that no other registry can delete it.
-            context.store.save_registry_state(registry_id, position)
-        elif has_new_retirement or has_changed_disks:
-            # Before any write to a new disk.
+        if directive.known_disks != binding.known_disks:  # Before any write to a new disk.
+            binding.known_disks = directive.known_disks
             with contextlib.suppress(StorageError):  # The periodic save is the retry.
-                context.store.save_registry_state(registry_id, position)
+                binding.save_position(position)
         elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
             self._save_time = time.monotonic() + POSITION_SAVE_INTERVAL
-            self._disk_executor.submit(context.store.save_registry_state, registry_id, position)
+            self._disk_executor.submit(binding.save_position, position)
         if not context.admission.is_serving:
             logger.info("serving", extra={"disk_ids": context.store.disk_ids})
-        context.admission.apply_directive(directive, self._deleting_ids.copy())
+        context.admission.apply_directive(directive)
         self._applied_position = position
         for collection_id in set(directive.deleted_collection_ids) - self._deleting_ids:
             self._deleting_ids.add(collection_id)
-            self._disk_executor.submit(self._delete_collection, collection_id)
+            self._disk_executor.submit(self._delete_collection, collection_id, position)
         for task in directive.tasks:
             if self._tasks.accept_task(task, position.epoch):
-                self._repairer.start_task(task)
+                self._repairer.start_task(task, position)
 
-    def _delete_collection(self, collection_id: int) -> None:
+    def _delete_collection(self, collection_id: int, position: Position) -> None:
+        """After a failure the collection stays in the inventory, so the next directive repeats its deletion."""
         try:
+            self._binding.sync_position(position)
             self._context.store.delete_collection(collection_id)
             self._context.inventory.record_deletion(collection_id)
             logger.info("deleted a collection", extra={"collection_id": collection_id})

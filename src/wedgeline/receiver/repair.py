@@ -12,6 +12,7 @@ from wedgeline.flow.scheduler import Resource, TrafficClass
 from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import data
 from wedgeline.protocol.control import Copy, Drop, ReplicaTask, Verify
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import RecordSet, Row, Series, pack_rows, unpack_rows
 from wedgeline.receiver.context import IncomingEntry, ReceiverContext
 from wedgeline.receiver.tasks import TaskTracker
@@ -37,17 +38,19 @@ class Repairer:
         self._verify_executor = LoggingExecutor(1, "confirm")
         self._drop_executor = LoggingExecutor(1, "drop")
 
-    def start_task(self, task: ReplicaTask) -> None:
+    def start_task(self, task: ReplicaTask, position: Position) -> None:
+        """`position` is that of the directive with `task`."""
         match task:
             case Copy():
                 self._copy_executor.submit(self._run_copy, task)
             case Verify():
                 self._verify_executor.submit(self._run_verification, task)
             case Drop():
-                self._drop_executor.submit(self._run_drop, task)
+                self._drop_executor.submit(self._run_drop, task, position)
 
-    def _run_drop(self, task: Drop) -> None:
+    def _run_drop(self, task: Drop, position: Position) -> None:
         try:
+            self._context.store.binding.sync_position(position)
             self._context.store.drop_records(task.records.series, task.records.decode_numbers(), task.disk_ids)
         except StorageError as error:
             logger.warning("drop failed", extra={"error": str(error)})
@@ -84,15 +87,16 @@ class Repairer:
     def _copy_records(self, task: Copy) -> None:
         source = self._context.admission.find_receiver(task.source)
         series, numbers = task.records.series, task.records.decode_numbers()
+        registry_id = self._context.store.binding.registry_id
         while numbers and source:
             describe = partial(_describe_records, RecordSet.create(series, numbers))
-            rows = self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, describe)
+            rows = self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, describe, registry_id)
             if not rows:
                 return
             for batch_rows in _split_rows(rows):
                 fetch = partial(self._fetch_entry, series, batch_rows)
                 with self._run_operation(Resource.INBOUND_LINK, batch_rows):
-                    if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch):
+                    if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch, registry_id):
                         entry.store_and_wait(self._context, is_repair=True)
                         self._context.add_total("repaired_bytes", entry.size)
             numbers -= BitMap(row[0] for row in rows)

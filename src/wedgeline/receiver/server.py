@@ -17,22 +17,22 @@ from functools import partial
 from typing import NoReturn
 
 from wedgeline.config import IS_FREE_THREADED, ClusterConfig, Role
-from wedgeline.errors import AuthenticationError, WedgelineError
+from wedgeline.errors import AuthenticationError, ProtocolError, RegistryResetError, UnavailableError, WedgelineError
 from wedgeline.observability import configure_logging, flush_log, start_metrics_server
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
-from wedgeline.protocol.known_disks import find_copied_disk_ids
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
-from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.messages import Failure, describe_reset
 from wedgeline.protocol.permits import is_write_permitted
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver import reads
 from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.ingest import Ingest
-from wedgeline.receiver.interpreter import replace_interpreter
+from wedgeline.receiver.interpreter import replace_interpreter, restart_process
 from wedgeline.receiver.registry_link import RegistryLink
 from wedgeline.receiver.request_queue import RequestQueue
 from wedgeline.receiver.scrub import run_flushes, run_retries, run_scrub
+from wedgeline.receiver.stored_data import serve_stored_data
 from wedgeline.rpc.framing import read_message
 from wedgeline.storage.store import Store
 from wedgeline.transport.connection import Connection
@@ -46,6 +46,8 @@ MAINTENANCE_INTERVAL = 0.1
 READER_IDLE_TIMEOUT = 0.25  # How long a reader keeps its thread. A pass through the event loop takes the GIL 15 times.
 MAX_STREAM_COUNT = 1024
 OBJECT_THREAD_COUNT = 32
+
+_REQUESTS_WITHOUT_REGISTRY = data.GetReceiverReport | data.StoredDataRequest
 
 
 class Receiver:
@@ -62,6 +64,7 @@ class Receiver:
         self._frame_reads = RequestQueue("read", MAX_STREAM_COUNT)  # Most of them wait for the scheduler.
         self._repair_reads = RequestQueue("repair-read", MAX_STREAM_COUNT)
         self._verifications = RequestQueue("verify", 2)
+        self._stored_data_requests = RequestQueue("stored-data", OBJECT_THREAD_COUNT)
         self._version = importlib.metadata.version("wedgeline")
         start_metrics_server(config.bind_host, config.metrics_port, self._get_metrics)
 
@@ -80,11 +83,15 @@ class Receiver:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
         listening = asyncio.create_task(self._listener.serve_forever())
-        while not is_stopping.is_set() and not listening.done():
+        while not is_stopping.is_set() and not listening.done() and not self._link.needs_restart:
             self._ingest.run_maintenance()
             context.mark_stalled_reads()
             await asyncio.sleep(MAINTENANCE_INTERVAL)
         context.store.finish_appends()  # Other threads use the directories until the exit unlocks them.
+        if self._link.needs_restart and not is_stopping.is_set():
+            logger.info("restarting under the id of the registry")
+            flush_log()
+            restart_process()
         logger.info("stopped")
         flush_log()
         os._exit(0 if is_stopping.is_set() else 1)  # Threads that are blocked on peers hold nothing that needs saving.
@@ -93,12 +100,19 @@ class Receiver:
         connection = Connection(tcp_socket)
         connection.set_timeouts(MESSAGE_STALL_TIMEOUT, MESSAGE_STALL_TIMEOUT)
         read = partial(asyncio.get_running_loop().sock_recv, tcp_socket)
-        request: data.DataRequest | None = None
+        read_request = partial(
+            read_message, read, data.data_request_decoder, MAX_DATA_HEADER_SIZE, MESSAGE_STALL_TIMEOUT
+        )
         try:
+            request: data.DataRequest | None = await read_request()
+            if has_selected_registry := isinstance(request, data.SelectRegistry):
+                self._validate_registry_id(request.registry_id)
+                await asyncio.get_running_loop().sock_sendall(tcp_socket, encode_message(data.RegistrySelected()))
+                request = None
             while True:
-                request = request or await read_message(
-                    read, data.data_request_decoder, MAX_DATA_HEADER_SIZE, MESSAGE_STALL_TIMEOUT
-                )
+                request = request or await read_request()
+                if not has_selected_registry and not isinstance(request, _REQUESTS_WITHOUT_REGISTRY):
+                    raise ProtocolError(f"a connection with {type(request).__name__} must start with SelectRegistry")
                 queue, serve = self._route_request(connection, role, request)
                 if queue is self._frame_reads:
                     request = await queue.run_request(tcp_socket, partial(self._serve_reader, connection, role, serve))
@@ -109,6 +123,15 @@ class Receiver:
             with contextlib.suppress(OSError):
                 tcp_socket.send(encode_message(Failure.create(error)))
             raise
+
+    def _validate_registry_id(self, registry_id: str) -> None:
+        """The id of a receiver changes only with a restart, so this check holds for the life of a connection."""
+        binding = self._context.store.binding
+        if registry_id in binding.earlier_registry_ids:
+            raise RegistryResetError(describe_reset(registry_id))
+        if registry_id != binding.registry_id:
+            reason = self._context.admission.refusal or f"it belongs to registry {binding.registry_id}"
+            raise UnavailableError(f"{self._context.name} does not serve registry {registry_id}: {reason}")
 
     def _serve_reader(self, connection: Connection, role: Role, serve: Callable[[], object]) -> data.DataRequest | None:
         """Serve frame reads for as long as they follow each other. Return a request of another kind."""
@@ -134,7 +157,7 @@ class Receiver:
                 return self._object_reads, partial(reads.serve_records, context, connection, request)
             case data.WriteObject():
                 if role != Role.ADMIN and not is_write_permitted(
-                    context.credential.key, request.pointer, request.permit
+                    context.credential.key, context.store.binding.registry_id or "", request.pointer, request.permit
                 ):
                     raise AuthenticationError(
                         "the worker credential can write only the result of a lease that it holds"
@@ -151,21 +174,27 @@ class Receiver:
                 return self._verifications, partial(reads.verify_collection, context, connection, request)
             case data.GetReceiverReport():
                 return self._short_requests, lambda: connection.send_message(self._create_report(request))
+            case data.SelectRegistry():
+                raise ProtocolError("SelectRegistry must be the first message of a connection")
+            case _:
+                if role != Role.ADMIN:
+                    raise AuthenticationError(
+                        f"the worker credential does not permit {type(request).__name__}; use the admin credential"
+                    )
+                return self._stored_data_requests, partial(serve_stored_data, context, connection, request)
 
     def _create_report(self, request: data.GetReceiverReport) -> data.ReceiverReport:
         context = self._context
-        known_disks, disk_ids = context.store.known_disks.mount_points, context.store.disk_ids
-        present_ids = set(disk_ids) - find_copied_disk_ids(known_disks, context.store.mount_points)
         return data.ReceiverReport(
             self._version,
             context.admission.is_serving,
-            context.store.registry_id,
+            context.store.binding.registry_id,
             self._link.seen_position,
             self._get_health(),
             sample_usage(context.store.get_pending_write_bytes()) if request.includes_usage else None,
             IS_FREE_THREADED,
-            context.store.members,
-            has_only_refused_disks=bool(known_disks and disk_ids) and known_disks.keys().isdisjoint(present_ids),
+            context.store.binding.generation,
+            context.store.binding.is_of_other_cluster,
         )
 
     def _get_health(self) -> ReceiverHealth:
@@ -186,6 +215,7 @@ class Receiver:
             accepts_frames=refusal is None,
             is_full=self._ingest.is_full,
             quarantined_record_count=sum(map(len, context.store.get_quarantined().values())),
+            earlier_registry_bytes=context.store.segment_files.get_earlier_sizes(),
         )
 
     def _get_metrics(self) -> dict[str, float]:

@@ -30,13 +30,14 @@ from wedgeline.errors import (
     InvalidRequestError,
     ProtocolError,
     RegistryMismatchError,
+    RegistryResetError,
     UnavailableError,
     WedgelineError,
 )
 from wedgeline.migration import registry_state
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, decode_message, encode_message, encode_value
-from wedgeline.protocol.messages import Failure, Position
+from wedgeline.protocol.messages import Failure, Position, describe_reset
 from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.registry import election, schema
 from wedgeline.registry.batches import BATCH_OPERATION_LIMIT, Batch, BatchQueue
@@ -229,12 +230,11 @@ class CoordinatorCore:
             return
         if self.machine is None or not self.is_active:
             self._answer_at_once(connection_id, call.call_id, control.NotActive())
-        elif call.registry_id not in (None, registry_id := self.machine.state.head.registry_id):
-            mismatch = RegistryMismatchError(
-                f"this node belongs to registry {call.registry_id!s:.64}, but the cluster file leads to registry "
-                f"{registry_id}; check the addresses, or restore the registry's data directories"
-            )
-            self.machine.refuse_call(connection_id, call.call_id, mismatch)
+        elif call.registry_id not in (None, self.machine.state.head.registry_id):
+            if isinstance(request, control.GetRegistryIdentity):
+                self.machine.receive_request(connection_id, call.call_id, request)
+            else:
+                self.machine.refuse_call(connection_id, call.call_id, _describe_mismatch(call, self.machine.state.head))
         elif call.registry_id is not None and not self.machine.has_position(call.seen_position):
             proof = self.machine.compute_position_proof(call.seen_position)
             if role == Role.ADMIN or hmac.compare_digest(call.position_proof, proof):
@@ -556,6 +556,15 @@ class CoordinatorCore:
             self.machine.finish_part_read(request.pointer, outcome)
         else:
             self.machine.finish_part_write(request.pointer, not isinstance(outcome, WedgelineError))
+
+
+def _describe_mismatch(call: control.Call, head: schema.Head) -> RegistryMismatchError:
+    if head.generation:
+        return RegistryResetError(describe_reset(str(call.registry_id)))
+    return RegistryMismatchError(
+        f"this node belongs to registry {call.registry_id!s:.64}, but the cluster file leads to registry "
+        f"{head.registry_id}; check the addresses, or put back the registry's data directories"
+    )
 
 
 def _decode_request(call: control.Call) -> control.Request:

@@ -37,6 +37,7 @@ def create_first_head(previous: Head | None, epoch: int, writer_id: str, node_na
         previous.first_intact_epoch if previous else 1,
         digest=previous.digest if previous else 0,
         generation=previous.generation if previous else 0,
+        earlier_registry_ids=previous.earlier_registry_ids if previous else [],
     )
 
 

@@ -142,6 +142,9 @@ class StateMachine:
             "the sampling of status": self._observer.sample_state,
         }
         self._handlers: dict[type, Handler] = {
+            control.GetRegistryIdentity: lambda _call, _request: control.RegistryIdentity(
+                state.head.registry_id, state.head.generation, state.head.earlier_registry_ids
+            ),
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: run_requests.reserve_run,
             control.CreateRun: retention.create_run,

@@ -75,7 +75,7 @@ class State:
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
         self.damaged_records = DamagedRecords()
-        self.membership = Membership(0, [])
+        self.membership = Membership(0, [], head.registry_id)
         self.locations = Locations()
         self.copies = FileCopies()
         self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
@@ -283,7 +283,8 @@ class State:
 
     def save_membership(self) -> None:
         receivers = self.locations.receivers.values()
-        self.membership = Membership(self.membership.version + 1, [receiver.info for receiver in receivers])
+        infos = [receiver.info for receiver in receivers]
+        self.membership = Membership(self.membership.version + 1, infos, self.head.registry_id)
         self._put_membership_record()
 
     def raise_deleted_id_bound(self, collection_id: int) -> None:

@@ -10,11 +10,12 @@ from wedgeline.config import Credential
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import unwrap_reply
-from wedgeline.transport.connection import Connection, Endpoint
+from wedgeline.transport.connection import CONNECT_TIMEOUT, Connection, Endpoint
 
 MAX_IDLE_CONNECTION_COUNT = 4  # For each receiver.
 MAX_CONNECT_TIMEOUT = 3.0  # `close` cannot interrupt a handshake, so this bounds the delay at exit.
 
+_Key = tuple[str, str | None]  # A receiver's name, and the registry id that the connection has selected.
 _Value = TypeVar("_Value")
 
 
@@ -31,29 +32,53 @@ def receive_reply(connection: Connection, reply_type: type[_Value], queue_timeou
     return unwrap_reply(reply, reply_type)
 
 
+def open_data_connection(
+    receiver: Endpoint, credential: Credential, registry_id: str | None, timeout: float = CONNECT_TIMEOUT
+) -> Connection:
+    """Connect for requests about the records of `registry_id`, or with None, for requests that need no registry."""
+    connection = Connection.open(receiver, credential, timeout)
+    try:
+        if registry_id is not None:
+            connection.send_message(data.SelectRegistry(registry_id))
+            receive_reply(connection, data.RegistrySelected)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
 class ConnectionPool:
     def __init__(self, credential: Credential) -> None:
         self._credential = credential
         self._lock = threading.Lock()
-        self._idle: defaultdict[str, list[Connection]] = defaultdict(list)
+        self._idle: defaultdict[_Key, list[Connection]] = defaultdict(list)
         self._busy: set[Connection] = set()
         self.is_closed = False
 
-    def run_exchange(self, receiver: Endpoint, timeout: float, exchange: Callable[[Connection], _Value]) -> _Value:
-        """Call `exchange`, which must be safe to repeat. It fails after `timeout` seconds of silence."""
+    def run_exchange(
+        self,
+        receiver: Endpoint,
+        timeout: float,
+        exchange: Callable[[Connection], _Value],
+        registry_id: str | None = None,
+    ) -> _Value:
+        """Call `exchange`, which must be safe to repeat. It fails after `timeout` seconds of silence.
+
+        `registry_id` is as in `open_data_connection`.
+        """
+        key = receiver.name, registry_id
         with self._lock:
-            idle = self._idle[receiver.name]
-            connection = idle.pop() if idle else None
+            connection = self._idle[key].pop() if self._idle[key] else None
         if connection is not None:
             try:
-                return self._use_connection(receiver, connection, timeout, exchange)
+                return self._use_connection(key, connection, timeout, exchange)
             except ConnectionError:
                 pass  # The receiver may have restarted since this connection was last used.
-        connection = Connection.open(receiver, self._credential, min(timeout, MAX_CONNECT_TIMEOUT))
-        return self._use_connection(receiver, connection, timeout, exchange)
+        connection = open_data_connection(receiver, self._credential, registry_id, min(timeout, MAX_CONNECT_TIMEOUT))
+        return self._use_connection(key, connection, timeout, exchange)
 
     def _use_connection(
-        self, receiver: Endpoint, connection: Connection, timeout: float, exchange: Callable[[Connection], _Value]
+        self, key: _Key, connection: Connection, timeout: float, exchange: Callable[[Connection], _Value]
     ) -> _Value:
         is_reusable = False
         try:
@@ -68,7 +93,7 @@ class ConnectionPool:
         finally:
             with self._lock:
                 self._busy.discard(connection)
-                idle = self._idle[receiver.name]
+                idle = self._idle[key]
                 if is_reusable and not self.is_closed and len(idle) < MAX_IDLE_CONNECTION_COUNT:
                     idle.append(connection)
                 else:

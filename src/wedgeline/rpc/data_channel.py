@@ -14,6 +14,7 @@ from wedgeline.protocol import data
 from wedgeline.protocol.codec import MessageParser
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.rpc.connection_pool import open_data_connection
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, block_sigpipe, describe_error
 from wedgeline.transport.poller import RECEIVE_SIZE, Poller
 
@@ -32,12 +33,16 @@ class OutgoingBatch(Protocol):
 
 
 class WriteStream:
-    """The callbacks run on one thread of the stream. After `on_disconnect`, no earlier batch is answered."""
+    """The callbacks run on one thread of the stream. After `on_disconnect`, no earlier batch is answered.
+
+    It connects only while the receiver belongs to `registry_id`.
+    """
 
     def __init__(
         self,
         receiver: ReceiverInfo,
         credential: Credential,
+        registry_id: str,
         is_copy: bool,
         on_replies: Callable[[list[data.Credit | data.CopyOutcome]], None],
         on_disconnect: Callable[[str], None],
@@ -45,6 +50,7 @@ class WriteStream:
     ) -> None:
         self.receiver = receiver  # May be replaced: the next connection uses the new address.
         self._credential = credential
+        self._registry_id = registry_id
         self._is_copy = is_copy
         self._shares_credit = shares_credit
         self._on_replies = on_replies
@@ -71,7 +77,7 @@ class WriteStream:
         failure_count = 0
         while True:
             try:
-                connection = Connection.open(self.receiver, self._credential)
+                connection = open_data_connection(self.receiver, self._credential, self._registry_id)
                 failure_count = 0
                 self._use_connection(connection)
             except CONNECTION_ERRORS as error:
@@ -139,6 +145,7 @@ class PolledWriteStream(WriteStream):
         self,
         receiver: ReceiverInfo,
         credential: Credential,
+        registry_id: str,
         poller: Poller,
         on_replies: Callable[[list[data.Credit | data.CopyOutcome]], None],
         on_disconnect: Callable[[str], None],
@@ -146,7 +153,7 @@ class PolledWriteStream(WriteStream):
         self._poller = poller
         self.polled_connection: Connection | None = None
         self._errors: queue.SimpleQueue[Exception] = queue.SimpleQueue()  # One ends each connection.
-        super().__init__(receiver, credential, False, on_replies, on_disconnect)
+        super().__init__(receiver, credential, registry_id, False, on_replies, on_disconnect)
 
     def close(self) -> None:
         super().close()

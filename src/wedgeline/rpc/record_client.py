@@ -13,7 +13,14 @@ from msgspec.structs import replace
 
 from wedgeline.backoff import compute_backoff
 from wedgeline.config import Credential
-from wedgeline.errors import AuthenticationError, InvalidRequestError, ProtocolError, RunNotFoundError, UnavailableError
+from wedgeline.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    ProtocolError,
+    RegistryResetError,
+    RunNotFoundError,
+    UnavailableError,
+)
 from wedgeline.protocol import data
 from wedgeline.protocol.columns import list_checksums, list_numbers, list_sizes, split_payloads
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, convert_timeout, validate_range
@@ -55,7 +62,11 @@ _Value = TypeVar("_Value")
 
 
 class RecordClient:
-    """Thread-safe. `primaries` is always `RunInfo.primaries`."""
+    """Thread-safe. `primaries` is always `RunInfo.primaries`.
+
+    Each read or write stays with the registry id of the membership at its start, and raises `RegistryResetError` once
+    a receiver has replaced that registry.
+    """
 
     def __init__(self, credential: Credential, get_membership: Callable[[], Membership]) -> None:
         self.connections = ConnectionPool(credential)
@@ -81,8 +92,10 @@ class RecordClient:
         `check_missing` gets the rows that a pass over the receivers did not find, on any thread. It may raise to stop.
         """
         timeout = convert_timeout(timeout)
-        placement = Placement(collection_id, primaries, self._get_membership())
+        membership = self._get_membership()
+        placement = Placement(collection_id, primaries, membership)
         request = data.ReadRecords(collection_id, origin, b"", priority)
+        fetch = partial(self._fetch_block, membership.registry_id, request)
         executor = DaemonExecutor(PREFETCH_REQUEST_COUNT, "wedgeline-prefetch")
         window: deque[tuple[int, Future[Iterator[tuple[int, bytes]]]]] = deque()
         window_bytes = 0
@@ -91,7 +104,7 @@ class RecordClient:
                 while window and window_bytes + block.size > prefetch_bytes:
                     window_bytes -= window[0][0]
                     yield from window.popleft()[1].result()
-                fetching = executor.submit(self._fetch_block, request, block, placement, timeout, check_missing)
+                fetching = executor.submit(fetch, block, placement, timeout, check_missing)
                 window.append((block.size, fetching))
                 window_bytes += block.size
             while window:
@@ -121,7 +134,8 @@ class RecordClient:
         confirmed_domains: set[str] = set()
         failure_count = 0
         request = data.WriteObject(pointer, permit)
-        while not self._write_two_copies(request, payload, primaries, deadline, problems, confirmed_domains):
+        write = partial(self._write_two_copies, self._get_membership().registry_id, request, payload, primaries)
+        while not write(deadline, problems, confirmed_domains):
             if time.monotonic() + RETRY_DELAY > deadline or self.connections.is_closed:
                 raise UnavailableError(
                     f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
@@ -166,6 +180,7 @@ class RecordClient:
 
     def _fetch_block(
         self,
+        registry_id: str,
         request: data.ReadRecords,
         block: Block,
         placement: Placement,
@@ -194,8 +209,10 @@ class RecordClient:
                 exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
                 silence_timeout = min(READ_SILENCE_TIMEOUT * scale, attempt_timeout)
                 try:
-                    payloads |= self.connections.run_exchange(receiver, silence_timeout, exchange)
+                    payloads |= self.connections.run_exchange(receiver, silence_timeout, exchange, registry_id)
                     problems.pop(receiver.name, None)
+                except RegistryResetError as error:
+                    return _yield_then_raise([], error)
                 except CONNECTION_ERRORS as error:
                     failed_names.add(receiver.name)
                     problems[receiver.name] = describe_error(error)
@@ -226,6 +243,7 @@ class RecordClient:
 
     def _write_two_copies(
         self,
+        registry_id: str,
         request: data.WriteObject,
         payload: Payload,
         primaries: Sequence[str],
@@ -255,7 +273,8 @@ class RecordClient:
                     domains.add(receiver.failure_domain)
                     candidates.remove(receiver)
                     timeout = max(deadline - time.monotonic(), RETRY_DELAY)
-                    running[self._submit_task(self.connections.run_exchange, receiver, timeout, exchange)] = receiver
+                    writing = self._submit_task(self.connections.run_exchange, receiver, timeout, exchange, registry_id)
+                    running[writing] = receiver
             if not running or time.monotonic() > deadline:
                 if stored_domains:
                     confirmed_domains.clear()
@@ -268,7 +287,9 @@ class RecordClient:
                 if error is None:
                     stored_domains.add(receiver.failure_domain)
                     problems.pop(receiver.name, None)
-                elif isinstance(error, RunNotFoundError | InvalidRequestError | AuthenticationError):
+                elif isinstance(
+                    error, RunNotFoundError | InvalidRequestError | AuthenticationError | RegistryResetError
+                ):
                     raise error
                 else:
                     late.add(future)

@@ -14,7 +14,7 @@ from typing import TypeVar
 import uvloop
 
 from wedgeline.config import Credential
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import RegistryResetError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import convert_timeout
 from wedgeline.protocol.messages import Failure, Position, unwrap_reply
@@ -35,6 +35,12 @@ _Reply = TypeVar("_Reply")
 
 
 class RegistryClient:
+    """It belongs for good to the registry id of its first answer.
+
+    After a reset, each call fails with `RegistryResetError`, and the first such answer sets `reset_event`. The ids that
+    a caller holds therefore never reach the new registry, which issues the same ones. A service creates a new client.
+    """
+
     def __init__(
         self,
         coordinators: Sequence[Endpoint],
@@ -45,6 +51,7 @@ class RegistryClient:
     ) -> None:
         self.credential = credential
         self.is_closed = False
+        self.reset_event = threading.Event()
         self.unanswered_request_keys: dict[Hashable, str] = {}  # Left by a caller for the next that asks the same.
         self._driver = ControlDriver(coordinators, credential, registry_id, seen_position, config_path)
         self._channel = self._driver.channel
@@ -100,6 +107,8 @@ class RegistryClient:
         future: Future[control.Reply] = InterruptSafeFuture()
 
         def set_result(reply: control.Reply) -> None:
+            if isinstance(reply, Failure) and reply.error_type == RegistryResetError.__name__:
+                self.reset_event.set()
             if future.set_running_or_notify_cancel():
                 future.set_result(reply)
 

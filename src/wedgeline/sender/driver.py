@@ -229,7 +229,7 @@ class SenderLoop:
 
     def send_remote_batch(self, payload: RemotePayload, message: data.WriteBatch, receiver: str) -> None:
         payload.holder.set_membership(self._membership)
-        payload.holder.send_payload(payload.key, message, receiver, self._post_outcomes)
+        payload.holder.send_payload(payload.key, message, receiver, self._membership.registry_id, self._post_outcomes)
 
     def _post_outcomes(self, receiver: str, outcomes: list[data.CopyOutcome]) -> None:
         self.call_soon(partial(self._route_event, events.RepliesReceived(receiver, outcomes)))

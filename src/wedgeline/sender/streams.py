@@ -145,7 +145,7 @@ class StreamSet:
                 for writer in entry.writers:
                     writer.stream.receiver = receiver
             elif receiver.state != ReceiverState.RETIRED:
-                writers = [self._open_stream(receiver, index) for index in range(stream_count)]
+                writers = [self._open_stream(receiver, membership.registry_id, index) for index in range(stream_count)]
                 self._receivers[receiver.name] = _ReceiverStreams(writers)
 
     def list_latest_events(self) -> list[events.Event]:
@@ -177,12 +177,13 @@ class StreamSet:
         writer = entry.writers[entry.connected_indexes[0]]
         writer.add_transmission(_Transmission(content, get_load, writer))
 
-    def _open_stream(self, receiver: ReceiverInfo, index: int) -> _StreamWriter:
+    def _open_stream(self, receiver: ReceiverInfo, registry_id: str, index: int) -> _StreamWriter:
         name = receiver.name
         self.connecting_streams.add((name, index))
         stream = PolledWriteStream(
             receiver,
             self._credential,
+            registry_id,
             self._poller,
             partial(self._handle_replies, name, index),
             lambda reason: self._poller.call_soon(partial(self._handle_disconnect, name, index, reason)),

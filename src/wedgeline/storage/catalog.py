@@ -24,7 +24,7 @@ from pyroaring import BitMap
 from wedgeline.errors import StorageError
 from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.records import Series
-from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_numbers, view_table
+from wedgeline.protocol.tables import IndexArray, Mask, RecordArray, get_copy_keys, get_numbers, view_table
 from wedgeline.storage import layout
 from wedgeline.storage.directory import DataDirectory
 from wedgeline.storage.index import (
@@ -36,7 +36,7 @@ from wedgeline.storage.index import (
 )
 from wedgeline.storage.layout import Extent
 from wedgeline.storage.recovery import RecoveredPage
-from wedgeline.storage.segment import Segment, get_copy_keys
+from wedgeline.storage.segment import Segment
 
 logger = logging.getLogger(__name__)
 

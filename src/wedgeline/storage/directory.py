@@ -17,7 +17,6 @@ import msgspec
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.control import KnownDisks
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.storage import files, layout
 from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
 from wedgeline.storage.watchdog import DISK_TIMEOUT, DiskExecutor, Watchdog
@@ -36,24 +35,30 @@ class HiddenDirectoryError(OSError):
 
 
 class Metadata(msgspec.Struct, frozen=True):
+    """The content of the file `METADATA_NAME`. binding.py has the rules by which it changes."""
+
     disk_id: str
     registry_id: str | None = None
-    seen_position: Position = Position()
-    retired_names: list[str] = []
-    members: list[ReceiverInfo] = []  # The receivers that are not retired.
+    seen_position: Position = Position()  # That of the latest directive that was stored.
     known_disks: KnownDisks = KnownDisks()  # As in `ReceiverDirective`.
+    cluster_id: str | None = None  # A digest of the cluster's secret. Versions before 0.4.0 stored none.
+    generation: int = 0  # As in `RegistryIdentity`.
+    earlier_registry_ids: list[str] = []  # Every earlier registry of the cluster that the receiver knows of.
+    # The earlier registry that owns the segments at the top level, until they have been moved to its subdirectory.
+    unmoved_registry_id: str | None = None
 
 
 class DataDirectory:
     """The constructor takes the lock, and never creates the directory.
 
-    `problem` says why the directory takes no writes. It is set once, and never cleared. Reads go on.
+    `problem` says why the directory takes no writes. A failure sets it for good. Reads go on.
     A directory that `is_hung` gets no further writes either, but only until its disk responds.
     """
 
     def __init__(self, path: Path, result_reserve: int, capacity: int | None) -> None:
         self.path = path
         self.metadata = Metadata(secrets.token_hex(8))
+        self.has_intact_metadata = False  # Whether both copies in the file hold `metadata`.
         self.used_bytes = 0
         self.pending_bytes = 0  # Of appends that were admitted and have not completed.
         self.read_watchdog = Watchdog()
@@ -65,6 +70,7 @@ class DataDirectory:
         self._space_lock = threading.Lock()
         self._file_system_free_bytes = 0
         self._statvfs_expiry = 0.0
+        self._filler_lock = threading.Lock()
         self._has_filler_file = False
         self._descriptor = -1
         self.problem = describe_missing_disk(path)
@@ -131,25 +137,31 @@ class DataDirectory:
 
     def allocate_filler_file(self) -> None:
         """The filler file reserves blocks, so that a full disk can still record a drop that frees more."""
-        if not self._has_filler_file:
-            with files.open_descriptor(self.path / FILLER_FILE_NAME, os.O_WRONLY | os.O_CREAT) as descriptor:
-                self._has_filler_file = files.preallocate(descriptor, 0, FILLER_FILE_SIZE)
+        with self._filler_lock:
+            if not self._has_filler_file:
+                with files.open_descriptor(self.path / FILLER_FILE_NAME, os.O_WRONLY | os.O_CREAT) as descriptor:
+                    self._has_filler_file = files.preallocate(descriptor, 0, FILLER_FILE_SIZE)
 
     def truncate_filler_file(self) -> None:
-        self._has_filler_file = False
-        with files.open_descriptor(self.path / FILLER_FILE_NAME, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+        with self._filler_lock, files.open_descriptor(self.path / FILLER_FILE_NAME, flags) as descriptor:
+            self._has_filler_file = False
             files.sync_file(descriptor)  # Freed blocks become available when the journal commits.
 
-    def load_metadata(self, has_segments: bool) -> None:
-        path = self.path / METADATA_NAME
-        if not has_segments and not path.exists():
-            self.save_metadata(self.metadata)
+    def check_direct_io(self) -> None:
+        """Raise ConfigurationError if the file system refuses O_DIRECT. The metadata file must exist."""
         try:
-            os.close(os.open(path, os.O_RDONLY | os.O_DIRECT))
+            os.close(os.open(self.path / METADATA_NAME, os.O_RDONLY | os.O_DIRECT))
         except OSError as error:
             if error.errno != errno.EINVAL:
                 raise
             raise ConfigurationError("the file system does not support O_DIRECT: use ext4 or XFS") from None
+
+    def load_metadata(self, has_segments: bool) -> None:
+        """Read `metadata`, and change no file. An empty directory keeps its new disk id."""
+        path = self.path / METADATA_NAME
+        if not has_segments and not path.exists():
+            return
         data = files.read_file(path)
         size = layout.align_up(len(data) // 2)
         bodies = [layout.decode_block(layout.METADATA_MAGIC, data[at : at + size], 0, at) for at in (0, size)]
@@ -157,11 +169,21 @@ class DataDirectory:
         if body is None:
             raise OSError(errno.EIO, f"both copies in the file {METADATA_NAME!r} are corrupt")
         self.metadata = msgspec.json.decode(body, type=Metadata)
-        if None in bodies:
-            self.save_metadata(self.metadata)
+        self.has_intact_metadata = None not in bodies
 
     def save_metadata(self, metadata: Metadata) -> None:
+        """Durably replace `metadata`. On a full disk, the filler file gives its space."""
         self.check_attached()
+        try:
+            self._write_metadata(metadata)
+        except OSError as error:
+            if error.errno not in files.NO_SPACE_ERRNOS or isinstance(error, files.SyncError):
+                raise
+            self.truncate_filler_file()
+            self._write_metadata(metadata)
+            self.allocate_filler_file()
+
+    def _write_metadata(self, metadata: Metadata) -> None:
         text = msgspec.json.encode(metadata)
         size = layout.align_up(layout.BLOCK_PREFIX_SIZE + len(text))
         body = text.ljust(size - layout.BLOCK_PREFIX_SIZE)
@@ -173,7 +195,7 @@ class DataDirectory:
             files.sync_file(descriptor)
         temporary_path.replace(self.path / METADATA_NAME)
         files.sync_directory(self.path)
-        self.metadata = metadata
+        self.metadata, self.has_intact_metadata = metadata, True
 
     def get_file_system_free_bytes(self, may_use_reserve: bool = False) -> int:
         now = time.monotonic()

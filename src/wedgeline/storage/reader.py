@@ -82,7 +82,9 @@ class RecordReader:
             offsets[indexes] += buffer_offset - start
             if (segment := self._catalog.get_segment(segment_id)) and not segment.directory.read_watchdog.is_expired:
                 locations = plan.locations.take(indexes)
-                is_valid[indexes] = _read_range(segment, start, locations, buffer[buffer_offset:][: end - start])
+                is_valid[indexes] = read_verified_range(
+                    segment, start, locations, buffer[buffer_offset:][: end - start]
+                )
                 self._update_quarantine(segment, locations, is_valid[indexes])
             buffer_offset += end - start
         return offsets, is_valid
@@ -102,7 +104,7 @@ class RecordReader:
             if segment := self._catalog.get_segment(segment_id):
                 step = locations.take(indexes)
                 if end - start <= len(buffer):
-                    is_valid = _read_range(segment, start, step, buffer[: end - start])
+                    is_valid = read_verified_range(segment, start, step, buffer[: end - start])
                 else:
                     is_valid = np.array([any(_verify_large_record(segment, step, buffer) for _ in range(2))])
                 corrupt = self._update_quarantine(segment, step, is_valid)
@@ -125,7 +127,7 @@ class RecordReader:
         return quarantined
 
 
-def _read_range(segment: Segment, start: int, locations: RecordArray, buffer: memoryview) -> Mask:
+def read_verified_range(segment: Segment, start: int, locations: RecordArray, buffer: memoryview) -> Mask:
     """Fill `buffer` from the file offset `start`, and return for each location whether its payload is valid."""
     offsets = locations["offset"].astype(np.int64) - start
     # A pooled buffer may still hold a record from an earlier read, so a matching checksum alone proves nothing.
@@ -158,7 +160,7 @@ def _read_bytes(segment: Segment, offset: int, size: int, buffer: memoryview) ->
     if watchdog.is_expired:  # This read would hold its thread and its buffer too.
         raise StorageError(f"cannot read {segment.path}: the disk does not respond")
     try:
-        path = segment.directory.get_read_path(segment.path.name)
+        path = segment.directory.get_read_path(segment.relative_path)
         with watchdog.watch_operation(), files.open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
             return files.read_range(descriptor, offset, size, buffer)
     except OSError as error:

@@ -4,8 +4,6 @@ A closed segment without records is deleted. In any other, the blocks between th
 Neither step copies a record or needs free space, so both work on a full disk and at the full ingest rate.
 """
 
-import errno
-import os
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
@@ -13,12 +11,11 @@ from functools import partial
 import numpy as np
 
 from wedgeline.errors import StorageError
-from wedgeline.protocol.tables import RecordArray
-from wedgeline.storage import files
+from wedgeline.protocol.tables import RecordArray, get_copy_keys
 from wedgeline.storage.catalog import Catalog
 from wedgeline.storage.index import join_locations
 from wedgeline.storage.layout import ALIGNMENT
-from wedgeline.storage.segment import Segment, delete_segment_files, get_copy_keys
+from wedgeline.storage.segment import Segment, delete_segment_files
 from wedgeline.storage.writer import handle_write_error
 
 DELETION_STEP_COUNT = 16  # Segments in one task, which must end well within the disk's timeout.
@@ -80,7 +77,8 @@ class Reclaimer:
             self._catalog.remove_empty_segment(segment)
             return
         if drops:
-            self._save_drops(segment, drops)
+            segment.save_dropped_records(drops)
+            self._catalog.mark_drops_saved(segment, len(drops))
         if segment.is_recovered and segment.has_drops:
             header_ranges = self._catalog.get_header_ranges(segment)
             kept = join_locations([*records.values(), *duplicates])
@@ -89,26 +87,9 @@ class Reclaimer:
             quarantined = join_locations(self._catalog.select_quarantined(*entry) for entry in records.items())
             segment.save_quarantined_records(get_copy_keys(quarantined).tobytes())
 
-    def _save_drops(self, segment: Segment, drops: bytes) -> None:
-        try:
-            segment.save_dropped_records(drops)
-        except OSError as error:
-            if error.errno not in files.NO_SPACE_ERRNOS or isinstance(error, files.SyncError):
-                raise
-            segment.directory.truncate_filler_file()
-            segment.save_dropped_records(drops)
-        self._catalog.mark_drops_saved(segment, len(drops))
-
     def _punch_holes(self, segment: Segment, holes: set[tuple[int, int]]) -> None:
-        if holes != segment.holes:
-            try:
-                with files.open_descriptor(segment.path, os.O_WRONLY) as descriptor:
-                    for start, end in holes - segment.holes:
-                        files.punch_hole(descriptor, start, end - start)
-            except OSError as error:
-                if error.errno not in (errno.EOPNOTSUPP, errno.ENOENT):
-                    raise
-                return  # The space returns when the segment is deleted.
+        """On a file system without holes, the space returns when the segment is deleted."""
+        if holes != segment.holes and segment.punch_holes(holes - segment.holes):
             segment.holes = holes
             self._catalog.resize_segment(segment, hole_size=sum(end - start for start, end in holes))
 

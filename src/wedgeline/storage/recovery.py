@@ -19,17 +19,25 @@ import numpy.typing as npt
 
 from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.records import ROW
-from wedgeline.protocol.tables import IndexArray, RecordArray, get_offsets, verify_payloads, view_table
+from wedgeline.protocol.tables import (
+    COPY_KEY_SIZE,
+    IndexArray,
+    RecordArray,
+    get_copy_keys,
+    get_offsets,
+    verify_payloads,
+    view_table,
+)
 from wedgeline.storage import files, layout
 from wedgeline.storage.index import create_locations, expand_segment_index
 from wedgeline.storage.layout import ALIGNMENT, EntryHeader, Extent, SegmentIndex
-from wedgeline.storage.segment import COPY_KEY_SIZE, Segment, get_copy_keys, write_trailer
+from wedgeline.storage.segment import Segment, write_trailer
 
 logger = logging.getLogger(__name__)
 
 _READ_AHEAD_SIZE = 64 << 10
 _SEARCH_SIZE = 1 << 20
-_QUARANTINE_BIAS = 1 << 62
+QUARANTINE_BIAS = 1 << 62
 _ENTRY_MAGIC_WORD = int.from_bytes(layout.ENTRY_MAGIC, "little")
 
 
@@ -38,13 +46,14 @@ class RecoveredPage(NamedTuple):
 
     origin: int
     locations: RecordArray
-    sequences: IndexArray  # Negative for a quarantined record.
+    sequences: IndexArray  # That of a quarantined record is negative, because `QUARANTINE_BIAS` is subtracted.
 
 
 class SegmentRecovery:
-    """Recovers segments one after another, with one read buffer."""
+    """Recovers segments one after another, with one read buffer. With `is_read_only`, it finalizes none."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_read_only: bool = False) -> None:
+        self._is_read_only = is_read_only
         self._buffer = files.allocate_buffer(files.get_read_buffer_size(_SEARCH_SIZE))
         self._descriptor = -1
         self._file_size = 0
@@ -78,7 +87,7 @@ class SegmentRecovery:
         pages = []
         for origin, locations, sequences in expand_segment_index(segment.segment_id, index):
             if segment.may_have_quarantined:
-                sequences[np.isin(get_copy_keys(locations), quarantined_keys) | self._is_suspect] -= _QUARANTINE_BIAS
+                sequences[np.isin(get_copy_keys(locations), quarantined_keys) | self._is_suspect] -= QUARANTINE_BIAS
             if len(self._dropped_keys):
                 is_kept = np.isin(get_copy_keys(locations), self._dropped_keys, invert=True)
                 pages.append(RecoveredPage(origin, locations.compress(is_kept), sequences[is_kept]))
@@ -106,7 +115,7 @@ class SegmentRecovery:
                 segment.set_entries(index, self._file_size - trailer_size)
                 return index
             extents, end_offset = self._scan_entries(segment)
-        if segment.directory.problem is None:
+        if segment.directory.problem is None and not self._is_read_only:
             try:
                 with files.open_descriptor(segment.path, os.O_WRONLY | os.O_DIRECT) as descriptor:
                     files.sync_file(descriptor)

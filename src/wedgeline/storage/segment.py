@@ -1,20 +1,18 @@
 """Segment files: their names, appending, finalizing, and the lists of dropped and quarantined records."""
 
+import errno
 import os
 import re
 import secrets
 import time
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-import numpy.typing as npt
-
 from wedgeline.protocol.records import ROW, Series
-from wedgeline.protocol.tables import RecordArray
+from wedgeline.protocol.tables import COPY_KEY_SIZE, RecordArray
 from wedgeline.storage import files, layout
 from wedgeline.storage.directory import DataDirectory
 from wedgeline.storage.layout import EntryHeader, Extent
@@ -31,7 +29,6 @@ SEGMENT_SUFFIX = ".segment"
 DROPPED_SUFFIX = ".dropped"
 QUARANTINED_SUFFIX = ".quarantined"
 _SEGMENT_NAME = re.compile(r"([0-9a-f]{16})-([0-9a-f]{16})" + re.escape(SEGMENT_SUFFIX))
-COPY_KEY_SIZE = 8
 
 
 @dataclass(eq=False, slots=True)
@@ -40,6 +37,7 @@ class Segment:
     directory: DataDirectory
     collection_id: int
     nonce: int = field(default_factory=lambda: secrets.randbits(64))
+    subdirectory_name: str = ""  # Empty unless the segment belongs to an earlier registry.
     file_size: int = 0  # Without preallocation, and with the trailer that an open segment will get.
     hole_size: int = 0
     end_offset: int = 0  # Where the indexed entries end.
@@ -54,11 +52,14 @@ class Segment:
     is_dirty: bool = False  # The lists or the holes on disk may differ from the catalog.
     has_drops: bool = False
     may_have_quarantined: bool = False
+    relative_path: str = field(init=False)  # From the data directory.
     path: Path = field(init=False)
 
     def __post_init__(self) -> None:
         # The nonce is in the name, so that no single block of the file is needed to read all the others.
-        self.path = self.directory.path / f"{self.collection_id:016x}-{self.nonce:016x}{SEGMENT_SUFFIX}"
+        name = f"{self.collection_id:016x}-{self.nonce:016x}{SEGMENT_SUFFIX}"
+        self.relative_path = os.path.join(self.subdirectory_name, name)
+        self.path = self.directory.path / self.relative_path
 
     @property
     def dropped_path(self) -> Path:
@@ -91,12 +92,37 @@ class Segment:
         self.end_offset = layout.align_up(extents[-1].payload_offset + layout.get_payload_size(extents[-1].table))
 
     def save_dropped_records(self, copy_keys: bytes) -> None:
-        """Durably add `copy_keys` to the list of dropped records."""
+        """Durably add `copy_keys` to the list of dropped records. On a full disk, the filler file gives its space."""
+        try:
+            self._append_dropped_records(copy_keys)
+        except OSError as error:
+            if error.errno not in files.NO_SPACE_ERRNOS or isinstance(error, files.SyncError):
+                raise
+            self.directory.truncate_filler_file()
+            self._append_dropped_records(copy_keys)
+
+    def _append_dropped_records(self, copy_keys: bytes) -> None:
         with files.open_descriptor(self.dropped_path, os.O_WRONLY | os.O_CREAT) as descriptor:
             size = os.fstat(descriptor).st_size
             files.write_all(descriptor, [memoryview(copy_keys)], size - size % COPY_KEY_SIZE)
             files.sync_file(descriptor)
-        files.sync_directory(self.directory.path)
+        files.sync_directory(self.path.parent)
+
+    def punch_holes(self, holes: Iterable[tuple[int, int]]) -> bool:
+        """Free the blocks of each (start, end). Returns False if the file is gone or its file system has no holes."""
+        try:
+            with files.open_descriptor(self.path, os.O_WRONLY) as descriptor:
+                for start, end in holes:
+                    files.punch_hole(descriptor, start, end - start)
+        except OSError as error:
+            if error.errno not in (errno.EOPNOTSUPP, errno.ENOENT):
+                raise
+            return False
+        return True
+
+    def find_list_names(self) -> list[str]:
+        """Return the file names of those lists of dropped and quarantined records that exist."""
+        return [path.name for path in (self.dropped_path, self.quarantined_path) if os.path.lexists(path)]
 
     def save_quarantined_records(self, copy_keys: bytes) -> None:
         """Replace the list of quarantined records. It is not synced: without it, the next read finds them again."""
@@ -107,16 +133,11 @@ class Segment:
             files.write_all(descriptor, [memoryview(copy_keys)], 0)
 
 
-def get_copy_keys(locations: RecordArray) -> npt.NDArray[np.uint64]:
-    """Return what identifies each copy in the lists of its segment: a u32 number and a u32 payload offset."""
-    return np.column_stack([locations["number"], locations["offset"]]).view("<u8").ravel()
-
-
 def delete_segment_files(segments: Sequence[Segment]) -> None:
     """Durably delete `segments` of one directory. The lists go last, or a crash would undo their drops."""
     for segment in segments:
         segment.path.unlink(missing_ok=True)
-    files.sync_directory(segments[0].directory.path)
+    files.sync_directory(segments[0].path.parent)
     for segment in segments:
         segment.dropped_path.unlink(missing_ok=True)
         segment.quarantined_path.unlink(missing_ok=True)

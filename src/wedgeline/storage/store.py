@@ -11,19 +11,20 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
-from wedgeline.protocol.messages import Position
+from wedgeline.errors import ConfigurationError
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.tables import IndexArray, Mask, RecordArray
 from wedgeline.storage import files
 from wedgeline.storage.appender import Appender, Write
+from wedgeline.storage.binding import RegistryBinding
 from wedgeline.storage.catalog import Catalog, ChangeCallback
-from wedgeline.storage.directory import DataDirectory, Metadata, describe_problems
+from wedgeline.storage.directory import DataDirectory, describe_problems
 from wedgeline.storage.duplicates import resolve_duplicates
 from wedgeline.storage.reader import ReadPlan, RecordReader, ScanResult
 from wedgeline.storage.reclaimer import Reclaimer
 from wedgeline.storage.recovery import RecoveredPage, SegmentRecovery
 from wedgeline.storage.segment import DROPPED_SUFFIX, QUARANTINED_SUFFIX, SEGMENT_SUFFIX, Segment, parse_segment_name
+from wedgeline.storage.segment_files import SegmentFiles
 from wedgeline.storage.writer import BufferOwner, DoneCallback, EntryLocation, handle_write_error
 
 __all__ = ["EntryLocation", "ReadPlan", "ScanResult", "Space", "Store"]
@@ -43,10 +44,18 @@ class Store:
     `on_change(series, numbers, is_added)` reports each later change of the inventory, in order, except for
     `delete_collection`. While it runs, other changes wait: only `locate`, `describe` and the `get_*` methods may be
     called under a lock that it takes.
+
+    The store holds only the records of `binding.registry_id`. `segment_files` gives access to those of any registry.
     """
 
     def __init__(
-        self, directories: Sequence[Path], *, result_reserve: int, capacity: int | None, on_change: ChangeCallback
+        self,
+        directories: Sequence[Path],
+        *,
+        result_reserve: int,
+        capacity: int | None,
+        on_change: ChangeCallback,
+        cluster_id: str | None = None,
     ) -> None:
         self._catalog = Catalog(on_change)
         self._reader = RecordReader(self._catalog)
@@ -58,7 +67,8 @@ class Store:
                 resources.callback(self._directories[-1].close)
             if all(directory.is_missing for directory in self._directories):
                 raise ConfigurationError(describe_problems(self._directories))
-            self._load_metadata()
+            self.binding = RegistryBinding(self._directories, self._catalog, cluster_id)
+            self.segment_files = SegmentFiles(self._directories, self.binding)
             recovery = SegmentRecovery()
             self._catalog.load_segments(self._recover_segments(recovery))
             self._unrecovered_segments = [each for each in self._catalog.get_segments() if not each.is_recovered]
@@ -67,9 +77,6 @@ class Store:
                 if total_bytes > STARTUP_READ_SIZE:
                     break
             self.flush_changes()
-            added_directories = [each for each in self._get_responsive_directories() if not each.metadata.registry_id]
-            if self.registry_id is not None:
-                self._save_in_directories(added_directories, self.registry_id, self.seen_position)
             self._appender = Appender(self._directories, self._catalog, recovery.highest_sequence + 1)
             resources.callback(self.finish_appends)
             self._resources = resources.pop_all()
@@ -80,30 +87,10 @@ class Store:
     def _get_responsive_directories(self) -> list[DataDirectory]:
         return [directory for directory in self._directories if directory.accepts_writes]
 
-    def _load_metadata(self) -> None:
-        for directory in self._get_writable_directories():
-            try:
-                directory.load_metadata(any(map(parse_segment_name, os.listdir(directory.path))))
-            except (ConfigurationError, PermissionError) as error:
-                raise ConfigurationError(f"data directory {directory.path}: {error}") from None
-            except OSError as error:
-                directory.stop_writes(error)
-        for first, second in itertools.combinations(self._directories, 2):
-            prefix = f"data directories {first.path} and {second.path}"
-            if first.metadata.disk_id == second.metadata.disk_id:
-                raise ConfigurationError(f"{prefix} have the same disk id: one is a copy, so list only one of them")
-            if len({first.metadata.registry_id, second.metadata.registry_id} - {None}) > 1:
-                raise ConfigurationError(f"{prefix} belong to different registries: list those of one cluster only")
-        all_metadata = [directory.metadata for directory in self._directories]
-        self.registry_id: str | None = next((m.registry_id for m in all_metadata if m.registry_id is not None), None)
-        self.seen_position: Position = max((metadata.seen_position for metadata in all_metadata), default=Position())
-        self.retired_names = sorted({name for metadata in all_metadata for name in metadata.retired_names})
-        self.members = list({info.name: info for metadata in all_metadata for info in metadata.members}.values())
-        self.known_disks = max(all_metadata, key=lambda metadata: metadata.seen_position).known_disks
-
     def _recover_segments(self, recovery: SegmentRecovery) -> Iterator[tuple[Segment, list[RecoveredPage]]]:
         for directory in self._directories:
-            names = set() if directory.is_missing else self._prepare_directory(directory)
+            is_loaded = not directory.is_missing and self.binding.get_owner(directory) == self.binding.registry_id
+            names = self._prepare_directory(directory) if is_loaded else set()
             for collection_id, nonce in filter(None, map(parse_segment_name, names)):
                 segment = Segment(self._catalog.allocate_segment_id(), directory, collection_id, nonce)
                 pages, segment.file_size, segment.is_recovered = recovery.recover_segment(segment, names)
@@ -164,49 +151,6 @@ class Store:
     def corrupt_record_count(self) -> int:
         """Records that failed a read since the store was opened."""
         return self._catalog.corrupt_record_count
-
-    def save_registry_state(self, registry_id: str, position: Position) -> None:
-        """Raises StorageError unless the state is durable in every directory that is still healthy. Tries each."""
-        self._save_in_directories(self._get_responsive_directories(), registry_id, position)
-        self.registry_id = registry_id
-        self.seen_position = position
-
-    def _save_in_directories(self, directories: list[DataDirectory], registry_id: str, position: Position) -> None:
-        failure = None
-        for directory in directories:
-            save = partial(self._save_metadata, directory, registry_id, position)
-            if (error := directory.metadata_executor.run_task(save)) and directory.problem is None:
-                failure = error
-        if failure:
-            raise failure
-
-    def _save_metadata(self, directory: DataDirectory, registry_id: str, position: Position) -> StorageError | None:
-        metadata = Metadata(
-            directory.metadata.disk_id,
-            registry_id,
-            position,
-            self.retired_names,
-            self.members,
-            self.known_disks,
-        )
-        error = self._write_metadata(directory, metadata)
-        # After a reset, this list may be the only record of a disk that was added because `directory` is full.
-        if isinstance(error, DiskFullError) and metadata.known_disks != directory.metadata.known_disks:
-            return self._write_metadata(directory, metadata, uses_filler_space=True)
-        return error
-
-    def _write_metadata(
-        self, directory: DataDirectory, metadata: Metadata, uses_filler_space: bool = False
-    ) -> StorageError | None:
-        try:
-            if uses_filler_space:
-                directory.segment_executor.run_task(directory.truncate_filler_file)
-            directory.save_metadata(metadata)
-            if uses_filler_space:
-                directory.segment_executor.run_task(directory.allocate_filler_file)
-        except OSError as error:
-            return handle_write_error(self._catalog, directory, error)
-        return None
 
     def append(
         self,
@@ -269,8 +213,7 @@ class Store:
         yield from resolve_duplicates(self._catalog, self._reader)
 
     def _repeat_recovery(self, segment: Segment) -> None:
-        names = [path.name for path in (segment.dropped_path, segment.quarantined_path) if os.path.lexists(path)]
-        pages, file_size, is_complete = SegmentRecovery().recover_segment(segment, names)
+        pages, file_size, is_complete = SegmentRecovery().recover_segment(segment, segment.find_list_names())
         self._catalog.resize_segment(segment, file_size)
         added_page_count = sum(self._catalog.add_recovered_page(segment, page) for page in pages)
         segment.is_recovered = is_complete and added_page_count == len(pages)

@@ -3,14 +3,15 @@ import pytest
 from wedgeline.config import Role
 from wedgeline.errors import InvalidRequestError, StaleTokenError
 from wedgeline.protocol import control
-from wedgeline.protocol.permits import compute_write_permit
+from wedgeline.protocol.permits import is_write_permitted
 from wedgeline.protocol.records import ObjectPointer
 
 
 def request_permit(client, grant, payload):
     pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
     permit = client.wait_for_reply(control.PermitResult(grant.wedge_index, pointer)).permit
-    assert permit == compute_write_permit(b"key", pointer)
+    assert is_write_permitted(b"key", client.registry_id, pointer, permit)
+    assert not is_write_permitted(b"key", "another registry", pointer, permit)
 
 
 @pytest.fixture

@@ -50,7 +50,7 @@ def test_read_succeeds_with_a_membership_that_is_older_than_the_run():
 def test_read_from_silent_receivers_ends_at_its_timeout():
     timeouts = []
 
-    def run_exchange(_receiver, timeout, _exchange):
+    def run_exchange(_receiver, timeout, *_):
         timeouts.append(timeout)
         time.sleep(timeout)
         raise TimeoutError
@@ -70,7 +70,9 @@ class ModelReceivers:
         self.holders = [placement.get_preference_list(get_stripe_index(number))[:2] for number in range(len(payloads))]
         self.replies = []
         self.client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), lambda: membership)
-        self.client.connections.run_exchange = lambda receiver, _, exchange: exchange(ModelConnection(self, receiver))
+        self.client.connections.run_exchange = lambda receiver, _, exchange, _registry_id: exchange(
+            ModelConnection(self, receiver)
+        )
 
     def iter_records(self, stripe_size, **options):
         table = pack_rows(

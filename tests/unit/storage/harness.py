@@ -10,8 +10,9 @@ from concurrent.futures import Future
 from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
+from wedgeline.protocol.control import RegistryIdentity
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
-from wedgeline.protocol.tables import view_table
+from wedgeline.protocol.tables import view_stored_records, view_table
 from wedgeline.storage import files, layout
 from wedgeline.storage.index import LOCATION_DTYPE
 from wedgeline.storage.store import ReadPlan, Store
@@ -49,6 +50,22 @@ def create_failing_call(error_number):
     return fail_call
 
 
+def list_stored_records(store, registry_id):
+    """Return the copies that `registry_id` has in the collection of `FRAMES`."""
+    segments = store.segment_files.list_segments(registry_id, FRAMES.collection_id)
+    tables = [store.segment_files.list_records(registry_id, *segment)[0].tobytes() for segment in segments]
+    return view_stored_records(b"".join(tables))
+
+
+def read_stored_records(store, registry_id):
+    """Return the payloads of `list_stored_records` by number. That of a corrupt record is None."""
+    records = list_stored_records(store, registry_id)
+    payloads = store.segment_files.read_records(registry_id, FRAMES.collection_id, records)
+    return dict(
+        zip(records["number"].tolist(), [None if view is None else bytes(view) for view in payloads], strict=True)
+    )
+
+
 class SyncGate:
     """Blocks the first `call_count` calls of fdatasync until `release` is set."""
 
@@ -73,10 +90,16 @@ class SyncGate:
 class RecordingStore(Store):
     """`reported` is the inventory as a subscriber of `on_change` sees it."""
 
-    def __init__(self, *directories, result_reserve=0, capacity=None):
+    def __init__(self, *directories, result_reserve=0, capacity=None, cluster_id=None):
         for directory in directories:
             directory.mkdir(exist_ok=True)
-        super().__init__(directories, result_reserve=result_reserve, capacity=capacity, on_change=self._apply_change)
+        super().__init__(
+            directories,
+            result_reserve=result_reserve,
+            capacity=capacity,
+            on_change=self._apply_change,
+            cluster_id=cluster_id,
+        )
         self.directory = directories[0]
         self.reported = defaultdict(BitMap, self.get_inventory())
 
@@ -88,6 +111,10 @@ class RecordingStore(Store):
 
     def _apply_change(self, series, numbers, is_added):
         self.reported[series] = self.reported[series] | numbers if is_added else self.reported[series] - numbers
+
+    def bind_registry(self, registry_id, position):
+        self.binding.bind_registry(RegistryIdentity(registry_id))
+        self.binding.save_position(position)
 
     def submit_records(self, series, records, **options):
         payload = b"".join(records.values())

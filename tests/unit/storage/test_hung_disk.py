@@ -42,7 +42,7 @@ def test_other_disk_takes_writes_and_deletions_until_the_hung_one_responds(tmp_p
 
         monkeypatch.setattr(hung, "check_attached", block_until_released)
         try:
-            saving = executor.submit(store.save_registry_state, "registry", Position(1, 1))
+            saving = executor.submit(store.binding.save_position, Position(1, 1))
             flushing = executor.submit(store.flush_changes)
             wait_until(lambda: len(hung.write_watchdog._start_times) == 2)
             expire_operations(hung.write_watchdog)

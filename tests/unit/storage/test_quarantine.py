@@ -133,7 +133,7 @@ def test_unreadable_list_of_drops_neither_hides_nor_invents_records(store, monke
 
 @pytest.mark.parametrize("is_finalized", [False, True])
 def test_read_only_disk_serves_reads_and_refuses_writes(store, tmp_path, monkeypatch, is_finalized):
-    store.save_registry_state("registry", Position(1, 1))
+    store.bind_registry("registry", Position(1, 1))
     store.write_records(OBJECTS, RECORDS)
     if is_finalized:
         store.close()
@@ -141,8 +141,8 @@ def test_read_only_disk_serves_reads_and_refuses_writes(store, tmp_path, monkeyp
     with monkeypatch.context() as patch:
         refuse_writes(patch)
         with RecordingStore(path) as reopened:
-            assert (reopened.read_records(OBJECTS), reopened.registry_id) == (RECORDS, "registry")
-            reopened.save_registry_state("registry", Position(2, 1))
+            assert (reopened.read_records(OBJECTS), reopened.binding.registry_id) == (RECORDS, "registry")
+            reopened.binding.save_position(Position(2, 1))
             assert "Read-only" in reopened.get_space().problem
             assert reopened.lists_failed_disk
             with pytest.raises(StorageError, match="Read-only"):
@@ -183,7 +183,7 @@ def test_empty_mount_point_is_refused_while_its_disk_is_not_mounted(tmp_path, mo
     open_store(mount_point).close()
 
 
-@pytest.mark.parametrize("operation", ["append", "save_registry_state"])
+@pytest.mark.parametrize("operation", ["append", "bind_registry"])
 def test_nothing_is_written_to_the_mount_point_of_a_disk_that_vanishes(store, tmp_path, operation):
     store.directory.rename(tmp_path / "detached")
     store.directory.mkdir()
@@ -191,7 +191,7 @@ def test_nothing_is_written_to_the_mount_point_of_a_disk_that_vanishes(store, tm
         with pytest.raises(StorageError):
             store.write_records(FRAMES, {0: b"a"})
     else:
-        store.save_registry_state("registry", Position(1, 1))
+        store.bind_registry("registry", Position(1, 1))
     assert "unmounted or replaced" in store.get_space().problem
     store.close()
     assert not list(store.directory.iterdir())

@@ -186,10 +186,10 @@ if __name__ == "__main__":
 
 
 def test_metadata_larger_than_one_block_survives_one_corrupt_copy(tmp_path):
-    names = [f"receiver-{index}" for index in range(512)]
+    registry_ids = [f"registry{index}" for index in range(512)]
     with RecordingStore(tmp_path) as store:
         (directory,) = store._directories
-        directory.save_metadata(msgspec.structs.replace(directory.metadata, retired_names=names))
+        directory.save_metadata(msgspec.structs.replace(directory.metadata, earlier_registry_ids=registry_ids))
     flip_bit(tmp_path / "metadata", 100)
     with RecordingStore(tmp_path) as store:
-        assert (store.get_space().problem, store._directories[0].metadata.retired_names) == (None, names)
+        assert (store.get_space().problem, store._directories[0].metadata.earlier_registry_ids) == (None, registry_ids)

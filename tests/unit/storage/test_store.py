@@ -165,7 +165,7 @@ def test_close_completes_pending_appends_and_refuses_later_ones(store):
 def test_other_threads_may_use_the_store_after_its_last_append(store):
     store.write_records(FRAMES, {0: b"a", 1: b"b"})
     store.finish_appends()
-    store.save_registry_state("registry", store.seen_position)
+    store.bind_registry("registry", Position(1, 1))
     store.drop_records(FRAMES, BitMap([0]), store.disk_ids)
     assert store.get_space().problem is None
     assert store.read_records(FRAMES) == {1: b"b"}
@@ -223,15 +223,16 @@ def test_second_process_cannot_open_directory(store):
 
 def test_registry_state_extends_to_new_directory_and_conflicts_are_refused(tmp_path):
     with RecordingStore(tmp_path / "a") as store:
-        assert (store.registry_id, store.seen_position) == (None, Position())
-        store.save_registry_state("first", Position(2, 5))
+        assert (store.binding.registry_id, store.binding.seen_position) == (None, Position())
+        store.bind_registry("first", Position(2, 5))
     with RecordingStore(tmp_path / "a", tmp_path / "b") as store:
         assert len(set(store.disk_ids)) == 2
     with RecordingStore(tmp_path / "b") as store:
-        assert (store.registry_id, store.seen_position) == ("first", Position(2, 5))
-        store.save_registry_state("second", Position(1, 1))
+        assert (store.binding.registry_id, store.binding.seen_position) == ("first", Position(2, 5))
+    with RecordingStore(tmp_path / "c") as store:
+        store.bind_registry("second", Position(1, 1))
     with pytest.raises(ConfigurationError, match="different registries"):
-        RecordingStore(tmp_path / "a", tmp_path / "b")
+        RecordingStore(tmp_path / "a", tmp_path / "c")
     with pytest.raises(ConfigurationError, match="same disk id"):
         RecordingStore(tmp_path / "a", shutil.copytree(tmp_path / "a", tmp_path / "copy"))
 
@@ -251,25 +252,37 @@ def simulate_full_disk(monkeypatch, directory):
 
 def test_full_directory_does_not_keep_the_registry_state_from_the_others(tmp_path, monkeypatch):
     with RecordingStore(tmp_path / "full", tmp_path / "free") as store:
-        store.save_registry_state("registry", Position(1, 1))
+        store.bind_registry("registry", Position(1, 1))
         simulate_full_disk(monkeypatch, tmp_path / "full")
-        with pytest.raises(DiskFullError):
-            store.save_registry_state("registry", Position(9, 1))
+        monkeypatch.setattr(store._directories[0], "truncate_filler_file", lambda: None)
+        store.binding.save_position(Position(9, 1))
+        assert store._directories[0].metadata.seen_position == Position(1, 1)
     with RecordingStore(tmp_path / "free") as store:
-        assert store.seen_position == Position(9, 1)
+        assert store.binding.seen_position == Position(9, 1)
+
+
+def test_position_of_a_deletion_is_durable_on_a_full_disk_or_else_refused(store, tmp_path, monkeypatch):
+    store.bind_registry("registry", Position(1, 1))
+    simulate_full_disk(monkeypatch, store.directory)
+    store.binding.sync_position(Position(1, 2))
+    with RecordingStore(store.copy_open_directory(tmp_path / "copy")) as reopened:
+        assert reopened.binding.seen_position == Position(1, 2)
+    monkeypatch.setattr(store._directories[0], "truncate_filler_file", lambda: None)
+    with pytest.raises(DiskFullError):
+        store.binding.sync_position(Position(1, 3))
 
 
 def test_full_directory_permits_an_added_one_and_stores_its_id(tmp_path, monkeypatch):
     with RecordingStore(tmp_path / "full") as store:
-        store.save_registry_state("registry", Position(1, 1))
+        store.bind_registry("registry", Position(1, 1))
     simulate_full_disk(monkeypatch, tmp_path / "full")
     with RecordingStore(tmp_path / "full", tmp_path / "added") as store:
-        store.known_disks = expected_disks = KnownDisks(store.mount_points)
-        store.save_registry_state("registry", Position(1, 2))
+        store.binding.known_disks = expected_disks = KnownDisks(store.mount_points)
+        store.binding.save_position(Position(1, 2))
         assert (tmp_path / "full" / FILLER_FILE_NAME).stat().st_size == FILLER_FILE_SIZE
     for name in ("full", "added"):
         with RecordingStore(tmp_path / name) as store:
-            assert (store.registry_id, store.known_disks) == ("registry", expected_disks)
+            assert (store.binding.registry_id, store.binding.known_disks) == ("registry", expected_disks)
 
 
 def test_delete_during_append_and_scan_leaves_nothing(store, monkeypatch):

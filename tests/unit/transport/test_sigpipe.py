@@ -11,7 +11,7 @@ from wedgeline.transport.connection import Connection
 
 signal.signal(signal.SIGPIPE, signal.SIG_DFL)
 ours, theirs = socket.socketpair()
-Connection.open = lambda *_: Connection(ours)
+data_channel.open_data_connection = lambda *_: Connection(ours)
 outcomes = queue.SimpleQueue()
 
 class Batch:
@@ -21,7 +21,7 @@ class Batch:
 
     on_dequeued = outcomes.put
 
-data_channel.WriteStream(ReceiverInfo("a", "", 1, "a"), None, False, print, str).send(Batch())
+data_channel.WriteStream(ReceiverInfo("a", "", 1, "a"), None, "registry", False, print, str).send(Batch())
 print(outcomes.get(), flush=True)
 os._exit(0)
 """

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Series, count_overlaps
@@ -123,6 +124,11 @@ class Receiver:
     def has_absent_disk(self) -> bool:
         """Whether a known disk is unmounted or has failed, and has been neither replaced nor abandoned."""
         return not self.known_disks.keys() <= self.abandoned_disk_ids | self.present_disk_ids
+
+    @property
+    def has_unexamined_disk(self) -> bool:
+        """Whether a disk that has been absent since the reset may hold records of an earlier registry."""
+        return UNKNOWN_DISK_ID in self.known_disks
 
     @property
     def has_listed_all_disks(self) -> bool:

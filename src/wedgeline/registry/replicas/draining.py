@@ -10,6 +10,8 @@ Retiring a receiver gives up its copies. Where repair makes no new copy, because
 others are read from disk first, as before a `Drop`. A known disk that is absent, as after a failed mount, may hold any
 record, so its receiver is retired only when every record has two copies elsewhere.
 An unreadable segment counts alike for the records of its collection.
+
+No repair copies the records of an earlier registry, so no drain completes until `cluster purge` has removed them.
 """
 
 from collections.abc import Collection, Iterator
@@ -139,6 +141,8 @@ class Drainer:
         return numbers
 
     def is_drained(self, receiver: Receiver) -> bool:
+        if self._may_give_up_earlier_records(receiver):
+            return False
         if receiver.disk_ids is None:
             return True
         refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
@@ -149,6 +153,20 @@ class Drainer:
             return False
         has_unlisted_records = receiver.has_absent_disk or receiver.unreadable_collection_ids
         return not has_unlisted_records or self._is_everything_replicated(receiver)
+
+    def _may_give_up_earlier_records(self, receiver: Receiver) -> bool:
+        """Return whether records of an earlier registry remain in the cluster, or may remain unseen on `receiver`."""
+        if not self._state.head.generation:
+            return False
+        return (
+            receiver.health is None
+            or receiver.has_unexamined_disk
+            or any(
+                other.health and other.health.earlier_registry_bytes
+                for other in self._locations.receivers.values()
+                if not other.is_retired
+            )
+        )
 
     def _is_everything_replicated(self, receiver: Receiver) -> bool:
         """Count the copies anew, because the assessments may lag. Records since the drain's start are not on it."""

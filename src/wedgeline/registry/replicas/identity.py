@@ -9,13 +9,16 @@ Rules:
   mounts of several hosts then never passes for several replacements.
 - A known disk id on a file system above its known mount point counts as a new disk: the files may have been copied to
   a drive that is not mounted yet. Once that copy is accepted, the id counts as a new disk at the old mount point.
+- A registry that a reset has started inherits the known disks from the list that each receiver has stored. Unless the
+  present disks are exactly those, only the operator's word admits a new one: it may be the empty mount point of a disk
+  with records of the earlier registry.
 """
 
 import itertools
 from collections.abc import Collection
 
 from wedgeline.protocol import control
-from wedgeline.protocol.known_disks import find_copied_disk_ids, is_below
+from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID, find_copied_disk_ids, is_below, select_needed_disks
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.registry.model.inventory import Receiver
 
@@ -37,6 +40,22 @@ def needs_disk_review(receiver: Receiver, disks: dict[str, str]) -> bool:
     return not is_known or receiver.disk_refusal is not None or not receiver.abandoned_disk_ids.isdisjoint(disks)
 
 
+def inherit_disks(receiver: Receiver, stored: control.KnownDisks, disks: dict[str, str]) -> None:
+    """After a reset, take the known disks from the receiver's `stored` list, until its present `disks` match them.
+
+    An inherited disk holds no record of this registry, so it is abandoned for as long as it is absent.
+    """
+    if receiver.known_disks and not receiver.has_unexamined_disk:
+        return
+    needed_ids = select_needed_disks(stored).keys() | receiver.known_disks.keys() - {UNKNOWN_DISK_ID}
+    known_disks = stored.mount_points | receiver.known_disks | {UNKNOWN_DISK_ID: ""}
+    present_ids = disks.keys() - find_copied_disk_ids(known_disks, disks)
+    if needed_ids and needed_ids <= present_ids and disks.keys() <= known_disks.keys():
+        del known_disks[UNKNOWN_DISK_ID]
+    receiver.abandoned_disk_ids |= known_disks.keys() - receiver.known_disks.keys()
+    receiver.known_disks = known_disks
+
+
 def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collection[Receiver]) -> None:
     """Add `disks`, the mount points by disk id, to the known disks of `receiver`, or set its `disk_refusal`."""
     receiver.copied_disk_ids = find_copied_disk_ids(receiver.known_disks, disks) | {
@@ -52,6 +71,13 @@ def review_disks(receiver: Receiver, disks: dict[str, str], receivers: Collectio
     receiver.disk_refusal = None
     if not new_mount_points or not absent_mount_points:
         receiver.known_disks = receiver.known_disks | disks
+    elif receiver.has_unexamined_disk:
+        name, receiver.refused_disks = receiver.info.name, new_disks
+        receiver.disk_refusal = (
+            f"{name} has a new data directory after a reset of the registry, which may be the empty mount point of a "
+            f"disk with earlier records: mount that disk and restart {name}, or, if the disk is new, run "
+            f"`wedgeline receiver accept-disks {name}`"
+        )
     elif reason := _describe_doubt(receiver, new_mount_points, absent_mount_points, receivers):
         name, receiver.refused_disks = receiver.info.name, new_disks
         receiver.disk_refusal = (

@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Membership, ReceiverState
 from wedgeline.protocol.records import RecordSet, Series
@@ -22,6 +23,7 @@ from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCa
 from wedgeline.registry.replicas.identity import (
     accept_refused_disks,
     choose_failure_domain,
+    inherit_disks,
     needs_disk_review,
     review_disks,
 )
@@ -54,7 +56,7 @@ class Receivers:
 
     def restore_membership(self, record: MembershipRecord) -> None:
         state = self._state
-        state.membership = Membership(record.version, [info for info, _ in record.receivers])
+        state.membership = Membership(record.version, [info for info, _ in record.receivers], state.head.registry_id)
         for info, disk_ids in record.receivers:
             liveness = Liveness.DOWN if disk_ids is None else Liveness.AWAITED
             receiver = Receiver(info, disk_ids, liveness=liveness, drain_position=state.head.position)
@@ -235,6 +237,8 @@ class Receivers:
                 self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
+        if self._state.head.generation:
+            inherit_disks(receiver, request.known_disks, disks)
         review_disks(receiver, disks, receivers.values())
         if is_changed or previous_disks != (
             receiver.known_disks,
@@ -251,7 +255,8 @@ class Receivers:
             raise PreconditionError(f"{request.name} is down; start it on its new disks first")
         if receiver.disk_refusal:
             accept_refused_disks(receiver)
-        if receiver.disk_refusal or receiver.has_absent_disk:
+        if receiver.disk_refusal or receiver.has_absent_disk or receiver.has_unexamined_disk:
+            receiver.known_disks.pop(UNKNOWN_DISK_ID, None)
             receiver.abandon_absent_disks()
             receiver.disk_refusal = None
             self._locations.mark_receiver_dirty(receiver)

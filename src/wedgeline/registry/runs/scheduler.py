@@ -253,7 +253,8 @@ class Scheduler:
                 raise StaleTokenError(f"token {pointer.object_id} belongs to the lease of another client")
             lease.terms = lease.wedge.lease = msgspec.structs.replace(lease.terms, result=pointer)
             self._state.batches.put_record(lease.wedge)
-        return control.WritePermit(compute_write_permit(self._state.settings.admin_key, pointer))
+        admin_key, registry_id = self._state.settings.admin_key, self._state.head.registry_id
+        return control.WritePermit(compute_write_permit(admin_key, registry_id, pointer))
 
     def _find_lease_for_result(self, wedge_index: int, pointer: ObjectPointer) -> Lease | None:
         """Return None if `pointer` is the accepted result. Raise unless that or an open lease allows it."""

@@ -116,6 +116,7 @@ class Overview:
             write_bytes_per_second=receiver.write_rate.get_rate(self._state.clock.monotonic),
             unreadable_frame_count=self._reconciler.drainer.count_unreadable_frames(receiver) if is_draining else 0,
             remaining_record_count=self._reconciler.drainer.count_remaining_records(receiver) if is_draining else 0,
+            has_unexamined_disk=receiver.has_unexamined_disk,
         )
 
     def _describe_runs(self) -> list[RunStatus]:
