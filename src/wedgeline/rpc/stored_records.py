@@ -25,7 +25,7 @@ _Reply = TypeVar("_Reply")
 
 
 class RecordListing(NamedTuple):
-    records: RecordArray  # Segment by segment, and in file order within each.
+    records: RecordArray  # Those of one segment, in file order.
     problems: list[str]  # Read errors that may hide further records.
 
 
@@ -45,14 +45,11 @@ class StoredRecordClient:
     def list_collections(self, receiver: Endpoint, registry_id: str) -> list[int]:
         return sorted({collection_id for collection_id, _ in self._list_segments(receiver, registry_id)})
 
-    def list_records(self, receiver: Endpoint, registry_id: str, collection_id: int) -> RecordListing:
-        """Return every copy that has been neither dropped nor purged, with the quarantined ones."""
-        replies = [
-            self._call_receiver(receiver, data.ListStoredRecords(registry_id, *segment), data.StoredRecords)
-            for segment in self._list_segments(receiver, registry_id, collection_id)
-        ]
-        records = view_stored_records(b"".join(reply.table for reply in replies))
-        return RecordListing(records, [problem for reply in replies for problem in reply.problems])
+    def iter_listings(self, receiver: Endpoint, registry_id: str, collection_id: int) -> Iterator[RecordListing]:
+        """Yield, for each segment, the copies that have been neither dropped nor purged, with the quarantined ones."""
+        for segment in self._list_segments(receiver, registry_id, collection_id):
+            reply = self._call_receiver(receiver, data.ListStoredRecords(registry_id, *segment), data.StoredRecords)
+            yield RecordListing(view_stored_records(reply.table), reply.problems)
 
     def read_records(
         self, receiver: Endpoint, registry_id: str, collection_id: int, records: RecordArray
