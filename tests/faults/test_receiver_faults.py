@@ -12,6 +12,7 @@ import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.placement import pin_placement
 from wedgeline.client.verification import verify_run
+from wedgeline.protocol import control
 
 FRAME_SIZE = 600_000  # One frame per stripe.
 QUICK_REPAIR = {"repair_delay": "500ms"}
@@ -105,10 +106,14 @@ def test_nothing_is_acknowledged_with_one_receiver(cluster):
 def test_two_receivers_in_one_failure_domain_are_one_copy(create_cluster):
     cluster = create_cluster(receiver_count=2, receiver_settings={"failure_domain": "one-host"})
     with wedgeline.connect(cluster.config_path) as client:
+        for attachments in ({}, {"mask": b"1"}):
+            with pytest.raises(wedgeline.UnavailableError, match="two failure domains"):
+                client.create_run("run", processor="run", attachments=attachments, timeout=2)
+        assert not client.list_runs()
+        run_id = client.registry.call(control.ReserveRun("run", 0), control.RunReservation).run_id
+        client.registry.call(control.CreateRun(run_id, "run", "run", 100, b"{}", {}), control.RunInfo)  # No object.
         with pytest.raises(wedgeline.UnsavedFramesError, match="different failure domains"):
-            send_frames(client.create_run("run", processor="run"), [0], timeout=1)
-        with pytest.raises(wedgeline.UnavailableError, match="two failure domains"):
-            client.create_run("attached", processor="run", attachments={"mask": b"1"}, timeout=2)
+            send_frames(client.get_run("run"), [0], timeout=1)
 
 
 @pytest.mark.parametrize("disk", ["absent", "empty", "old"])

@@ -1,4 +1,8 @@
-"""Creates a run: checks its parameters, stores its attachments under reserved ids, and only then makes it visible."""
+"""Creates a run: checks its parameters, stores its attachments and its descriptor, and only then makes it visible.
+
+No sender can open a run before it is visible, so no frame is acknowledged before the descriptor is durable. The
+descriptor is stored after the attachments, so an attachment that a stored descriptor names was durable too.
+"""
 
 import json
 import time
@@ -10,8 +14,9 @@ import msgspec
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError
+from wedgeline.formats.run_descriptor import RunDescriptor, encode_descriptor
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.codec import convert_number
+from wedgeline.protocol.codec import convert_number, encode_value
 from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_range
 from wedgeline.protocol.payloads import get_byte_view
@@ -110,13 +115,12 @@ def _validate_attachments(attachments: Mapping[str, Payload]) -> dict[str, memor
     return views
 
 
-def _find_start_attachment_index(attachment_names: list[str], metadata_json: bytes) -> int | None:
-    """Return None for a continuation: a restore loses `first_image_id`, without which angles and times are wrong."""
-    if START_ATTACHMENT not in attachment_names:
-        return None
-    from wedgeline.formats.continuation import get_first_image_id  # Imports NumPy, which opaque frames do not need.
-
-    return None if get_first_image_id(metadata_json) else attachment_names.index(START_ATTACHMENT)
+def _convert_fields(request: control.CreateRun) -> control.CreateRun:
+    """Return `request` as the registry will decode it, for instance with `int` in place of a NumPy integer."""
+    try:
+        return msgspec.msgpack.decode(encode_value(request), type=control.CreateRun)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"a parameter of run {request.name} is invalid: {error}") from None
 
 
 def register_run(
@@ -126,21 +130,15 @@ def register_run(
     attachments: Mapping[str, Payload],
     timeout: float | None,
     stages: Sequence[StageRequest] = (),
+    source: control.RunInfo | None = None,
 ) -> control.RunInfo:
-    """Fill in `run_id`, `attachments` and `stages` of `request`, and send it.
+    """Fill in the ids and the stored objects of `request`, and send it. The new run shares the frames of `source`.
 
     The registry deletes a reservation that stays unused, as it does in a long outage. A new one is made then.
     """
 
-    def reserve_run(name: str, payloads: Mapping[str, Payload], has_stages: bool = False) -> control.RunReservation:
-        reservation = control.ReserveRun(
-            name,
-            len(payloads),
-            has_stages,
-            reserves_frame_set_id=bool(payloads),
-            start_attachment_index=_find_start_attachment_index(list(payloads), request.metadata_json),
-        )
-        return registry.call(reservation, control.RunReservation, timeout)
+    def reserve_run(name: str, payloads: Mapping[str, Payload], stores_frames: bool) -> control.RunReservation:
+        return registry.call(control.ReserveRun(name, len(payloads), stores_frames), control.RunReservation, timeout)
 
     def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
         return {
@@ -149,29 +147,43 @@ def register_run(
         }
 
     def store_stage(stage: StageRequest) -> control.NewStage:
-        ids = reserve_run(stage.request.name, stage.attachments)
+        ids = reserve_run(stage.request.name, stage.attachments, stores_frames=False)
         pointers = store_attachments(ids, stage.attachments)
         assert stage.request.processor is not None
         return control.NewStage(ids.run_id, stage.name, stage.request.processor, stage.request.metadata_json, pointers)
 
-    attachments = _validate_attachments(attachments)
+    def store_descriptor(ids: control.RunReservation, info: control.RunInfo) -> ObjectPointer:
+        payload = encode_descriptor(RunDescriptor.create(ids.registry_id, info, ids.creation_time))
+        return records.write_object(info.run_id, 0, payload, info.primaries, timeout or DEFAULT_TIMEOUT)
+
+    def store_objects(ids: control.RunReservation) -> control.CreateRun:
+        creation = msgspec.structs.replace(
+            request,
+            run_id=ids.run_id,
+            attachments=store_attachments(ids, views),
+            stages=list(map(store_stage, stages)),
+            reserved_frame_set_id=ids.frame_set_id,
+            creation_time=ids.creation_time,
+        )
+        frame_set_id = source.frame_set_id if source else ids.frame_set_id
+        assert frame_set_id is not None
+        infos = _convert_fields(creation).describe_runs(frame_set_id, ids.primaries, source)
+        return msgspec.structs.replace(creation, descriptors=[store_descriptor(ids, info) for info in reversed(infos)])
+
+    views = _validate_attachments(attachments)
+    if source:
+        request = msgspec.structs.replace(request, source_run_id=source.run_id)
     start_time = time.monotonic()
     while time.monotonic() - start_time <= max(convert_timeout(timeout), DEFAULT_TIMEOUT):
-        reservation = reserve_run(request.name, attachments, bool(stages))
+        reservation = reserve_run(request.name, views, stores_frames=source is None)
         try:
-            request = msgspec.structs.replace(
-                request,
-                run_id=reservation.run_id,
-                attachments=store_attachments(reservation, attachments),
-                stages=list(map(store_stage, stages)),
-                reserved_frame_set_id=reservation.frame_set_id,
-            )
-            return registry.call(request, control.RunInfo, timeout)
+            return registry.call(store_objects(reservation), control.RunInfo, timeout)
         except RunNotFoundError:
-            if request.source_run_id is not None:  # This raises the error again if it concerns the source run.
-                registry.call(control.GetRun(request.source_run_id), control.RunInfo, timeout)
+            if source:  # This raises the error again if it concerns the source run.
+                registry.call(control.GetRun(source.run_id), control.RunInfo, timeout)
     raise UnavailableError(
-        f"could not store the attachments of run {request.name} in two failure domains within {timeout:g} s"
+        f"could not store the descriptor and the attachments of run {request.name} in two failure domains "
+        f"within {timeout:g} s"
     )
 
 

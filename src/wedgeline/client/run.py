@@ -169,8 +169,8 @@ class Run(RunReader):
         request = build_run_request(
             name, processor or self.processor, wedge_size, metadata, self.info.expected_frame_count
         )
-        request = msgspec.structs.replace(request, source_run_id=self.info.run_id, non_hit_frames=non_hits)
-        info = register_run(self.registry, self._records, request, attachments, timeout)
+        request = msgspec.structs.replace(request, non_hit_frames=non_hits)
+        info = register_run(self.registry, self._records, request, attachments, timeout, source=self.info)
         return Run(self.registry, self._records, info)
 
     def set_priority(self, priority: int, timeout: float = DEFAULT_TIMEOUT) -> None:

@@ -64,7 +64,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             creation_time=creation_time,
             processor=info.processor,
             wedge_size=info.wedge_size,
-            metadata=msgspec.json.decode(info.metadata_json or b"{}"),
+            metadata=_decode_metadata(info.metadata_json),
             attachments={
                 name: AttachmentEntry(pointer.object_id, pointer.size, pointer.checksum[::-1].hex())
                 for name, pointer in info.attachments.items()
@@ -108,6 +108,14 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             validate_name("run name", self.original_run.name)
         for name in self.attachments:
             validate_name("attachment name", name)
+
+
+def _decode_metadata(metadata_json: bytes) -> dict[str, Any]:
+    """The registry stores any bytes, such as JSON that is nested too deeply for a decoder. Those are kept as text."""
+    try:
+        return msgspec.json.decode(metadata_json or b"{}", type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return {"undecodable_metadata": metadata_json.decode(errors="backslashreplace")}
 
 
 class _Versioned(msgspec.Struct):

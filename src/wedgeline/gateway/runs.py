@@ -18,7 +18,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
 
-import msgspec
 from pyroaring import AbstractBitMap
 
 from wedgeline.client.client import Client
@@ -204,9 +203,8 @@ class SeriesRuns:
         client, metadata = self._client, run.metadata | _describe_start(start)
         processor = None if is_store_only(metadata) else run.processor or self._settings.processor
         request = build_run_request(name, processor, run.wedge_size, metadata, run.info.expected_frame_count)
-        request = msgspec.structs.replace(request, source_run_id=run.info.run_id)
         attachments = {**run.attachments, START_ATTACHMENT: payload}
-        info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT)
+        info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT, source=run.info)
         return Run(client.registry, client.records, info)
 
     def _confirm_frame_counts(self) -> None:

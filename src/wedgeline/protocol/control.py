@@ -132,18 +132,16 @@ class ReserveRun(Message, frozen=True):
 
     name: str
     attachment_count: Count
-    has_stages: bool = False
-    reserves_frame_set_id: bool = (
-        False  # Its id then follows the attachments', which shows a restored registry their run.
-    )
-    start_attachment_index: Count | None = None  # It gets the run id, which shows a restored registry its name.
+    reserves_frame_set_id: bool = False  # True for a run that stores frames of its own.
 
 
 class RunReservation(Message, frozen=True):
     run_id: int
     object_ids: list[int]
     primaries: list[str]
-    frame_set_id: int | None = None  # Also with `has_stages`: the id of a stage must be above that of its frame set.
+    frame_set_id: int | None  # The id of a stage must be above that of its frame set, so stages are reserved later.
+    registry_id: str  # This and the next are for the run's descriptor.
+    creation_time: float
 
 
 def format_stage_run_name(parent_name: str, stage_name: str) -> str:
@@ -161,7 +159,7 @@ class NewStage(msgspec.Struct, frozen=True):
 
 
 class CreateRun(Message, frozen=True):
-    """Reply: `RunInfo`. The attachments are already stored on two receivers, in the collection `run_id`.
+    """Reply: `RunInfo`. The attachments and descriptors are already stored on two receivers, under each run's id.
 
     With `source_run_id`, the run shares that run's frame set, primaries, frame count, `on_gap` and `group_by`.
     """
@@ -178,7 +176,43 @@ class CreateRun(Message, frozen=True):
     non_hit_frames: bytes | None = None  # Roaring bitmap of frames of the source run, which the new run excludes.
     group_by: str | None = None
     stages: list[NewStage] = []  # Created in the same transaction. Not with `source_run_id`.
-    reserved_frame_set_id: Identifier | None = None  # From the reservation of a run with `stages` or `attachments`.
+    reserved_frame_set_id: Identifier | None = None  # This and the next are from the reservation.
+    creation_time: float | None = None
+    descriptors: list[ObjectPointer] = []  # Of the run and its stages.
+
+    def describe_runs(self, frame_set_id: int, primaries: list[str], source: RunInfo | None) -> list[RunInfo]:
+        """Return the run that this request creates, followed by its stages. `source` is the run `source_run_id`."""
+        info = RunInfo(
+            self.run_id,
+            frame_set_id,
+            self.name,
+            self.processor,
+            self.wedge_size,
+            primaries,
+            self.metadata_json,
+            self.attachments,
+            self.expected_frame_count,
+            original_run=(source.file_run_name, source.file_wedge_size) if source else None,
+            on_gap=(source or self).on_gap,
+            group_by=(source or self).group_by,
+            stage_names=[stage.name for stage in self.stages],
+            source_run_id=self.source_run_id,
+        )
+        stages = [
+            msgspec.structs.replace(
+                info,
+                run_id=stage.run_id,
+                name=format_stage_run_name(self.name, stage.name),
+                processor=stage.processor,
+                metadata_json=stage.metadata_json,
+                attachments=stage.attachments,
+                original_run=(self.name, self.wedge_size),
+                parent_run_id=self.run_id,
+                stage_names=[],
+            )
+            for stage in self.stages
+        ]
+        return [info, *stages]
 
 
 class GetRun(Message, frozen=True):

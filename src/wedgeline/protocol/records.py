@@ -10,7 +10,10 @@ Frames and objects (results, attachments, packed runs) are all records. A record
 
 The registry draws every id (run, frame set, session, token, object) from one sequence, `epoch << 32 | counter`,
 with epochs from 1. A frame's origin is therefore at least 2**32, and an object's origin is below that.
-A result's object id is the token of its lease. Only a run's `START_ATTACHMENT` can have the run id as its object id.
+A result's object id is the token of its lease.
+
+No id has the epoch 0, so the origin `DESCRIPTOR_ORIGIN` marks a run's descriptor. Its number is 0 if the creator of the
+run has stored it, and otherwise the epoch of the coordinator that has.
 
 Because an address fixes the content, a bitmap of numbers per (collection_id, origin) is an exact inventory.
 """
@@ -28,6 +31,7 @@ from wedgeline.errors import ProtocolError
 
 START_ATTACHMENT = "start.cbor"
 ID_COUNTER_BITS = 32
+DESCRIPTOR_ORIGIN = 0
 EPOCH_MARGIN = 1000  # A recovery skips these epochs: far more takeovers than every surviving node can have missed.
 
 Identifier = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]

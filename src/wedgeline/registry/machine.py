@@ -22,7 +22,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position, format_call_key
-from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
+from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer, Series, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
@@ -42,6 +42,7 @@ from wedgeline.registry.retention.deletion import Deleter
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import LastCopyGuard
 from wedgeline.registry.retention.policy import Retention
+from wedgeline.registry.runs.descriptors import DescriptorWriter
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.finishing import Finisher
 from wedgeline.registry.runs.requests import RunRequests
@@ -100,6 +101,7 @@ class StateMachine:
         self.sessions = sessions = Sessions(state)
         self._sealer = Sealer(state, sessions)
         self._packer = Packer(state)
+        self._descriptors = DescriptorWriter(state)
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
         self._receivers = Receivers(state, sessions, self._sealer, self.reconciler, store_status.timer_failures)
         self.excluder = Excluder(state, scheduler, sessions)
@@ -138,6 +140,7 @@ class StateMachine:
             "the abandonment of absent disks": AbsentDisks(state, sessions).abandon_unneeded_disks,
             "the finishing of runs": self._finisher.apply_pending_finishes,
             "packing": self._packer.start_jobs,
+            "the storing of run descriptors": self._descriptors.start_writes,
             "the search for lost results": state.lost_results.advance_searches,
             "the sampling of status": self._observer.sample_state,
         }
@@ -354,7 +357,8 @@ class StateMachine:
         self._run_notified_calls()
 
     def finish_part_write(self, pointer: ObjectPointer, is_stored: bool) -> None:
-        self._packer.finish_write(pointer, is_stored)
+        writer = self._descriptors if pointer.series.origin == DESCRIPTOR_ORIGIN else self._packer
+        writer.finish_write(pointer, is_stored)
 
     def restart_timers(self) -> None:
         """Give every lease, session and receiver a full term, because the registry could not be reached."""

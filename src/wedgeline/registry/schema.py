@@ -331,6 +331,8 @@ class RunRecord(Record):
     is_paused: bool = False
     run_files_digest: bytes | None = None
     source_run_id: int | None = None  # The run that it reprocesses.
+    descriptor: ObjectPointer | None = None
+    needs_descriptor: bool = True  # Until the coordinator has stored one, for a run of version 0.3.3 or earlier.
 
 
 class ExclusionRecord(Record):

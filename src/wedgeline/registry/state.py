@@ -71,6 +71,7 @@ class State:
         self.runs: dict[int, Run] = {}
         self.runs_by_name: dict[str, Run] = {}
         self._undrained_runs: dict[str | None, dict[int, Run]] = {}  # By processor. May still hold drained ones.
+        self.undescribed_run_ids: set[int] = set()  # Runs whose descriptor the coordinator has yet to store.
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
@@ -116,6 +117,10 @@ class State:
         frame_set.run_ids.append(run.run_id)
         run.idle_start_time = self.clock.service
         self.locations.require_metadata(run.info.attachments.values(), self.batches.position)
+        if record.descriptor:
+            self.locations.require_metadata([record.descriptor], self.batches.position)
+        if record.needs_descriptor:
+            self.undescribed_run_ids.add(run.run_id)
         if frame_set.saved:
             run.discover_wedges(0, frame_set.saved.max())
         self.notify_run_waiters(run)
@@ -143,6 +148,7 @@ class State:
         del self.runs[run.run_id], self.runs_by_name[run.info.name]
         self._undrained_runs.get(run.info.processor, {}).pop(run.run_id, None)
         run.frame_set.run_ids.remove(run.run_id)
+        self.undescribed_run_ids.discard(run.run_id)
         self.changed_run_ids.discard(run.run_id)
         self.changed_run_ids.update(run.frame_set.run_ids)
 

@@ -136,7 +136,7 @@ class ModelClient:
 
     def format_staged_run(self, name="run", stage_names=("index",), wedge_size=10, **fields):
         """Each stage has the processor of its own name."""
-        ids = self.call(control.ReserveRun(name, 0, has_stages=True))
+        ids = self.call(control.ReserveRun(name, 0, reserves_frame_set_id=True))
         stages = [
             control.NewStage(self.call(control.ReserveRun("stage", 0)).run_id, stage_name, stage_name, b"{}", {})
             for stage_name in stage_names

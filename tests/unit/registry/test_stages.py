@@ -130,7 +130,6 @@ def test_taken_name_of_a_stage_creates_nothing(admin):
         ([f"s{index}" for index in range(limits.MAX_STAGE_COUNT + 1)], {}, "number of stages"),
         (["a"], {"processor": None}, "needs a processor"),
         (["a"], {"reserved_frame_set_id": None}, "not reserved"),
-        ([], {}, "not reserved"),
     ],
 )
 def test_invalid_stages_create_nothing(admin, stage_names, fields, message):

@@ -31,13 +31,13 @@ class RunRequests:
     def reserve_run(self, _: PendingCall, request: control.ReserveRun) -> control.Reply:
         self._validate_new_name(request.name)
         limits.validate_range("attachment count", request.attachment_count, 0, limits.MAX_ATTACHMENT_COUNT)
-        run_id = self._state.allocate_id()
-        object_ids = [
-            run_id if index == request.start_attachment_index else self._state.allocate_id()
-            for index in range(request.attachment_count)
-        ]
-        frame_set_id = self._state.allocate_id() if request.has_stages or request.reserves_frame_set_id else None
-        return control.RunReservation(run_id, object_ids, self._state.list_active_receivers(), frame_set_id)
+        state = self._state
+        run_id = state.allocate_id()
+        object_ids = [state.allocate_id() for _ in range(request.attachment_count)]
+        frame_set_id = state.allocate_id() if request.reserves_frame_set_id else None
+        return control.RunReservation(
+            run_id, object_ids, state.list_active_receivers(), frame_set_id, state.head.registry_id, state.clock.wall
+        )
 
     def create_run(self, _: PendingCall, request: control.CreateRun) -> control.Reply:
         state = self._state
@@ -50,56 +50,33 @@ class RunRequests:
             raise RunNotFoundError(f"run {request.name!r:.200} was deleted")
         self._validate_new_run(request)
         self._validate_stages(request)
-        original_run, on_gap = None, request.on_gap
-        group_by = request.group_by
-        if request.source_run_id is None:
-            frame_set_id = request.reserved_frame_set_id or state.allocate_id()
-            record = schema.FrameSetRecord(frame_set_id, state.list_active_receivers())
+        source = None if request.source_run_id is None else state.get_run(request.source_run_id).info
+        if source is None:
+            record = schema.FrameSetRecord(
+                request.reserved_frame_set_id or state.allocate_id(), state.list_active_receivers()
+            )
             frame_set = state.add_frame_set(record)
             state.batches.put_record(record)
         else:
-            source = state.get_run(request.source_run_id)
-            frame_set, on_gap = source.frame_set, source.info.on_gap
-            group_by = source.info.group_by
-            original_run = source.info.original_run or (source.info.name, source.info.wedge_size)
-        info = control.RunInfo(
-            request.run_id,
-            frame_set.frame_set_id,
-            request.name,
-            request.processor,
-            request.wedge_size,
-            frame_set.record.primaries,
-            request.metadata_json,
-            request.attachments,
-            request.expected_frame_count,
-            original_run,
-            on_gap,
-            group_by=group_by,
-            stage_names=[stage.name for stage in request.stages],
-            source_run_id=request.source_run_id,
-        )
-        run_record = schema.RunRecord(request.run_id, info, state.clock.wall, source_run_id=request.source_run_id)
-        state.batches.put_record(state.add_run(run_record).record)
-        for stage in request.stages:
-            self._add_stage(info, stage)
+            frame_set = state.frame_sets[source.frame_set_id]
+        infos = request.describe_runs(frame_set.frame_set_id, frame_set.record.primaries, source)
+        descriptors = {pointer.collection_id: pointer for pointer in request.descriptors}
+        for info in infos:
+            run = state.add_run(
+                schema.RunRecord(
+                    info.run_id,
+                    info,
+                    request.creation_time or state.clock.wall,
+                    source_run_id=info.source_run_id,
+                    descriptor=descriptors.get(info.run_id),
+                    needs_descriptor=False,
+                )
+            )
+            if info.parent_run_id is not None:
+                run.attach_parent(state.runs[info.parent_run_id])
+            state.batches.put_record(run.record)
         self._inherit_exclusions(request)
-        return info
-
-    def _add_stage(self, parent: control.RunInfo, stage: control.NewStage) -> None:
-        info = replace(
-            parent,
-            run_id=stage.run_id,
-            name=control.format_stage_run_name(parent.name, stage.name),
-            processor=stage.processor,
-            metadata_json=stage.metadata_json,
-            attachments=stage.attachments,
-            original_run=(parent.name, parent.wedge_size),
-            parent_run_id=parent.run_id,
-            stage_names=[],
-        )
-        run = self._state.add_run(schema.RunRecord(stage.run_id, info, self._state.clock.wall))
-        run.attach_parent(self._state.runs[parent.run_id])
-        self._state.batches.put_record(run.record)
+        return infos[0]
 
     def _inherit_exclusions(self, request: control.CreateRun) -> None:
         run = self._state.runs[request.run_id]
@@ -128,6 +105,8 @@ class RunRequests:
             limits.validate_range(f"the size of attachment {name}", pointer.size, 0, limits.MAX_OBJECT_SIZE)
             if pointer.collection_id != request.run_id or pointer.object_id not in issued_ids:
                 raise InvalidRequestError(f"the object id of attachment {name} was not reserved for this run")
+        if any(pointer.object_id for pointer in request.descriptors):
+            raise InvalidRequestError(f"a descriptor of run {request.name} has an object id other than 0")
 
     def _validate_stages(self, request: control.CreateRun) -> None:
         state, frame_set_id = self._state, request.reserved_frame_set_id
@@ -138,7 +117,7 @@ class RunRequests:
             raise InvalidRequestError(f"run {request.name} has a source_run_id, so it cannot have stages")
         ids = [request.run_id, frame_set_id or 0, *(stage.run_id for stage in request.stages)]
         is_used = frame_set_id in state.runs or frame_set_id in state.frame_sets or frame_set_id in state.tombstones
-        if is_used or not (request.stages or request.attachments) or ids[1] >= state.next_id or ids != sorted(set(ids)):
+        if is_used or ids[1] >= state.next_id or ids != sorted(set(ids)):
             raise InvalidRequestError(f"the ids {ids} were not reserved for run {request.name}, its frames and stages")
         for stage in request.stages:
             name = control.format_stage_run_name(request.name, stage.name)
