@@ -55,6 +55,14 @@ class StaleTokenError(WedgelineError):
     """The lease was revoked or superseded. Its token is never accepted again."""
 
 
+class CodeMismatchError(WedgelineError):
+    """The run has results that were computed with another content of the module or file `name`."""
+
+    def __init__(self, message: str, name: str = "") -> None:
+        super().__init__(message)
+        self.name = name
+
+
 class PartitionHeldError(WedgelineError):
     """A live sender holds an overlapping partition of the run."""
 

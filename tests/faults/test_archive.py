@@ -219,6 +219,8 @@ def test_only_hits_are_kept_and_the_others_are_listed(cluster, client, archive, 
     assert restore_frames(archive / "run") == [frame.number for frame in run.iter_frames(range(60))] == kept_frames
     with pytest.raises(wedgeline.UnavailableError, match="discarded"):
         run.read_frame(5)
+    options = "--processor", "any", "--command", "cat {input_list}", "--try", "run:1"
+    assert run_cli("worker", *options, cluster=cluster).stdout.split()[1::2] == ["//2"]
 
     run_cli("export", "frames", "run", tmp_path / "export", "--jobs", 1, cluster=cluster)
     assert restore_frames(tmp_path / "export") == kept_frames

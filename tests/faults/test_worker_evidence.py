@@ -51,6 +51,12 @@ def start_script(pool, script, *options, **keywords):
     return pool.start_worker("--command", command, "--scratch", pool.directory / "scratch", *options, **keywords)
 
 
+def start_declaring_script(pool, script, *options):
+    """The script declares its two frames, so that its results are committed without a delay."""
+    report = """printf '{"processed_frames": [%d, %d]}' {first_frame} $(({first_frame} + 1)) > {report}"""
+    return start_script(pool, f"{report}; {script}", *options)
+
+
 def append_to_processor(pool, source):
     with (pool.directory / f"{pool.name}.py").open("a") as module:
         module.write(source)
@@ -128,10 +134,10 @@ def test_edited_module_serves_only_new_runs_unless_its_code_is_not_hashed(pool):
     worker.wait_for_events("commit_accepted")
     append_to_processor(pool, "THRESHOLD = 500\n")
     os.kill(slot_pid, signal.SIGKILL)
-    worker.wait_for_events("code_changed")
     pool.fix_processor()
     wait_until(lambda: any("--no-hash-code" in event["reason"] for event in worker.list_events("no_work")))
     assert_results_are_correct(pool.create_run(1))
+    assert f"the module {pool.name} was" in run.get_status().failing_wedges[0].reason
     assert run.get_result(1) is None
 
     pool.run_worker("--no-hash-code", "--exit-when-idle")
@@ -146,10 +152,9 @@ def test_script_that_is_edited_during_an_attempt_has_no_result_under_the_old_dig
     pool.wait_for_processor_pids()
     script_path.write_text("echo edited")
     pool.fix_processor()
-    status = run.wait_until_complete(120)
+    run.wait_until_complete(120)
     assert "step.sh has changed" in worker.list_events("failed")[0]["reason"]
-    assert status.fingerprint == worker.list_events("code_changed")[0]["fingerprint"]
-    assert status.fingerprint != worker.list_events("started")[0]["fingerprint"]
+    assert bytes(run.get_result(0).payload) == b"edited\n"
 
 
 def test_slots_exceed_the_soft_descriptor_limit_and_their_programs_keep_it(pool):
@@ -234,31 +239,12 @@ while len(list(Path().glob("imported-*"))) < 2:
     assert_results_are_correct(run)
 
 
-def test_program_may_rewrite_a_parameter_file_with_the_same_content(pool):
-    (pool.directory / "lyso.cell").write_text("cell")
-    (pool.directory / "step.sh").write_text('echo >> starts; printf cell > new; mv new "$1"; cat "$1"')
-    run = pool.create_run(3)
-    worker = start_script(pool, "sh step.sh lyso.cell", "--slots", 1)
-    run.wait_until_complete(120)
-    assert [bytes(result.payload) for result in run.iter_results()] == [b"cell"] * 3
-    assert not worker.list_events("failed")
-    assert (pool.directory / "starts").read_text() == "\n" * 4
-
-
-def test_program_may_rewrite_a_parameter_file_with_the_same_content_on_some_wedges(pool):
-    (pool.directory / "lyso.cell").write_text("cell")
-    run = pool.create_run(3)
-    worker = start_script(pool, "[ {wedge} = 1 ] || sed -i -e s/x/x/ lyso.cell; cat lyso.cell", "--slots", 1)
-    wait_until(lambda: run.get_status().is_drained or worker.list_events("failed"))
-    assert not worker.list_events("failed")
-
-
 def test_reverted_edit_of_a_parameter_file_reaches_no_result(pool):
     cell_path = pool.directory / "lyso.cell"
     cell_path.write_text("original")
     run = pool.create_run(1)
     wait_for_files = "for name in fixed reverted; do until [ -e $name ]; do sleep 0.02; done"
-    start_script(pool, f"{RECORD_PIDS}; {wait_for_files}; cat lyso.cell; touch read; done")
+    start_declaring_script(pool, f"{RECORD_PIDS}; {wait_for_files}; cat lyso.cell; touch read; done")
     pool.wait_for_processor_pids()
     cell_path.write_text("edited")
     pool.fix_processor()
@@ -274,7 +260,7 @@ def test_edited_file_of_one_run_stops_only_that_run_even_with_a_new_worker(pool)
     run = pool.create_run(1, is_finished=False)
     geometry_path = pool.directory / f"{run.name}.geom"
     geometry_path.write_text("original")
-    worker = start_script(pool, "cat {run}.geom")
+    worker = start_declaring_script(pool, "cat {run}.geom")
     worker.wait_for_events("commit_accepted")
     worker.terminate()
     worker.wait(60)
@@ -285,8 +271,8 @@ def test_edited_file_of_one_run_stops_only_that_run_even_with_a_new_worker(pool)
     run.finish()
     other_run = pool.create_run(1)
     (pool.directory / f"{other_run.name}.geom").write_text("other")
-    worker = start_script(pool, "cat {run}.geom")
-    assert "{run} has changed" in worker.wait_for_events("failed")[0]["reason"]
+    worker = start_declaring_script(pool, "cat {run}.geom")
+    assert f"the file {run.name}.geom was" in worker.wait_for_events("failed")[0]["reason"]
     other_run.wait_until_complete(120)
     assert run.get_result(1) is None
 
@@ -324,7 +310,7 @@ def assert_second_wedge_is_refused(run, worker):
     ],
 )
 def test_file_that_is_missing_at_the_start_of_the_worker_is_pinned(pool, name, first_text, second_text):
-    worker = start_script(pool, f"cat {name} || echo default", "--slots", 1)
+    worker = start_declaring_script(pool, f"cat {name} || echo default", "--slots", 1)
     worker.wait_for_events("no_work")
     run = pool.create_run(0, is_finished=False)
     path = pool.directory / name.format(run=run.name)
@@ -346,7 +332,7 @@ def test_file_that_is_missing_at_the_start_of_the_worker_is_pinned(pool, name, f
     worker.terminate()
     worker.wait(60)
     replace_file(first_text)
-    start_script(pool, f"cat {name} || echo default")
+    start_declaring_script(pool, f"cat {name} || echo default")
     run.wait_until_complete(120)
     assert [bytes(result.payload).decode() for result in run.iter_results()] == [first_text or "default\n"] * 2
 
@@ -354,7 +340,7 @@ def test_file_that_is_missing_at_the_start_of_the_worker_is_pinned(pool, name, f
 def test_file_that_appears_during_an_attempt_reaches_no_result_of_an_older_run(pool):
     run = pool.create_run(1, is_finished=False)
     wait_in_second_wedge = f"[ {{wedge}} = 0 ] || ({RECORD_PIDS}; until [ -e fixed ]; do sleep 0.02; done)"
-    worker = start_script(pool, f"{wait_in_second_wedge}; cat {{run}}.geom || echo default")
+    worker = start_declaring_script(pool, f"{wait_in_second_wedge}; cat {{run}}.geom || echo default")
     worker.wait_for_events("commit_accepted")
     send_second_wedge(run)
     pool.wait_for_processor_pids()
@@ -376,16 +362,15 @@ def test_edited_file_with_a_space_in_the_value_of_an_option_stops_the_run(pool):
 
 
 @pytest.mark.parametrize("name", ["detector.geom", "{run}.geom"])
-@pytest.mark.parametrize("condition", ["false", '[ -e "$1" ]'], ids=["each time", "cache"])
-def test_file_that_the_program_creates_blocks_no_run_even_with_a_new_worker(pool, name, condition):
-    script = f'f() {{ {condition} || (printf text > new; mv new "$1"); cat "$1"; }}; f {name}'
+def test_file_that_the_program_creates_once_blocks_no_run_even_with_a_new_worker(pool, name):
+    script = f'f() {{ [ -e "$1" ] || (printf text > new; mv new "$1"); cat "$1"; }}; f {name}'
     run = pool.create_run(1, is_finished=False)
-    worker = start_script(pool, script, "--slots", 1)
+    worker = start_declaring_script(pool, script, "--slots", 1)
     worker.wait_for_events("commit_accepted")
     worker.terminate()
     worker.wait(60)
     send_second_wedge(run)
-    start_script(pool, script, "--slots", 1)
+    start_declaring_script(pool, script, "--slots", 1)
     run.wait_until_complete(120)
     assert [bytes(result.payload) for result in run.iter_results()] == [b"text"] * 2
 
@@ -395,7 +380,7 @@ def test_worker_on_a_new_host_creates_a_missing_file_and_serves_the_run_if_it_is
     script = "test -e local.cell || sed -n 'w local.cell' detector.geom; cat local.cell"
     (pool.directory / "detector.geom").write_text("original")
     run = pool.create_run(1, is_finished=False)
-    worker = start_script(pool, script, "--slots", 1)
+    worker = start_declaring_script(pool, script, "--slots", 1)
     worker.wait_for_events("commit_accepted")
     worker.terminate()
     worker.wait(60)
@@ -403,18 +388,15 @@ def test_worker_on_a_new_host_creates_a_missing_file_and_serves_the_run_if_it_is
     (pool.directory / "local.cell").unlink()
     (pool.directory / "detector.geom").write_text(geometry)
     send_second_wedge(run)
-    assert start_script(pool, script, "--slots", 1, "--exit-when-idle").wait(120) is not None
+    assert start_declaring_script(pool, script, "--slots", 1, "--exit-when-idle").wait(120) is not None
     expected_count = 2 if geometry == "original" else 1
     assert [bytes(result.payload) for result in run.iter_results()] == [b"original"] * expected_count
-    assert list_event_kinds(run, 1) == ["granted", "released", "granted", "committed"][: 2 * expected_count]
-
-
-def test_output_with_the_suffix_of_a_parameter_file_fails_no_attempt(pool):
-    script = 'f() { echo {wedge} > $$; mv $$ "$1"; echo {wedge} >> "$2"; }; f refined.geom {run}.log'
-    worker = start_script(pool, script, "--slots", 2)
-    worker.wait_for_events("no_work")
-    pool.create_run(8).wait_until_complete(120)
-    assert not worker.list_events("failed")
+    assert list_event_kinds(run, 1)[:4] == [
+        "granted",
+        "failed",
+        "granted",
+        "committed" if geometry == "original" else "failed",
+    ]
 
 
 def test_trial_succeeds_if_the_program_creates_a_cache(pool):
@@ -422,11 +404,9 @@ def test_trial_succeeds_if_the_program_creates_a_cache(pool):
     assert pool.run_worker("--command", command, "--try", f"{pool.create_run(1).name}:0").stdout == "whole\n"
 
 
-@pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, reason="a new file that is written during every execution counts as an output")
 def test_new_file_that_another_process_edits_during_every_execution_is_pinned(pool):
     script = "touch waiting; while [ -e waiting ]; do sleep 0.02; done; cat detector.geom"
-    worker = start_script(pool, script, "--slots", 1)
+    worker = start_declaring_script(pool, script, "--slots", 1)
     worker.wait_for_events("no_work")
     run = pool.create_run(2)
 
@@ -441,23 +421,39 @@ def test_new_file_that_another_process_edits_during_every_execution_is_pinned(po
     assert len({bytes(result.payload) for result in run.iter_results()}) <= 1
 
 
-@pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, reason="a file that exists at the start of a worker counts as an input")
-def test_output_with_the_suffix_of_a_parameter_file_stops_no_later_worker(pool):
+def test_output_that_the_command_names_fails_the_attempt_unless_it_belongs_to_the_wedge(pool):
     (pool.directory / "step.sh").write_text('echo "$2" > "$1"')
+    run = pool.create_run(2)
+    worker = start_declaring_script(pool, "sh step.sh refined.geom {wedge}")
+    assert "put {wedge} in its name" in worker.wait_for_events("failed")[0]["reason"]
+    start_declaring_script(pool, "sh step.sh refined-{wedge}.geom {wedge}")
+    run.wait_until_complete(120)
+
+
+def test_edited_dependency_stops_the_run_until_the_edit_is_undone(pool):
+    append_to_processor(pool, "GAIN = Path('gain').read_bytes()\ndef process(wedge): return GAIN\n")
+    (path := pool.directory / "gain").write_text("original")
     run = pool.create_run(1, is_finished=False)
-    worker = start_script(pool, "sh step.sh refined.geom {wedge}")
+    worker = pool.start_worker("--dependency", path)
     worker.wait_for_events("commit_accepted")
-    worker.terminate()
-    worker.wait(60)
+    assert run.get_status().fingerprint == f"{pool.processor} (dependency gain)"
+    path.write_text("edited")
     send_second_wedge(run)
-    worker = start_script(pool, "sh step.sh refined.geom {wedge}")
-    wait_until(lambda: run.get_result(1) or worker.list_events("no_work"))
-    assert run.get_result(1)
+    wait_until(lambda: any("the dependency gain was" in event["reason"] for event in worker.list_events("no_work")))
+    (other_run := pool.create_run(1)).wait_until_complete(120)
+    assert (bytes(other_run.get_result(0).payload), run.get_result(1)) == (b"edited", None)
+    path.write_text("original")
+    run.wait_until_complete(120)
+    assert [bytes(result.payload) for result in run.iter_results()] == [b"original"] * 2
 
 
-@pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, reason="a thread that starts during an attempt is not traced")
+@pytest.mark.parametrize(("steps", "is_complete"), [("read_all", False), ("declare", True)])
+def test_result_of_an_untraced_processor_is_complete_only_if_it_declares_its_frames(pool, steps, is_complete):
+    run = pool.create_run(1, {0: f"mark_first_frame {steps}"})
+    pool.run_worker("--no-trace-signals", "--exit-when-idle")
+    assert run.get_result(0).is_complete == is_complete
+
+
 def test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt(pool):
     append_to_processor(pool, SCOPED_HANDLER_SOURCE + OTHER_THREAD_SOURCE)
     run = pool.create_run(1, {0: "truncate_on_a_new_thread"})

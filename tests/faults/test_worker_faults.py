@@ -110,7 +110,7 @@ def test_lone_surviving_worker_completes_the_wedges_of_killed_and_paused_ones(po
 
 
 def test_paused_worker_has_its_commit_refused_and_carries_on(pool):
-    run = pool.create_run(1, {0: "wait_until_fixed"})
+    run = pool.create_run(1, {0: "read_and_wait_until_fixed"})
     paused_worker = pool.start_worker("--lease-duration", "2s")
     pool.wait_for_processor_pids()
     pause_process(paused_worker.pid)

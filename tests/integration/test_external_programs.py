@@ -145,4 +145,4 @@ def test_transform_is_imported_and_is_part_of_the_fingerprint(workers, client, t
     workers.run_worker("--command", command, "--transform", "blanking:clear", "--exit-when-idle")
     status = run.wait_until_complete(timeout=120)
     assert (status.counters, run.get_result(0).hit_frames) == ({"hits": 0}, [])
-    assert re.search(r"\(transform blanking:clear \(version 3\)\) \(code [0-9a-f]{16}\)$", status.fingerprint)
+    assert status.fingerprint == f"{command} (transform blanking:clear (version 3))"

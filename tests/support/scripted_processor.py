@@ -82,6 +82,13 @@ def wait_until_fixed(wedge, _):
         time.sleep(0.02)
 
 
+def read_and_wait_until_fixed(wedge, argument):
+    """Needs no supervisor after the wait. A read would, because it starts threads, which wait for their tracer."""
+    result = b"".join(frame.payload for frame in wedge.iter_frames())
+    wait_until_fixed(wedge, argument)
+    return result
+
+
 def _record_pids(*pids):
     Path(f"pids-{os.getpid()}").write_text(" ".join(map(str, pids)))
     Path(f"pids-{os.getpid()}").rename("pids")

@@ -36,6 +36,7 @@ def run_worker(
     slots: int = 1,
     processor_version: str | None = None,
     hash_code: Annotated[bool, Parameter(negative="--no-hash-code")] = True,
+    dependencies: Annotated[list[Path] | None, Parameter(name="--dependency", negative=())] = None,
     command: str | None = None,
     output_format: Annotated[Literal["crystfel", "dials"] | None, Parameter(name="--format")] = None,
     transform: str | None = None,
@@ -66,7 +67,9 @@ def run_worker(
     processor_version
         Part of the fingerprint that a run pins. Default: the module's `__version__`.
     hash_code
-        Add a digest of the processor's files to the fingerprint. Without it, edited code continues a run.
+        Report the digests of the processor's modules and files. Without them, edited code continues a run.
+    dependencies
+        A further file or directory whose content must not change within a run. Repeatable. It may have {run}.
     command
         An external program, with {input_list} and {output} among its arguments. It runs without a shell.
     output_format
@@ -76,7 +79,7 @@ def run_worker(
     trace_signals
         Run the processor under ptrace, and fail an attempt whose code may have handled a signal.
     scratch
-        The directory for the input and output files of --command.
+        The directory for the input and output files of --command, and for the list of modules that subprocesses load.
     prefetch
         The most frame bytes that a slot fetches ahead of its processor. Default: up to 1GiB, as memory allows.
     archive
@@ -98,10 +101,13 @@ def run_worker(
     name
         The name of this worker in logs and wedge histories. Default: HOST:PID.
     """
+    paths = _resolve_dependencies(dependencies or [])
     settings = WorkerSettings(
         name=name or f"{socket.gethostname()}:{os.getpid()}",
         processor_name=processor,
-        processor=_select_processor(processor, processor_version, command, output_format, transform, trace_signals),
+        processor=_select_processor(
+            processor, processor_version, command, output_format, transform, trace_signals, paths
+        ),
         scratch_directory=scratch,
         slot_count=slots,
         lease_duration=lease_duration,
@@ -122,6 +128,16 @@ def run_worker(
     os._exit(0)
 
 
+def _resolve_dependencies(paths: list[Path]) -> tuple[str, ...]:
+    texts = tuple(str(path.absolute()) for path in paths)
+    for text in texts:
+        if not text.isprintable():
+            raise InvalidRequestError(f"--dependency is {text!r:.200}, expected printable UTF-8 text")
+        if "{run}" not in text and not os.path.exists(text):
+            print_diagnostic(f"warning: --dependency {text} does not exist, so a run's first result pins its absence")
+    return texts
+
+
 def _select_processor(
     name: str,
     version: str | None,
@@ -129,25 +145,28 @@ def _select_processor(
     output_format: str | None,
     transform: str | None,
     traces_signals: bool,
+    dependencies: tuple[str, ...],
 ) -> messages.ProcessorSettings:
     if transform is not None and command is None:
         raise InvalidRequestError("--transform applies only to the input of --command; a Python processor can call it")
     if transform is not None and not FUNCTION_PATTERN.fullmatch(transform):
         raise InvalidRequestError(f"--transform is {transform!r}, expected package.module:function")
     if command is not None:
-        return messages.CommandProcessor(command, output_format, version, transform, traces_signals)
+        return messages.CommandProcessor(command, output_format, version, transform, traces_signals, dependencies)
     if output_format is not None:
         raise InvalidRequestError("--format applies only to the output of --command")
     if name == SYNTHETIC_PROCESSOR:
         if version is not None:
             raise InvalidRequestError("--processor-version does not apply to the synthetic processor")
+        if dependencies:
+            raise InvalidRequestError("--dependency does not apply to the synthetic processor")
         return messages.FunctionProcessor("wedgeline.synthetic.integration:integrate_wedge", fingerprint=name)
     if not FUNCTION_PATTERN.fullmatch(name):
         raise InvalidRequestError(
             f"--processor is {name!r}, expected synthetic or package.module:function; "
             "any other name is a label and needs --command"
         )
-    return messages.FunctionProcessor(name, version, traces_signals=traces_signals)
+    return messages.FunctionProcessor(name, version, traces_signals=traces_signals, dependencies=dependencies)
 
 
 def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: str) -> None:

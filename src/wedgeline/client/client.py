@@ -150,6 +150,7 @@ class Client:
         fingerprint: str | None = None,
         request_key: str | None = None,
         writes_drafts: bool = False,
+        code_digests: dict[str, bytes] | None = None,
     ) -> Lease | None:
         """Wait for a wedge of a run that names `processor`. Return None if there is none within `timeout`.
 
@@ -157,6 +158,7 @@ class Client:
         A caller that supplies a unique `request_key` can end the wait from another thread with `cancel_claim`.
         Wedges that are only in an archive which this host cannot read are left to other workers.
         `writes_drafts` is for `wedgeline worker`: it makes archivers wait for the draft of the wedge.
+        So is `code_digests`: a run that has another digest for one of its names grants nothing.
         """
         deadline = time.monotonic() + convert_timeout(timeout)
         is_cancelled = threading.Event()
@@ -175,6 +177,7 @@ class Client:
                 needs_run_info=self._first_run_info is None,
                 unreadable_run_ids=self._archive_access.list_unreadable_run_ids(),
                 writes_drafts=writes_drafts,
+                code_digests=code_digests or {},
             )
             grace_seconds = max(remaining_seconds - request.wait_seconds, CLAIM_GRACE_SECONDS)
             try:

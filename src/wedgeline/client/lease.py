@@ -14,10 +14,18 @@ from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
 from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
 from wedgeline.config import Role
-from wedgeline.errors import InvalidRequestError, ProtocolError, RunNotFoundError, StaleTokenError, WedgelineError
+from wedgeline.errors import (
+    CodeMismatchError,
+    InvalidRequestError,
+    ProtocolError,
+    RunNotFoundError,
+    StaleTokenError,
+    WedgelineError,
+)
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import FrameGroup
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, convert_timeout, validate_range, validate_type
+from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, pack_rows, unpack_rows
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RETRY_DELAY, RecordClient
@@ -133,7 +141,7 @@ class Lease:
         self.frame_numbers = get_frame_numbers(grant)
         self.excluded_frames = decode_frame_numbers(grant.excluded_frames)
         self.read_timer = ReadTimer()
-        self.run_files_digest: bytes | None = None  # Set by a worker; see `control.CommitResult`.
+        self.code_digests: dict[str, bytes] = {}  # Set by a worker; see `control.CommitResult`.
         self._collector = GroupCollector(run_info.group_by, grant) if run_info.group_by else None
         self._commit_lock = threading.Lock()
         self._pointer: ObjectPointer | None = None
@@ -239,7 +247,7 @@ class Lease:
             bool(is_complete),
             self.read_timer.seconds,
             groups,
-            self.run_files_digest,
+            self.code_digests,
         )
         self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
 
@@ -266,6 +274,9 @@ class Lease:
 
     def _call_with_token(self, request: control.Request, timeout: float) -> None:
         try:
-            self._registry.call(request, control.Done, timeout)
+            reply = self._registry.call_any(request, timeout)
+            if isinstance(reply, control.CodeMismatch):
+                raise CodeMismatchError(reply.reason, reply.name)
+            unwrap_reply(reply, control.Done)
         except RunNotFoundError as error:
             raise StaleTokenError(f"token {self.token} is stale: {error}") from None

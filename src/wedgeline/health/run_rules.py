@@ -244,7 +244,9 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
             detail = f"{backlog}; the workers serve other runs, so {remedy}, or use `wedgeline run priority`"
             yield _create_blocker(Health.WARNING, "Not served", detail)
         else:
-            yield _create_blocker(health, "Not served", f"{backlog}; the workers have another fingerprint, so {remedy}")
+            yield _create_blocker(
+                health, "Not served", f"{backlog}; the workers have another fingerprint or other code, so {remedy}"
+            )
 
 
 def _compute_stall_seconds(run: RunStatus) -> float:

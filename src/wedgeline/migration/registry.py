@@ -9,6 +9,7 @@ none, add its fields of format 3 to `FORMAT_3_FIELDS` too. A conversion that nee
 `migration.registry_state`. The wedge records in packed parts are immutable, and are not converted.
 """
 
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,8 @@ FORMAT_3_FIELDS: dict[str, Fields] = {
     | {"recovery_epoch": 0, "halt_reason": None, "digest": None},
     "membership": dict.fromkeys(["version", "receivers"])
     | {"identities": {}, "deleted_id_bound": 0, "abandoned_disk_ids": {}, "superseded_run_ids": []},
+    "run": dict.fromkeys(["run_id", "info", "creation_time"])
+    | {"priority": 1, "fingerprint": None, "is_paused": False, "run_files_digest": None, "source_run_id": None},
     "pending-finish": {
         "frame_count": None,
         "stopped_early": False,
@@ -94,6 +97,12 @@ def _convert_membership(fields: Fields) -> list[Any]:
     return _omit_fields(fields, "superseded_run_ids")
 
 
+def _convert_run(fields: Fields) -> list[Any]:
+    """One digest of all files cannot be split by name, so the run's next results pin its code again."""
+    fingerprint = fields["fingerprint"] and re.sub(r" \(code [0-9a-f]{16}\)\Z", "", fields["fingerprint"])
+    return _omit_fields(fields | {"fingerprint": fingerprint, "run_files_digest": {}})  # It is `code_digests` now.
+
+
 def _convert_frame_set(fields: Fields) -> list[Any]:
     if fields["pending_finish"] is not None:
         finish = _name_fields("pending-finish", fields["pending_finish"])
@@ -115,6 +124,7 @@ def _convert_directory(fields: Fields) -> list[Any]:
 CONVERSIONS: dict[str, Callable[[Fields], list[Any]]] = {
     "head": _convert_head,
     "membership": _convert_membership,
+    "run": _convert_run,
     "frame-set": _convert_frame_set,
     "destination": _convert_archive,
     "directory": _convert_directory,

@@ -680,7 +680,8 @@ class FrameTable(Message, frozen=True):
 class ClaimWedge(Message, frozen=True):
     """Reply: `Grant` or `NoWork`. A repeat of `request_key` gets the same grant while that lease is open.
 
-    A run whose pinned fingerprint differs from `fingerprint` grants nothing.
+    A run whose pinned fingerprint differs from `fingerprint` grants nothing. Nor does one that has pinned another
+    digest for a name in `code_digests`.
     """
 
     request_key: Key
@@ -692,6 +693,7 @@ class ClaimWedge(Message, frozen=True):
     needs_run_info: bool = False  # Saves a new client the round trip of `GetRun`.
     unreadable_run_ids: tuple[Identifier, ...] = ()  # The worker cannot read their released wedges from the archive.
     writes_drafts: bool = False  # The worker expects to write the draft that an `ArchiveOffer` asks for.
+    code_digests: dict[str, bytes] = {}  # Those for which the worker has got a `CodeMismatch`.
 
 
 class CancelClaim(Message, frozen=True):
@@ -760,7 +762,7 @@ class WritePermit(Message, frozen=True):
 
 
 class CommitResult(Message, frozen=True):
-    """Reply: `Done` (also for a repeat of the winning commit), or `StaleTokenError`.
+    """Reply: `Done` (also for a repeat of the winning commit), `CodeMismatch` or `StaleTokenError`.
 
     The result is already stored on two receivers. `result.collection_id` is the run id; `result.object_id` the token.
     """
@@ -774,7 +776,16 @@ class CommitResult(Message, frozen=True):
     # Readers
     read_seconds: float = 0.0  # For which the processor waited for frames.
     groups: dict[str, FrameGroup] = {}  # By name. Required if the run has `group_by`.
-    run_files_digest: bytes | None = None  # Of the program's files for this run alone. The first one pins the run.
+    # The digest of each module or file that the result depends on, by name. Empty bytes stand for an absent file.
+    # The worker may omit those that an accepted result of the run has carried.
+    code_digests: dict[str, bytes] = {}
+
+
+class CodeMismatch(Message, frozen=True):
+    """The run has pinned another digest for `name`. Nothing was committed, and the lease is still open."""
+
+    name: str
+    reason: str
 
 
 class GetRunStatus(Message, frozen=True):
@@ -1092,6 +1103,7 @@ Reply = (
     | FrameTable
     | Grant
     | NoWork
+    | CodeMismatch
     | WritePermit
     | RunStatusReply
     | GapList

@@ -31,6 +31,7 @@ class Topic(NamedTuple):
     is_suspect: bool = False
     fingerprint: str = ""
     unreadable_run_ids: tuple[int, ...] = ()
+    code_digests: frozenset[tuple[str, bytes]] = frozenset()
 
 
 INVENTORY_TOPIC = Topic(TopicKind.SESSION)  # For a call that waits for the receivers. Each tick notifies it.

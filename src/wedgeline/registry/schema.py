@@ -329,7 +329,7 @@ class RunRecord(Record):
     priority: int = 1
     fingerprint: str | None = None
     is_paused: bool = False
-    run_files_digest: bytes | None = None
+    code_digests: dict[str, bytes] = {}  # See runs/code_identity.py.
     source_run_id: int | None = None  # The run that it reprocesses.
     descriptor: ObjectPointer | None = None
     needs_descriptor: bool = True  # Until the coordinator has stored one, for a run of version 0.3.3 or earlier.

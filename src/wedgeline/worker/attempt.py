@@ -53,17 +53,22 @@ class Attempt:
         }
         logger.log(level, event.replace("_", " "), extra=fields)
 
-    def commit_output(self, output: Completed) -> None:
-        """Return when the registry has accepted or refused the result. Raises if the result cannot be stored."""
+    def commit_output(self, output: Completed) -> bool:
+        """Return whether the registry has accepted the result, which is false if the token is stale.
+
+        Raises if the result cannot be stored, and `CodeMismatchError` if the run has results of other code.
+        """
         checksum = f"{compute_checksum(output.result):016x}"
         self.log_event("commit_started", result_checksum=checksum)
         try:
             self._commit_through_outages(output)
         except StaleTokenError as error:
             self.log_event("commit_refused", logging.WARNING, result_checksum=checksum, reason=str(error))
-        else:
-            self.log_event("commit_accepted", result_checksum=checksum, seconds=time.monotonic() - self.start_time)
+            self.has_ended.set()
+            return False
+        self.log_event("commit_accepted", result_checksum=checksum, seconds=time.monotonic() - self.start_time)
         self.has_ended.set()
+        return True
 
     def release_lease(self) -> None:
         self.log_event("released")
@@ -84,7 +89,6 @@ class Attempt:
 
     def _commit_through_outages(self, output: Completed) -> None:
         self.lease.read_timer.seconds = output.read_seconds  # The child process read the frames.
-        self.lease.run_files_digest = output.run_files_digest
         hit_frames = None if output.hit_frames is None else decode_bitmap(output.hit_frames)
         store_failure_count = 0
         while True:

@@ -3,7 +3,6 @@
 import contextlib
 import faulthandler
 import functools
-import hashlib
 import importlib
 import os
 import select
@@ -26,7 +25,6 @@ from wedgeline.client.validation import encode_hit_frames, validate_counters, va
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.control import ArchivedObjects, Grant
-from wedgeline.protocol.fingerprints import add_code_digest
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
@@ -34,10 +32,11 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.archive_mount import ArchiveMount
-from wedgeline.worker.code_files import RUN_PLACEHOLDER, CodeFiles
-from wedgeline.worker.command_line import split_command
+from wedgeline.worker.code_identity import CodeTracker, StaleDependencyError
 from wedgeline.worker.completeness import verify_declaration
 from wedgeline.worker.interruption import SignalMonitor, reset_ignored_signals
+from wedgeline.worker.loaded_modules import keep_hook_on_python_path
+from wedgeline.worker.named_files import get_dependency_name
 from wedgeline.worker.process_tree import find_process_tree
 from wedgeline.worker.wedge import Processor, Wedge
 
@@ -45,13 +44,11 @@ MAX_TRACEBACK_LENGTH = 16_000
 IDLE_CHECK_INTERVAL = 1.0
 
 
-def load_processor(setup: messages.Setup, code_files: CodeFiles) -> tuple[Processor, str]:
-    """Return the processor and its fingerprint without a digest. If `setup.hashes_code`, fill `code_files`."""
-
-    def import_function(target: str) -> tuple[Callable[..., Any], object]:
-        return _import_function(target, code_files if setup.hashes_code else None)
-
+def load_processor(setup: messages.Setup) -> tuple[Processor, str]:
+    """Return the processor and its fingerprint, which is its name or command, its options and its version."""
     settings = setup.processor
+    names = sorted({get_dependency_name(path) for path in settings.dependencies})
+    dependencies = "".join(f" (dependency {name})" for name in names)
     if isinstance(settings, messages.CommandProcessor):
         from wedgeline.worker.command import create_command_processor  # Imports h5py, which takes 0.1 s.
 
@@ -59,25 +56,22 @@ def load_processor(setup: messages.Setup, code_files: CodeFiles) -> tuple[Proces
         name = f"{settings.command} (format {settings.output_format})" if settings.output_format else settings.command
         transform = None
         if settings.transform is not None:
-            transform, transform_version = import_function(settings.transform)
+            transform, transform_version = _import_function(settings.transform)
             name += f" (transform {_add_version(settings.transform, transform_version)})"
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # The module may have set it, and hidden every exit status.
+        command = keep_hook_on_python_path(settings.command) if setup.hashes_code else settings.command
         processor = create_command_processor(
-            settings.command, settings.output_format, scratch_directory, transform, settings.traces_signals
+            command, settings.output_format, scratch_directory, transform, settings.traces_signals
         )
-        if setup.hashes_code:
-            code_files.add_command(split_command(settings.command))
-        return processor, _add_version(name, settings.version)
-    function, version = import_function(settings.target)
-    return function, settings.fingerprint or _add_version(settings.target, settings.version or version)
+        return processor, _add_version(name + dependencies, settings.version)
+    function, version = _import_function(settings.target)
+    return function, settings.fingerprint or _add_version(settings.target + dependencies, settings.version or version)
 
 
-def _import_function(target: str, code_files: CodeFiles | None) -> tuple[Callable[..., Any], object]:
+def _import_function(target: str) -> tuple[Callable[..., Any], object]:
     """Return the function, and the `__version__` of its module or None."""
     module_name, _, function_name = target.partition(":")
     sys.path.insert(0, os.getcwd())
-    if code_files:
-        code_files.add_module(module_name)
     module = importlib.import_module(module_name)
     function = getattr(module, function_name, None)
     if not callable(function):
@@ -228,16 +222,12 @@ class JobServer:
     def __init__(self, connection: Connection, setup: messages.Setup, monitor: SignalMonitor) -> None:
         self._connection, self._setup, self._monitor = connection, setup, monitor
         self._is_command = isinstance(setup.processor, messages.CommandProcessor)
-        self._code_files = CodeFiles()
-        self._run_files = CodeFiles()  # Those of the present job's run, such as {run}.geom.
-        self._generated_paths: set[Path] = set()  # The files that the program itself writes again.
-        self._new_path: Path | None = None  # A file that the program may have read, and that the fingerprint lacks.
-        processor, fingerprint = load_processor(setup, self._code_files)
-        if path := self._code_files.find_changed_file(checks_imported=True):
-            raise ConfigurationError(f"{path} changed while it was loaded; if it is generated, pass --no-hash-code")
-        digest = self._code_files.compute_digest()
-        self.fingerprint = add_code_digest(fingerprint, digest) if digest else fingerprint
-        self.has_missing_files = self._code_files.has_missing_files()
+        self._code_tracker = None
+        if setup.hashes_code and setup.scratch_directory:
+            self._code_tracker = CodeTracker(setup.processor, Path(os.fsdecode(setup.scratch_directory)))
+        processor, self.fingerprint = load_processor(setup)
+        if self._code_tracker:
+            self._code_tracker.finish_import()
         validate_range("the length of the fingerprint", len(self.fingerprint), 1, MAX_TEXT_LENGTH)
         self._runner = JobRunner(processor, setup.credential, setup.prefetch_bytes)
 
@@ -245,9 +235,8 @@ class JobServer:
         """Return False if the next attempt would fail, so that the supervisor starts a new process first."""
         poller = select.poll()
         poller.register(self._connection.socket, select.POLLIN)
-        while self._is_command and not poller.poll(IDLE_CHECK_INTERVAL * 1000):
-            self._code_files.refresh_signatures()
-            if self._find_restart_reason(has_subprocesses=True):
+        while self._setup.scratch_directory and not poller.poll(IDLE_CHECK_INTERVAL * 1000):
+            if self._has_lost_scratch():
                 return False
         return True
 
@@ -256,72 +245,35 @@ class JobServer:
         try:
             reply, result = self._run_job(job)
         except BaseException as error:
-            reply = describe_failure(error)
+            reply = replace(describe_failure(error), needs_restart=isinstance(error, StaleDependencyError))
             if isinstance(error, ArchiveReadError):
                 reply = replace(reply, loss_reports=error.create_reports(job.run.run_id))
         received_signal, is_interruptible = self._monitor.classify_attempt()
         reply = replace(reply, absorbed_signal_count=self._monitor.attempt_absorbed_count)
         if received_signal:
             self._connection.send_message(describe_interruption(received_signal))
-        elif reason := self._find_restart_reason(self._is_command or is_interruptible):
+        elif self._has_lost_scratch():
+            directory = os.fsdecode(self._setup.scratch_directory or b"")
+            reason = f"the scratch directory {directory} was removed; the worker creates a new one"
             self._connection.send_message(messages.Failed(_limit_text(reason, MAX_TEXT_LENGTH), needs_restart=True))
         elif isinstance(reply, messages.Failed):
             has_left_processes = self._is_command and len(find_process_tree(os.getpid())) > 1
-            self._connection.send_message(replace(reply, needs_restart=has_left_processes))
+            self._connection.send_message(replace(reply, needs_restart=reply.needs_restart or has_left_processes))
         else:
             is_interruptible &= not reply.is_declared
             is_complete = reply.is_complete and not is_interruptible
             self._connection.send_message(
                 replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
             )
-        self._run_files = CodeFiles()
 
     def _run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
-        """Runs the job again after a rewrite that may be a reverted edit. A rewrite that recurs is the program's."""
-        self._code_files.refresh_signatures()
-        settings = self._setup.processor
-        is_hashed = self._setup.hashes_code
-        command = settings.command if is_hashed and isinstance(settings, messages.CommandProcessor) else ""
-        self._load_run_files(command, job)
-        rewritten_paths: set[Path] = set()
-        while True:
-            signatures = self._code_files.find_new_files()
-            reply, result = self._runner.run_job(job)
-            if self._run_files.find_new_files():
-                self._load_run_files(command, job)
-                continue
-            paths = self._code_files.refresh_signatures() | self._run_files.refresh_signatures()
-            paths |= {path for path, _ in signatures.items() ^ self._code_files.find_new_files().items()}
-            self._generated_paths |= paths & rewritten_paths
-            self._new_path = min(signatures.keys() - paths, default=None)
-            if self._new_path or paths <= self._generated_paths:
-                return replace(reply, run_files_digest=self._compute_run_digest() if command else None), result
-            rewritten_paths |= paths
+        if self._code_tracker is None:
+            return self._runner.run_job(job)
+        (reply, result), digests = self._code_tracker.track_attempt(job.run.name, lambda: self._runner.run_job(job))
+        return replace(reply, code_digests=digests), result
 
-    def _load_run_files(self, command: str, job: messages.Job) -> None:
-        self._run_files = CodeFiles()
-        if RUN_PLACEHOLDER in command:
-            self._run_files.add_command(split_command(command), job.run.name)
-
-    def _compute_run_digest(self) -> bytes:
-        """Also covers the number of other files, because a fingerprint without a digest matches every digest."""
-        file_count = self._code_files.count_files()
-        return hashlib.sha256(file_count.to_bytes(4) + (self._run_files.compute_digest() or b"")).digest()
-
-    def _find_restart_reason(self, has_subprocesses: bool) -> str | None:
-        if (directory := self._setup.scratch_directory) and not os.path.isdir(directory):
-            return f"the scratch directory {os.fsdecode(directory)} was removed; the worker creates a new one"
-        if path := self._code_files.find_changed_file(has_subprocesses) or self._run_files.find_changed_file(True):
-            return (
-                f"{path} has changed, so the result may be from other code and is discarded; "
-                "if the processor writes that file, pass --no-hash-code"
-            )
-        if self._new_path:
-            return (
-                f"{self._new_path} was created after the worker started, so the result is discarded and the file is "
-                "added to the fingerprint; if the processor writes that file, pass --no-hash-code"
-            )
-        return None
+    def _has_lost_scratch(self) -> bool:
+        return self._setup.scratch_directory is not None and not os.path.isdir(self._setup.scratch_directory)
 
 
 def describe_interruption(received_signal: signal.Signals) -> messages.Failed:
@@ -338,7 +290,7 @@ def serve_jobs(connection: Connection) -> None:
     except BaseException as error:
         connection.send_message(describe_failure(error))
         return
-    connection.send_message(messages.Ready(server.fingerprint, server.has_missing_files))
+    connection.send_message(messages.Ready(server.fingerprint))
     while server.wait_for_job():
         server.answer_job(connection.receive_message(messages.job_decoder))
     os._exit(0)

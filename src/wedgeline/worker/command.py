@@ -4,7 +4,6 @@ When an attempt is killed, the supervisor kills the processes of the slot and re
 """
 
 import contextlib
-import re
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -26,7 +25,7 @@ from wedgeline.formats.pixel_validity import require_pixel_mask
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_numbers
-from wedgeline.worker.command_line import split_command
+from wedgeline.worker.command_line import PLACEHOLDER_PATTERN, split_command
 from wedgeline.worker.program_input import has_several_panels, rewrite_images
 from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
 from wedgeline.worker.program_run import (
@@ -58,8 +57,6 @@ PLACEHOLDER_NAMES = (
 ATTACHMENT_PREFIX = "attachment:"
 GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `reprocess(geometry=...)`"
 _STATISTICS_FIELDS = ("counters", "hit_frames", "processed_frames", "crystal_counts", "indexed_frames")
-# Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
-_PLACEHOLDER = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
 
 
 def create_command_processor(
@@ -96,7 +93,7 @@ def create_command_processor(
 
 
 def _list_placeholders(template: list[str]) -> set[str]:
-    return {match[2] for argument in template for match in _PLACEHOLDER.finditer(argument) if match[2]}
+    return {match[2] for argument in template for match in PLACEHOLDER_PATTERN.finditer(argument) if match[2]}
 
 
 @dataclass
@@ -131,7 +128,7 @@ class _Command:
             values = _write_attachments(wedge, placeholders, directory)
             values |= _write_input(wedge, self.transform, placeholders, input_path)
             arguments = [
-                _PLACEHOLDER.sub(lambda match: match[1] or str(values[match[2]]), text) for text in self.template
+                PLACEHOLDER_PATTERN.sub(lambda match: match[1] or str(values[match[2]]), text) for text in self.template
             ]
             is_dials = self.output_format == "dials"
             if is_dials:

@@ -1,8 +1,10 @@
-"""Splits the text of `--command` by the shell's quoting rules."""
+"""Splits the text of `--command` by the shell's quoting rules, and finds its placeholders."""
 
 import re
 import shlex
 
+# Group 1 is a literal, written {{word}}. Group 2 is a placeholder. ${word} is neither.
+PLACEHOLDER_PATTERN = re.compile(r"\{(\{[A-Za-z_][\w:.+-]*\})\}|(?<!\$)\{([A-Za-z_][\w:.+-]*)\}")
 _ESCAPE = re.compile(r"\\\n|(\\.)")  # Group 1 is any escape but a line continuation.
 _QUOTED_TEXT = re.compile(r"""('[^']*')|"(?:\\.|[^"\\])*"|\\.""", re.DOTALL)  # Group 1 has no escapes.
 

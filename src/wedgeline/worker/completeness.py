@@ -4,8 +4,9 @@ Rules:
 - A processor *declares* the frames that it processed in `Wedge.processed_frames`. `--format` counts them in the
   program's output, and any other program lists them in its {report}.
 - A declaration that differs from the frames of the wedge fails the attempt. Any other proves the result complete.
-- Without a declaration, a result is complete only if the processor's return is evidence of its own: no signal could
-  have reached it unobserved (see interruption.py), and it did not stop reading frames before the last one.
+- Without a declaration, a result is complete only if the processor's return is evidence of its own: every thread was
+  traced, no other process or hidden handler could have taken a signal (see interruption.py), and the processor did
+  not stop reading frames before the last one.
 """
 
 from pyroaring import BitMap

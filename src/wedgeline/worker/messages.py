@@ -17,6 +17,7 @@ class FunctionProcessor(msgspec.Struct, frozen=True, tag=True):
     version: str | None = None  # Default: the module's `__version__`.
     fingerprint: str | None = None  # Default: `target` and the version.
     traces_signals: bool = True
+    dependencies: tuple[str, ...] = ()  # Absolute paths, which may have the placeholder {run}.
 
 
 class CommandProcessor(msgspec.Struct, frozen=True, tag=True):
@@ -25,6 +26,7 @@ class CommandProcessor(msgspec.Struct, frozen=True, tag=True):
     version: str | None = None
     transform: str | None = None  # package.module:function
     traces_signals: bool = True
+    dependencies: tuple[str, ...] = ()  # Absolute paths, which may have the placeholder {run}.
 
 
 ProcessorSettings = FunctionProcessor | CommandProcessor
@@ -35,7 +37,7 @@ class Setup(msgspec.Struct, frozen=True):
     credential: Credential
     scratch_directory: bytes | None
     prefetch_bytes: int
-    hashes_code: bool = True
+    hashes_code: bool = False  # Needs `scratch_directory`.
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -47,7 +49,11 @@ class Job(msgspec.Struct, frozen=True):
 
 class Ready(msgspec.Struct, frozen=True, tag=True):
     fingerprint: str
-    has_missing_files: bool = False  # The program may create a file that belongs in the fingerprint.
+
+
+class CodeDigest(msgspec.Struct, frozen=True, array_like=True):
+    digest: bytes  # Empty if the file is absent.
+    patterns: tuple[bytes, ...] = ()  # The glob patterns of its files. Empty for a module that stays in memory.
 
 
 class Completed(msgspec.Struct, frozen=True, tag=True):
@@ -61,7 +67,7 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     groups: dict[str, FrameGroup] = {}
     is_declared: bool = False
     absorbed_signal_count: int = 0
-    run_files_digest: bytes | None = None
+    code_digests: dict[str, CodeDigest] = {}  # By name. See code_identity.py.
     result: bytes = b""  # Empty on the socket, where the bytes follow the message. The supervisor fills it in.
 
 

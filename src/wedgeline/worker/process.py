@@ -74,7 +74,7 @@ def _spawn_child(socket_descriptor: int, output_descriptor: int) -> int:
     return pid
 
 
-def _can_hide_signals(processor: messages.ProcessorSettings) -> bool:
+def _runs_user_code(processor: messages.ProcessorSettings) -> bool:
     """Return whether the child itself runs code of the user."""
     if isinstance(processor, messages.CommandProcessor):
         return processor.transform is not None
@@ -87,13 +87,14 @@ class ChildProcess:
     def __init__(self, settings: WorkerSettings, credential: Credential) -> None:
         self._processor = processor = settings.processor
         self._is_killed = False
-        self._needs_tracer = _can_hide_signals(processor) and processor.traces_signals and _can_call_ptrace()
+        self._needs_tracer = _runs_user_code(processor) and processor.traces_signals and _can_call_ptrace()
         self._tracer: SlotTracer | None = None
-        self.has_missing_files = False  # Set by `receive_fingerprint`; see `messages.Ready`.
         resource.setrlimit(resource.RLIMIT_NOFILE, (_INHERITED_DESCRIPTOR_LIMITS[1],) * 2)  # Five for each slot.
         with contextlib.ExitStack() as resources:
             scratch_directory = None
-            if isinstance(processor, messages.CommandProcessor):
+            is_command = isinstance(processor, messages.CommandProcessor)
+            hashes_code = settings.hashes_code and (is_command or _runs_user_code(processor))
+            if is_command or hashes_code:
                 scratch_directory = os.fsencode(
                     resources.enter_context(create_scratch_directory(settings.scratch_directory))
                 )
@@ -104,9 +105,7 @@ class ChildProcess:
             self._connection.set_timeouts(TRANSFER_TIMEOUT, TRANSFER_TIMEOUT)
             credential = credential.derive(Role.WORKER)
             prefetch_bytes = settings.compute_prefetch_bytes()
-            self.send_message(
-                messages.Setup(processor, credential, scratch_directory, prefetch_bytes, settings.hashes_code)
-            )
+            self.send_message(messages.Setup(processor, credential, scratch_directory, prefetch_bytes, hashes_code))
             self._resources = resources.pop_all()
 
     def _start_process(self, child_socket: socket.socket, resources: contextlib.ExitStack) -> None:
@@ -146,7 +145,7 @@ class ChildProcess:
 
     def can_miss_signals(self) -> bool:
         """Return whether a signal to the child can reach a native handler unobserved."""
-        return _can_hide_signals(self._processor) and not (self._tracer and self._tracer.is_attached)
+        return _runs_user_code(self._processor) and not (self._tracer and self._tracer.is_attached)
 
     def kill(self) -> None:
         """Send SIGKILL to the child and its descendants. Safe to repeat."""
@@ -185,7 +184,6 @@ class ChildProcess:
         reply = self._receive_reply()
         if isinstance(reply, messages.Ready):
             self._tracer = SlotTracer(self._pid) if self._needs_tracer else None
-            self.has_missing_files = reply.has_missing_files
             return reply.fingerprint
         assert isinstance(reply, messages.Failed)
         if isinstance(self._processor, messages.CommandProcessor):
@@ -206,13 +204,8 @@ class ChildProcess:
             and len(signals := self._tracer.take_signals()) > reply.absorbed_signal_count
         ):
             reply, needs_restart = describe_interruption(signals[0]), True
-        was_stopped = self._tracer and self._tracer.take_stop_flag()
-        if (
-            was_stopped
-            and isinstance(reply, messages.Completed)
-            and not (reply.is_declared or reply.absorbed_signal_count)
-        ):
-            reply = msgspec.structs.replace(reply, is_interruptible=True)
+        if isinstance(reply, messages.Completed) and not reply.is_declared and self.can_miss_signals():
+            reply = msgspec.structs.replace(reply, is_complete=False)
         if needs_restart:
             self.kill()
         return reply

@@ -38,7 +38,7 @@ class WorkerSettings:
     prefetch_bytes: int | None = None  # For each slot. None: see `compute_prefetch_bytes`.
     archive_directory: Path | None = None  # None: the paths that archivers use.
     prefers_archive: bool = True  # See archive_mount.py.
-    hashes_code: bool = True  # See code_files.py.
+    hashes_code: bool = True  # See code_identity.py.
 
     def __post_init__(self) -> None:
         for option, text in (("--name", self.name), ("--processor", self.processor_name)):

@@ -137,15 +137,13 @@ class SlotTracer:
     """Lets the supervisor count the signals to a slot's process, whichever handler takes them.
 
     A native library can install a handler for one call, and restore the previous one before anything in the process can
-    see it. The threads that exist at construction are traced, including the main thread, which the kernel prefers for a
-    signal to the process. It passes over a thread that is in a stop, as after SIGCONT: see `take_stop_flag`.
-    The trace follows no clone, which would have to wait for a paused supervisor, and does not reap the process.
+    see it. The kernel may deliver a signal to any thread, so every thread is traced. Each new one waits for the
+    supervisor before it starts. The trace follows no fork, and does not reap the process.
     """
 
     def __init__(self, pid: int) -> None:
         self._pid = pid
         self._signals: queue.SimpleQueue[signal.Signals] = queue.SimpleQueue()
-        self._stop_count = self._taken_stop_count = 0
         outcome: queue.SimpleQueue[bool] = queue.SimpleQueue()
         threading.Thread(target=self._trace_slot, args=(outcome,), name="slot-tracer", daemon=True).start()
         self.is_attached = outcome.get()
@@ -154,17 +152,11 @@ class SlotTracer:
         """Return the terminating signals from outside the slot's session since the previous call."""
         return [self._signals.get() for _ in range(self._signals.qsize())]
 
-    def take_stop_flag(self) -> bool:
-        """Return whether a thread was stopped since the previous call, which can send a signal to another one."""
-        previous_count, self._taken_stop_count = self._taken_stop_count, self._stop_count
-        return self._taken_stop_count > previous_count
-
     def _trace_slot(self, outcome: "queue.SimpleQueue[bool]") -> None:
         outcome.put(is_attached := self._seize_threads())
         with contextlib.suppress(ChildProcessError):  # The process was reaped.
             while is_attached and (state := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | WAIT_FLAGS)):
                 if state.si_code == os.CLD_TRAPPED:  # The stop of a tracee needs no WSTOPPED.
-                    self._stop_count += 1
                     event, signal_number = divmod(state.si_status, 256)
                     if not event and _is_interruption(state.si_pid, signal_number, self._is_in_session):
                         self._signals.put(signal.Signals(signal_number))
@@ -175,11 +167,11 @@ class SlotTracer:
                     os.waitpid(state.si_pid, WAIT_FLAGS)  # The process cannot be reaped before its traced threads.
 
     def _seize_threads(self) -> bool:
-        if _ptrace(PTRACE_SEIZE, self._pid, None, None):
+        if _ptrace(PTRACE_SEIZE, self._pid, None, 1 << EVENT_CLONE):
             return False
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The process has exited.
             for thread_id in set(map(int, os.listdir(f"/proc/{self._pid}/task"))) - {self._pid}:
-                _ptrace(PTRACE_SEIZE, thread_id, None, None)  # Fails if the thread has exited.
+                _ptrace(PTRACE_SEIZE, thread_id, None, 1 << EVENT_CLONE)  # Fails if the thread has exited.
         return True
 
     def _is_in_session(self, pid: int) -> bool:

@@ -2,9 +2,6 @@
 
 A slot claims only when its child is free, and commits in the background. It stops claiming while an earlier commit is
 unanswered, so it holds at most two leases, plus those of interruptible results that wait for `COMMIT_DELAY`.
-
-A program may create a file of its own fingerprint, such as a local copy. So a slot that lacks a named file, and is
-refused for its fingerprint, executes one wedge as a *dry run*: it discards the result, and hashes the files again.
 """
 
 import logging
@@ -22,11 +19,11 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.client.archive_reader import send_reports
 from wedgeline.client.client import Client
 from wedgeline.client.lease import Lease
-from wedgeline.errors import ConfigurationError, UnavailableError, WedgelineError
+from wedgeline.errors import CodeMismatchError, ConfigurationError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
-from wedgeline.protocol.fingerprints import remove_code_digest
 from wedgeline.worker import messages
 from wedgeline.worker.attempt import Attempt
+from wedgeline.worker.code_reporter import CodeReporter
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
 
@@ -72,13 +69,12 @@ class Slot:
         self._settings = context.settings
         self._worker_id = f"{self._settings.name}/{index}"
         self._child = child
-        self._fingerprint = context.fingerprint
+        self._code_reporter = CodeReporter()  # Replaced together with the child.
         self._attempt: Attempt | None = None
         self._commit_times: dict[Attempt, float] = {}  # Replaced on each change, because the supervisor reads it.
         self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
         self._request_key: str | None = None
         self._draft_error: str | None = None
-        self._has_executed_dry_run = False
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
         self._idle_start_time = 0.0
         self.idle_seconds = 0.0  # For how long, up to `refusal`, it has held no lease and the registry has answered.
@@ -107,6 +103,7 @@ class Slot:
         if self._child.is_alive():
             return True
         self._child.close()
+        self._code_reporter = CodeReporter()
         try:
             self._child = self._context.start_child()
             if not self._child.wait_for_reply(self._context.stopping.is_set):
@@ -117,25 +114,19 @@ class Slot:
             logger.error("cannot restart the processor", extra={"worker_id": self._worker_id, "reason": str(error)})
             self._context.stopping.wait(MAX_BACKOFF)
             return False
-        if remove_code_digest(fingerprint) != remove_code_digest(self._context.fingerprint):
+        if fingerprint != self._context.fingerprint:
             raise ConfigurationError(
                 f"the processor changed from {self._context.fingerprint!r} to {fingerprint!r} while the worker was "
                 "running; start the worker again"
             )
-        if fingerprint != self._fingerprint:
-            self._fingerprint = fingerprint
-            fields = {"event": "code_changed", "worker_id": self._worker_id, "fingerprint": fingerprint}
-            logger.warning("the code has changed, so this slot no longer serves runs of the old code", extra=fields)
         return True
 
     def _claim_wedge(self) -> Lease | None:
         client, start_time = self._context.client, time.monotonic()
         is_parked_long = self.refusal is not None and self._settings.idle_timeout is None
         try:
-            lease = self._request_lease(self._fingerprint, CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT)
+            lease = self._request_lease(CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT)
             refusal = None if lease else client.last_refusal
-            if refusal and self._execute_dry_run(refusal):
-                return None
         except UnavailableError as error:
             if not self._context.stopping.is_set():
                 logger.warning("claim delayed", extra={"worker_id": self._worker_id, "reason": str(error)})
@@ -148,7 +139,7 @@ class Slot:
         self.refusal = refusal
         return lease
 
-    def _request_lease(self, fingerprint: str, timeout: float) -> Lease | None:
+    def _request_lease(self, timeout: float) -> Lease | None:
         self._request_key = secrets.token_hex(16)
         try:
             return self._context.client.claim_wedge(
@@ -156,30 +147,13 @@ class Slot:
                 timeout,
                 self._settings.lease_duration,
                 self._worker_id,
-                fingerprint,
+                self._context.fingerprint,
                 self._request_key,
                 writes_drafts=self._settings.prefers_archive and not self._draft_error,
+                code_digests=self._code_reporter.list_conflicts(),
             )
         finally:
             self._request_key = None
-
-    def _execute_dry_run(self, refusal: control.NoWork) -> bool:
-        """Return False if `refusal` calls for no dry run, or if there is no wedge for one."""
-        context = self._context
-        is_mismatch = repr(self._fingerprint) in (refusal.reason or "")
-        if self._has_executed_dry_run or not self._child.has_missing_files or not is_mismatch:
-            return False
-        if not (lease := self._request_lease(remove_code_digest(self._fingerprint), SHORT_CLAIM_TIMEOUT)):
-            return False
-        self._has_executed_dry_run, self.refusal = True, None
-        attempt = self._attempt = Attempt(lease, self._worker_id, self._settings.lease_duration, context.count_event)
-        if not context.stopping.is_set() and self._child.is_alive():
-            outcome = self._run_processor(attempt)
-            reason = outcome.reason if isinstance(outcome, messages.Failed) else "a file of --command was missing"
-            attempt.log_event("dry_run", reason=reason)
-        self._child.kill()
-        attempt.release_lease()
-        return True
 
     def _process_wedge(self, lease: Lease) -> None:
         context = self._context
@@ -248,19 +222,24 @@ class Slot:
         pending = {other: due_time for other, due_time in self._commit_times.items() if not other.has_ended.is_set()}
         self._commit_times = pending | {attempt: time.monotonic() + delay}
         self._failed_wedges.clear()
-        arguments = attempt, output, signal_count, delay
+        arguments = attempt, output, self._code_reporter, signal_count, delay
         threading.Thread(target=self._commit_output, args=arguments, name="commit", daemon=True).start()
 
     def _commit_output(
-        self, attempt: Attempt, output: messages.Completed, signal_count: int, delay: float = 0.0
+        self, attempt: Attempt, output: messages.Completed, reporter: CodeReporter, signal_count: int, delay: float
     ) -> None:
         context = self._context
         try:
             if delay and (context.stopping.wait(delay) or len(context.received_signals) > signal_count):
                 attempt.release_lease()
             else:
-                attempt.commit_output(output)
+                run_key = context.client.registry.registry_id, attempt.lease.grant.run_id
+                digests = attempt.lease.code_digests = reporter.select_unreported(run_key, output.code_digests)
+                if attempt.commit_output(output):
+                    reporter.record_acceptance(run_key, digests)
         except WedgelineError as error:
+            if isinstance(error, CodeMismatchError):
+                reporter.record_conflict(error.name, output.code_digests[error.name])
             self._report_failure(attempt, messages.Failed(f"the result was not committed: {error}"))
         finally:
             attempt.has_ended.set()

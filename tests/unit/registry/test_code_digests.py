@@ -1,32 +1,58 @@
-"""Fingerprints that end with a digest of the processor's code."""
+"""A run pins the digest of each module and file that its results depend on."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from wedgeline.errors import StaleTokenError
-from wedgeline.protocol import control
-from wedgeline.protocol.fingerprints import add_code_digest
-
-ORIGINAL, EDITED = (add_code_digest("v1", bytes([byte]) * 32) for byte in (1, 2))
+from wedgeline.errors import InvalidRequestError
+from wedgeline.migration.registry import convert_value
+from wedgeline.protocol import control, limits
+from wedgeline.registry.schema import RunRecord
 
 
 @pytest.fixture
 def worker(harness, admin, run):
-    admin.save_frames(run, range(40))
+    admin.save_frames(run, range(60))
     return harness.create_client("worker")
 
 
-def test_edited_code_gets_nothing_after_the_first_result(worker):
-    edited_grant, unhashed_grant = (worker.claim_wedge(fingerprint=text) for text in (EDITED, "v1"))
-    worker.commit_result(worker.claim_wedge(fingerprint=ORIGINAL))
-    with pytest.raises(StaleTokenError, match="another fingerprint"):
-        worker.commit_result(edited_grant)
-    worker.commit_result(unhashed_grant)
-    assert "--no-hash-code" in worker.claim_wedge(fingerprint=EDITED).reason
-    assert isinstance(worker.claim_wedge(fingerprint="v1"), control.Grant)
+def commit_digests(worker, **digests):
+    return worker.wait_for_reply(replace(worker.format_commit(worker.claim_wedge()), code_digests=digests))
 
 
-def test_run_that_is_pinned_without_a_digest_is_served_by_the_same_name_and_version(worker):
-    worker.commit_result(worker.claim_wedge(fingerprint="v1"))
-    worker.commit_result(worker.claim_wedge(fingerprint=ORIGINAL))
-    refusal = worker.claim_wedge(fingerprint=add_code_digest("v2", bytes(32)))
-    assert "'v1'" in refusal.reason and "--no-hash-code" not in refusal.reason
+def test_first_result_with_a_name_pins_its_digest(admin, run, worker):
+    assert commit_digests(worker, main=b"1", geometry=b"") == control.Done()
+    assert commit_digests(worker, main=b"1", lazy=b"2") == control.Done()
+    assert commit_digests(worker) == control.Done()
+    assert commit_digests(worker, main=b"1", lazy=b"3", other=b"4").name == "lazy"
+    assert "the geometry was absent for them, and is 35" in commit_digests(worker, geometry=b"5").reason
+    assert commit_digests(worker, other=b"6") == control.Done()
+    assert admin.get_status(run).completed_wedge_count == 4
+
+
+def test_claim_with_a_refused_digest_gets_nothing_and_delays_no_other(harness, admin, run, worker):
+    commit_digests(worker, main=b"1")
+    refusal = worker.wait_for_reply(replace(worker.format_claim(), code_digests={"main": b"2"}))
+    assert "--no-hash-code" in refusal.reason and refusal.unfinished_wedge_count == 0
+    while isinstance(worker.claim_wedge(), control.Grant):
+        pass
+    worker.send(replace(worker.format_claim(wait_seconds=100), code_digests={"main": b"2"}))
+    outcome = worker.send(worker.format_claim(wait_seconds=100))
+    admin.save_frames(run, range(60, 70))
+    harness.wait_until(lambda: isinstance(outcome.reply, control.Grant), timeout=5)
+
+
+def test_digests_past_the_limit_are_refused(admin, run, worker):
+    with pytest.raises(InvalidRequestError, match="--no-hash-code"):
+        commit_digests(worker, main=bytes(limits.MAX_CODE_DIGESTS_SIZE))
+    assert admin.get_status(run).fingerprint is None
+
+
+@pytest.mark.parametrize(
+    ("old_fields", "fingerprint"),
+    [([], None), ([1, "v1"], "v1"), ([1, "a:b (version 2) (code 0123456789abcdef)", False, b"x"], "a:b (version 2)")],
+)
+def test_run_of_format_3_is_pinned_to_its_fingerprint_without_the_digest(run, old_fields, fingerprint):
+    body = convert_value(memoryview(msgspec.msgpack.encode([run.run_id, run, 0.0, *old_fields])), "run")
+    record = msgspec.msgpack.decode(body, type=RunRecord)
+    assert (record.fingerprint, record.code_digests) == (fingerprint, {})

@@ -24,7 +24,6 @@ from pyroaring import BitMap
 from wedgeline.backoff import compute_backoff
 from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.fingerprints import MAX_DIGEST_SIZE, describe_mismatch, matches_pin
 from wedgeline.protocol.permits import compute_write_permit
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import bitmaps
@@ -40,6 +39,7 @@ from wedgeline.registry.runs.archived_records import (
     locate_archived_frames,
     locate_archived_objects,
 )
+from wedgeline.registry.runs.code_identity import describe_claim_mismatch, find_code_mismatch, pin_code_digests
 from wedgeline.registry.runs.groups import count_groups
 from wedgeline.registry.runs.stages import pass_result_to_stages
 from wedgeline.registry.schema import StoredLease, StoredResult, WedgeRecord
@@ -103,6 +103,7 @@ class Scheduler:
         limits.validate_range(
             "lease_duration", request.lease_duration, limits.MIN_LEASE_DURATION, limits.MAX_LEASE_DURATION
         )
+        limits.validate_range("the number of code_digests", len(request.code_digests), 0, limits.MAX_CLAIM_DIGEST_COUNT)
         if lease := self._leases_by_client.get(call.client_id, {}).get(request.request_key):
             self._start_term(lease, self._state.clock.service)
             return self._describe_grant(request, lease, lease.run.get_wedge_table(lease.wedge.wedge_index))
@@ -114,7 +115,10 @@ class Scheduler:
             return self._grant_wedge(call.client_id, request, *selection)
         if self._state.clock.monotonic >= call.deadline + TABLE_WAIT_SECONDS * self._is_table_awaited:
             return self.describe_no_work(request)
-        return Topic(TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint, request.unreadable_run_ids)
+        digests = frozenset(request.code_digests.items())
+        return Topic(
+            TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint, request.unreadable_run_ids, digests
+        )
 
     def _select_wedge(
         self, request: control.ClaimWedge, is_suspect: bool, allows_repeated_failure: bool
@@ -123,7 +127,7 @@ class Scheduler:
         wedge_indexes = {}
         for run in self._state.list_undrained_runs(request.processor):
             has_work = (run.ready or run.waiting) and not run.record.is_paused
-            if has_work and matches_pin(request.fingerprint, run.record.fingerprint):
+            if has_work and not describe_claim_mismatch(run.record, request):
                 omitted_wedges = find_unreachable_wedges(self._state, run) | self._find_unreadable_wedges(request, run)
                 if request.writes_drafts and run.archiving:
                     omitted_wedges |= BitMap(index for index, deadline in run.archiving.items() if deadline > now)
@@ -194,12 +198,12 @@ class Scheduler:
         wedge_count = open_run_count = 0
         reason = None
         for run in self._state.list_undrained_runs(request.processor):
-            has_same_fingerprint = matches_pin(request.fingerprint, run.record.fingerprint)
-            if has_same_fingerprint and run.record.is_paused:
+            mismatch = describe_claim_mismatch(run.record, request)
+            if not mismatch and run.record.is_paused:
                 open_run_count += 1
                 if run.backlog_wedge_count:
                     reason = f"run {run.info.name} is paused; `wedgeline run resume {run.info.name}` resumes it"
-            elif has_same_fingerprint:
+            elif not mismatch:
                 unreadable_count = len(self._find_unreadable_wedges(request, run))
                 wedge_count += run.backlog_wedge_count - unreadable_count
                 if unreadable_count:
@@ -210,17 +214,16 @@ class Scheduler:
                     )
                 open_run_count += not run.frame_set.is_closed or run.expects_parent_result
             elif run.backlog_wedge_count:
-                reason = f"run {run.info.name} {describe_mismatch(request.fingerprint, run.record.fingerprint or '')}"
+                reason = mismatch
         return control.NoWork(wedge_count, open_run_count, reason)
 
     def count_unreadable_wedges(self, run: Run) -> int:
         """Count the released wedges that wait, if `run` has workers and each has said that it cannot read them."""
         if not run.backlog_wedge_count:
             return 0
-        processor, fingerprint = run.info.processor, run.record.fingerprint
-        claims = (
-            claim for claim in self._state.parked.list_claims(processor) if matches_pin(claim.fingerprint, fingerprint)
-        )
+        processor = run.info.processor
+        parked_claims = self._state.parked.list_claims(processor)
+        claims = (claim for claim in parked_claims if not describe_claim_mismatch(run.record, claim))
         leases = (lease for lease in self.leases.values() if lease.run.info.processor == processor)
         worker_count = 0
         for worker in itertools.chain[control.ClaimWedge | Lease](leases, claims):
@@ -279,8 +282,10 @@ class Scheduler:
         run, wedge = lease.run, lease.wedge
         hit_frames = None if request.hit_frames is None else normalize_hit_frames(lease, request.hit_frames)
         groups = count_groups(run, request)
-        if request.run_files_digest is not None:
-            self._pin_run_files(run, request.run_files_digest)
+        if mismatch := find_code_mismatch(run.record, request.code_digests):
+            return mismatch
+        if pin_code_digests(run.record, request.code_digests):
+            self._state.batches.put_record(run.record)
         if run.record.fingerprint is None:
             self._pin_fingerprint(run, lease.terms.fingerprint)
         self._close_lease(lease)
@@ -306,21 +311,9 @@ class Scheduler:
         self._state.notify_run_waiters(run)
         return control.Done()
 
-    def _pin_run_files(self, run: Run, digest: bytes) -> None:
-        limits.validate_range("the size of run_files_digest", len(digest), 1, MAX_DIGEST_SIZE)
-        if run.record.run_files_digest is None:
-            run.record.run_files_digest = digest
-            self._state.batches.put_record(run.record)
-        elif digest != run.record.run_files_digest:
-            raise InvalidRequestError(
-                "a file that --command names was added or removed, or one with {run} has changed, "
-                f"since the first result of run {run.info.name}; "
-                "undo that, or use `wedgeline run reprocess`, or `worker --no-hash-code` if the edit changes no result"
-            )
-
     def _pin_fingerprint(self, run: Run, fingerprint: str | None) -> None:
         for lease in self.list_leases(run, run.leased):
-            if not matches_pin(lease.terms.fingerprint or "", fingerprint):
+            if lease.terms.fingerprint != fingerprint:
                 self.revoke_lease(lease, "a worker with another fingerprint committed the first result of the run")
         run.record.fingerprint = fingerprint
         self._state.batches.put_record(run.record)

@@ -1,0 +1,120 @@
+"""Records the digest of each Python module that this process loads from outside the installed packages.
+
+The digest is that of the very bytes that are compiled. Ordinary cached bytecode would break that: Python accepts it if
+the size and the whole seconds of the source's modification time match, and an edit can keep both. So only bytecode that
+carries a hash of its source (PEP 552) is used, which makes Python read the source, and write such bytecode next time.
+
+This file also runs in the program's own interpreter, which may be Python 3.7 and may lack every other package.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import os
+import sys
+from importlib.machinery import ExtensionFileLoader, SourceFileLoader, SourcelessFileLoader
+from importlib.util import MAGIC_NUMBER
+
+TYPE_CHECKING = False  # Importing `typing` would delay the start of each subprocess.
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+REPORT_VARIABLE = "WEDGELINE_MODULE_REPORT"  # The path of the file to which subprocesses append their records.
+DIGEST_SIZE = 16
+CHECKED_HASH_FLAGS = b"\3\0\0\0"
+VIRTUAL_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/", "/sys/")  # These paths differ from one process to the next.
+PACKAGE_DIRECTORY_NAMES = frozenset(("site-packages", "dist-packages"))
+# The standard library, the launchers of installed packages, and wedgeline even as an editable installation.
+INSTALLED_PREFIXES = (
+    os.path.dirname(os.__file__) + "/",
+    os.path.join(sys.base_exec_prefix, "lib", "python"),
+    os.path.join(sys.prefix, "bin/"),
+    os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + "/",
+)
+
+
+def compute_digest(content: bytes) -> bytes:
+    return hashlib.sha256(content).digest()[:DIGEST_SIZE]
+
+
+def is_installed(path: str) -> bool:
+    return path.startswith(INSTALLED_PREFIXES) or not PACKAGE_DIRECTORY_NAMES.isdisjoint(path.split("/"))
+
+
+def append_record(report_path: str, name: str, path: str, digest: bytes) -> None:
+    """A record is four fields that each end with NUL. A failed write fails the import, unless the report is out of
+    reach, as on another host or for another user.
+    """
+    record = b"".join(os.fsencode(field) + b"\0" for field in (str(os.getpid()), name, path, digest.hex()))
+    try:
+        with open(report_path, "ab") as report:
+            report.write(record)
+    except (FileNotFoundError, PermissionError):
+        pass
+
+
+def install_recorder(add_record: Callable[[str, str, bytes], None], own_package: str | None = None) -> None:
+    """Call `add_record` with the name, path and digest of each module. `own_package` counts even if it is installed."""
+
+    def is_recorded(loader: Any) -> bool:
+        return loader.name.partition(".")[0] == own_package or not is_installed(os.path.abspath(loader.path))
+
+    def record_content(loader: Any, content: bytes) -> None:
+        add_record(f"module {loader.name}", os.path.abspath(loader.path), compute_digest(content))
+
+    def get_source_code(loader: Any, name: str) -> Any:
+        def read_file(path: str) -> bytes:
+            if path != loader.path:
+                return _read_checked_bytecode(path)
+            content: bytes = type(loader).get_data(loader, path)
+            record_content(loader, content)
+            return content
+
+        if not is_recorded(loader):
+            return get_original_code(loader, name)
+        loader.get_data = read_file
+        try:
+            return get_original_code(loader, name)
+        finally:
+            vars(loader).pop("get_data", None)
+
+    def record_before(load: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
+        def record_and_load(loader: Any, argument: Any) -> Any:
+            if is_recorded(loader):
+                record_content(loader, loader.get_data(loader.path))
+            return load(loader, argument)
+
+        return record_and_load
+
+    get_original_code = SourceFileLoader.get_code
+    for loader_type, method_name, method in (
+        (SourceFileLoader, "get_code", get_source_code),
+        (SourcelessFileLoader, "get_code", record_before(SourcelessFileLoader.get_code)),
+        (ExtensionFileLoader, "create_module", record_before(ExtensionFileLoader.create_module)),
+    ):
+        setattr(loader_type, method_name, method)
+
+
+def record_subprocess() -> None:
+    """Record the modules of this process, and its script, which the interpreter reads without a loader."""
+    report_path = os.environ.get(REPORT_VARIABLE)
+    if not report_path:
+        return
+    install_recorder(lambda name, path, digest: append_record(report_path, f"{name} of a subprocess", path, digest))
+    script_path = os.path.abspath(getattr(sys, "argv", [""])[0])
+    if os.path.isfile(script_path) and not is_installed(script_path) and not script_path.startswith(VIRTUAL_PREFIXES):
+        with open(script_path, "rb") as script:
+            digest = compute_digest(script.read())
+        append_record(report_path, f"script {os.path.basename(script_path)}", script_path, digest)
+
+
+def _read_checked_bytecode(path: str) -> bytes:
+    """Return the file if it has the hash of its source, and otherwise a header with a hash that matches no source."""
+    header = MAGIC_NUMBER + CHECKED_HASH_FLAGS
+    try:
+        with open(path, "rb") as file:
+            content = file.read()
+    except OSError:
+        content = b""
+    return content if content.startswith(header) else header + bytes(8)

@@ -1,0 +1,253 @@
+"""Which edits change the digests that a slot reports. Each slot is a fork, because it changes the import system."""
+
+import contextlib
+import multiprocessing
+import os
+import py_compile
+import shlex
+import shutil
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from tests.unit.test_program_run import create_wedge
+from wedgeline.config import Credential, Role
+from wedgeline.worker.child import load_processor
+from wedgeline.worker.code_identity import ChangedCodeError, CodeTracker, StaleDependencyError
+from wedgeline.worker.messages import CommandProcessor, FunctionProcessor, Setup
+
+FILES = {
+    "beam/__init__.py": "",
+    "beam/__main__.py": "from . import cell\n",
+    "beam/indexer.py": "import json, cutoffs\ndef process(wedge):\n    from . import cell\n    return b''\n",
+    "beam/cell.py": "",
+    "beam/unused.py": "",
+    "cutoffs.py": "",
+    "step": "import cutoffs\n",
+    "computed.py": "import os, sys\nsys.path.insert(0, os.environ['LIBRARY'])\nimport helper\n",
+    "shadowing.py": "import sys\nsys.path.append('pipeline')\nimport cutoffs\n",
+    "pipeline/main.py": "import helper\n",
+    "pipeline/helper.py": "",
+    "pipeline/cutoffs.py": "",
+    "pipeline/refine.sh": "",
+    "site-packages/library.py": "def process(wedge):\n    import other_library\n    return b''\n",
+    "site-packages/other_library.py": "",
+    "wrapper": "#!/bin/sh\n",
+    "run.cell": "",
+    "stills.phil": "",
+    "settings.json": "",
+    "progress.log": "",
+    "beam time/detector.geom": "",
+}
+PIPELINE_FILES = {"pipeline/main.py", "pipeline/helper.py"}
+INDEXER_FILES = {"beam/__init__.py", "beam/indexer.py", "beam/cell.py", "cutoffs.py"}
+
+slot_state = {}
+
+
+@pytest.fixture(autouse=True)
+def create_files(tmp_path, monkeypatch):
+    for name, text in FILES.items():
+        (path := tmp_path / "code" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    (tmp_path / "code/wrapper").chmod(0o755)
+    (tmp_path / "scratch").mkdir()
+    monkeypatch.chdir(tmp_path / "code")
+    monkeypatch.syspath_prepend(tmp_path / "code/site-packages")
+    monkeypatch.setenv("PATH", f"{Path(sys.executable).parent}:{os.environ['PATH']}")
+    monkeypatch.setenv("LIBRARY", "pipeline")
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+
+
+def load_slot(settings):
+    directory = Path("../scratch").resolve()
+    tracker = CodeTracker(settings, directory)
+    processor, _ = load_processor(Setup(settings, Credential(Role.WORKER, bytes(32)), bytes(directory), 0, True))
+    tracker.finish_import()
+    slot_state.update(tracker=tracker, processor=processor)
+
+
+def run_attempt(run_name):
+    result, digests = slot_state["tracker"].track_attempt(run_name, lambda: slot_state["processor"](create_wedge()))
+    return result, {name: code.digest for name, code in digests.items()}
+
+
+@contextlib.contextmanager
+def start_slot(settings):
+    """Yield a function that processes a wedge, and returns the result and the digests."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
+        executor.submit(load_slot, settings).result()
+        yield lambda run_name="run": executor.submit(run_attempt, run_name).result()
+
+
+def process_wedge(settings):
+    with start_slot(settings) as process:
+        return process()
+
+
+def create_shell(script):
+    return CommandProcessor(shlex.join(["sh", "-c", script]))
+
+
+def append_line(name):
+    with open(name, "a") as file:
+        file.write("# edited\n")
+
+
+def has_conflict(digests, other_digests):
+    return any(other_digests.get(name, digest) != digest for name, digest in digests.items())
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_names"),
+    [
+        (FunctionProcessor("beam.indexer:process"), INDEXER_FILES),
+        (FunctionProcessor("library:process"), {"site-packages/library.py"}),
+        (CommandProcessor("python -m beam"), {"beam/__init__.py", "beam/__main__.py", "beam/cell.py"}),
+        (CommandProcessor("python -c 'import cutoffs'"), {"cutoffs.py"}),
+        (CommandProcessor("python computed.py"), {"computed.py", "pipeline/helper.py"}),
+        (CommandProcessor("python shadowing.py"), {"shadowing.py", "cutoffs.py"}),
+        (CommandProcessor("env PYTHONPATH=pipeline:site-packages python -c 'import main, library'"), PIPELINE_FILES),
+        (CommandProcessor("true --sysimage image.so step --settings=settings.json"), {"step", "settings.json"}),
+        (
+            CommandProcessor("./wrapper @{run}.cell '-gbeam time/detector.geom'"),
+            {"wrapper", "run.cell", "beam time/detector.geom"},
+        ),
+        (CommandProcessor("true", dependencies=("beam time", "{run}.cell")), {"beam time/detector.geom", "run.cell"}),
+        (create_shell("nice python -X utf8 step"), {"step", "cutoffs.py"}),
+        (create_shell("cd pipeline && python -m main && sh refine.sh"), PIPELINE_FILES | {"pipeline/refine.sh"}),
+        (create_shell("./wrapper --files=stills.phil,run.cell>>progress.log"), {"wrapper", "stills.phil", "run.cell"}),
+        (create_shell('cat *.phil "$PWD/beam time/detector.geom";true'), {"stills.phil", "beam time/detector.geom"}),
+        (create_shell("cp run.cell {scratch}/stills.phil; date > {wedge}.geom"), {"run.cell"}),
+    ],
+    ids=lambda value: getattr(value, "command", None) or getattr(value, "target", ""),
+)
+def test_edit_conflicts_only_if_the_processor_uses_the_file(monkeypatch, settings, expected_names):
+    monkeypatch.setenv("PWD", os.getcwd())
+    _, digests = process_wedge(settings)
+    for name in FILES.keys() - expected_names:
+        append_line(name)
+    assert process_wedge(settings)[1] == digests
+    for name in expected_names:
+        append_line(name)
+        assert has_conflict(digests, digests := process_wedge(settings)[1]), name
+
+
+def test_installed_programs_have_no_digest():
+    _, digests = process_wedge(CommandProcessor(f"/usr/bin/env {shlex.quote(sys.executable)} -m json.tool --help"))
+    assert not any(digests.values())
+
+
+def test_copy_in_another_directory_has_the_same_digests(tmp_path, monkeypatch):
+    def list_digests():
+        return process_wedge(CommandProcessor("python computed.py", dependencies=(os.path.abspath("beam"),)))[1]
+
+    digests = list_digests()
+    monkeypatch.chdir(shutil.copytree(Path.cwd(), tmp_path / "copy"))
+    assert list_digests() == digests
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        CommandProcessor("true new.txt"),
+        create_shell("true new.geom"),
+        CommandProcessor("true", dependencies=("new.txt",)),
+    ],
+)
+def test_absence_of_a_named_file_is_a_digest(settings):
+    with start_slot(settings) as process:
+        _, digests = process()
+        Path("new.txt").touch()
+        Path("new.geom").touch()
+        assert has_conflict(digests, process()[1])
+
+
+@pytest.mark.parametrize(
+    ("script", "name"),
+    [
+        ("echo > refined.geom", "file refined.geom"),
+        ("rm run.cell", "file run.cell"),
+        ("cp -p run.cell saved; echo edited > run.cell; cp -p saved run.cell", "file run.cell"),
+        ("python -m beam; echo | tee -a beam/cell.p[y]; python -m beam", "module beam.cell of a subprocess"),
+    ],
+    ids=["created", "removed", "reverted", "module"],
+)
+def test_change_during_the_attempt_fails_it(script, name):
+    with pytest.raises(ChangedCodeError, match=f"the {name} has changed.*below {{scratch}}"):
+        process_wedge(create_shell(script))
+
+
+def test_module_in_memory_keeps_the_digest_of_what_was_loaded():
+    with start_slot(FunctionProcessor("beam.indexer:process")) as process:
+        append_line("cutoffs.py")
+        _, digests = process()
+        append_line("beam/cell.py")
+        assert process()[1] == digests
+    new_digests = process_wedge(FunctionProcessor("beam.indexer:process"))[1]
+    assert {name for name in digests if digests[name] != new_digests[name]} == {"module cutoffs", "module beam.cell"}
+
+
+def test_modules_of_the_forks_and_subprocesses_of_a_processor_count():
+    Path("parallel.py").write_text(
+        "import multiprocessing, subprocess\n"
+        "def load_module():\n    import cutoffs\n"
+        "def process(wedge):\n"
+        "    (fork := multiprocessing.get_context('fork').Process(target=load_module)).start()\n"
+        "    fork.join()\n"
+        "    return subprocess.check_output(['python', 'pipeline/main.py'])\n"
+    )
+    _, digests = process_wedge(FunctionProcessor("parallel:process"))
+    assert digests.keys() == {"module parallel", "module cutoffs", "script main.py", "module helper of a subprocess"}
+
+
+def test_script_that_the_program_generates_in_scratch_has_no_digest():
+    assert not any(process_wedge(create_shell("date +#%N > {scratch}/a.py; python {scratch}/a.py"))[1].values())
+
+
+def test_processor_that_may_have_cached_a_dependency_is_loaded_again():
+    with start_slot(FunctionProcessor("beam.indexer:process", dependencies=("settings.json",))) as process:
+        append_line("settings.json")
+        with pytest.raises(StaleDependencyError, match=r"dependency settings\.json has changed"):
+            process()
+
+
+def test_own_sitecustomize_of_the_user_runs_and_has_a_digest(monkeypatch):
+    Path("pipeline/sitecustomize.py").write_text("VALUE = 7\n")
+    monkeypatch.setenv("PYTHONPATH", "pipeline")
+    result, digests = process_wedge(CommandProcessor("python -c 'import sitecustomize; print(sitecustomize.VALUE)'"))
+    assert result == b"7\n" and digests["module sitecustomize of a subprocess"]
+
+
+def test_subprocess_has_its_usual_search_path_and_no_warning():
+    command = "python -c 'import sys; print(sys.path)' 2>&1"
+    assert process_wedge(create_shell(command))[0].decode() == os.popen(command).read()
+
+
+@pytest.mark.parametrize("settings", [FunctionProcessor("value:get"), CommandProcessor("python -m value")])
+@pytest.mark.parametrize("mode", py_compile.PycInvalidationMode)
+def test_bytecode_of_an_earlier_content_is_not_executed(settings, mode):
+    source = "def get(_): return b'old'\nif __name__ == '__main__': print(get(0).decode(), end='')"
+    (path := Path("value.py")).write_text(source)
+    py_compile.compile(str(path), invalidation_mode=mode)
+    modification_time = path.stat().st_mtime_ns
+    path.write_text(source.replace("old", "new"))
+    os.utime(path, ns=(modification_time, modification_time))
+    result, digests = process_wedge(settings)
+    assert result == b"new"
+    assert process_wedge(settings) == (result, digests)  # From the new bytecode.
+
+
+@pytest.mark.parametrize(
+    ("script", "name"),
+    [("sh -e progress.log", "progress.log"), ("python -I -c 'open(\"settings.json\")'", "settings.json")],
+)
+def test_file_that_only_the_program_names_counts_only_as_a_dependency(script, name):
+    settings = create_shell(script)
+    declared_settings = CommandProcessor(settings.command, dependencies=(name,))
+    digests, declared_digests = process_wedge(settings)[1], process_wedge(declared_settings)[1]
+    append_line(name)
+    assert process_wedge(settings)[1] == digests
+    assert has_conflict(declared_digests, process_wedge(declared_settings)[1])
