@@ -1,9 +1,18 @@
 PYTHON ?= python3
 BIN := .venv/bin
-# Each test process runs a cluster of about ten processes.
-TEST_PROCESSES ?= $(shell n=$$(( $$(nproc) / 4 )); echo $$(( n < 2 ? 2 : n )))
+# Each test process runs a cluster of about ten processes, which mostly wait.
+TEST_PROCESSES ?= $(shell n=$$(( $$(nproc) * 3 / 4 )); echo $$(( n < 2 ? 2 : n )))
+PYTEST_OPTIONS := -n $(TEST_PROCESSES) --dist worksteal --durations 20
+FAULT_TESTS := tests/faults tests/simulation/test_mutations.py
+# Together these use every dependency in the way that the product does.
+DEPENDENCY_TESTS := tests/unit/formats tests/unit/gateway tests/unit/merging tests/unit/protocol \
+	tests/unit/test_command_line.py tests/unit/test_config.py tests/unit/test_observability.py \
+	tests/compatibility/test_stored_data.py tests/integration/test_cluster_commands.py \
+	tests/integration/test_etcd_tls.py tests/integration/test_export_frames.py tests/integration/test_gateway.py \
+	tests/integration/test_images.py tests/integration/test_interpreters.py tests/integration/test_main_job.py \
+	tests/integration/test_merge.py tests/integration/test_observability.py tests/integration/test_status_commands.py
 
-.PHONY: demo install test mutations lint benchmark lock
+.PHONY: demo install test test-faults test-lowest mutations lint benchmark lock
 
 demo: install
 	$(BIN)/wedgeline demo
@@ -21,8 +30,22 @@ install: .venv/installed
 	$(BIN)/pip install --quiet --require-hashes -r requirements-dev.txt
 	touch $@
 
+# Each dependency in the lowest version that pyproject.toml allows.
+.venv-lowest/installed: pyproject.toml
+	$(PYTHON) -m venv --clear .venv-lowest
+	$(PYTHON) -m tests.lowest_versions > .venv-lowest/constraints.txt
+	.venv-lowest/bin/pip install --quiet --only-binary :all: --constraint .venv-lowest/constraints.txt \
+		--editable '.[gateway,merge]' hypothesis nxmx pytest pytest-timeout pytest-xdist
+	touch $@
+
 test: .venv/installed-dev
-	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal --durations 20
+	$(BIN)/pytest $(PYTEST_OPTIONS) $(FAULT_TESTS:%=--ignore %)
+
+test-faults: .venv/installed-dev
+	$(BIN)/pytest $(PYTEST_OPTIONS) $(FAULT_TESTS)
+
+test-lowest: .venv-lowest/installed
+	.venv-lowest/bin/pytest $(PYTEST_OPTIONS) $(DEPENDENCY_TESTS)
 
 mutations: .venv/installed-dev
 	$(BIN)/python -m tests.mutations --jobs $(TEST_PROCESSES)

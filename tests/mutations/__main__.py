@@ -1,6 +1,7 @@
-"""`python -m tests.mutations [NAME...]`: run mutations, and each of their checks once on the unmutated package.
+"""`python -m tests.mutations [NAME...]`: run mutations, and each of their scenarios once on the unmutated package.
 
 The exit status is 0 if every mutation was caught with its expected failure and every control passed.
+A check that is a test needs no control, because the test suite runs it.
 """
 
 import argparse
@@ -43,7 +44,8 @@ def main():
     if unknown_names := [name for name in arguments.names if name not in MUTATIONS]:
         parser.error(f"unknown mutation {unknown_names[0]!r}; --help lists the names")
     cases = [(name, MUTATIONS[name].check, MUTATIONS[name]) for name in arguments.names or MUTATIONS]
-    cases += [("control", check, None) for check in dict.fromkeys(check for _, check, _ in cases)]
+    cases += [("control", check, None) for check in dict.fromkeys(check for _, check, _ in cases) if "::" not in check]
+    cases.sort(key=lambda case: "::" in case[1])  # Scenarios take longest, so they start first.
     directory = arguments.directory and arguments.directory.absolute()
     with ThreadPoolExecutor(arguments.jobs) as executor:
         outcomes = list(executor.map(lambda case: run_case(*case, directory), cases))
