@@ -15,6 +15,7 @@ from wedgeline.cluster import rejoin
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import get_etcd_directory
 from wedgeline.cluster.node_process import NodeProcess
+from wedgeline.registry.dump import load_dump
 from wedgeline.registry.etcd import load_tls_credentials
 
 INTACT_VALUE = b"lysozyme-sample"
@@ -57,7 +58,7 @@ def members(create_cluster):
                 requests = (put(rpc_pb2.PutRequest(key=b"filler"), timeout=60) for _ in range(200))
                 await asyncio.gather(*requests, return_exceptions=True)
 
-    cluster = create_cluster(receiver_count=0)
+    cluster = create_cluster(receiver_count=2)
     members = EtcdMembers(cluster)
     with wedgeline.connect(cluster.config_path) as client:
         client.create_run("run", None, metadata={"sample": INTACT_VALUE.decode()})
@@ -90,11 +91,9 @@ def test_member_keeps_the_last_intact_database(members):
     members.start(2)
     members.wait_for_refusal(2, "may hold the last intact one")
     assert read_log_summary(get_etcd_directory(members.nodes[2])) == log
-    members.kill(0, 1)
-    run_cli("registry", "recover", "--name", "registry-2", cluster=members.cluster)
-    members.start(0, 1)
-    members.wait_for_voters()
-    assert all(is_intact(members, index) for index in range(3))
+    assert "is corrupt" in run_cli("registry", "reset", "--force", cluster=members.cluster).stdout
+    (dump_path,) = members.nodes[2].data_directory.glob("*.dump")
+    assert INTACT_VALUE in load_dump(dump_path).runs_by_name["run"].info.metadata_json
 
 
 def test_two_corrupt_databases_are_replaced_in_turn(members):

@@ -14,7 +14,6 @@ from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, is_running, run_cli, wait_until
 from tests.support.etcd import EtcdMembers
-from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, build_etcd_command, get_etcd_directory, get_peer_url, start_etcd
@@ -254,76 +253,6 @@ def test_cluster_is_bootstrapped_only_once(members):
 
     result = run_cli("local", "up", members.cluster.directory, "--detach", expected_status=1)
     assert "bootstrapped before" in result.stderr
-
-
-def test_recover_keeps_the_last_write_and_outranks_a_longer_log_that_returns(members):
-    members.write_keys(0, range(10))
-    members.count_keys(2)
-    members.kill(2)
-    members.write_keys(0, range(10, 60))
-    members.kill(0, 1)
-    members.start(2)
-    members.wait_for_refusal(2, "registry recover")
-
-    assert "from registry-2" in run_cli("registry", "recover", cluster=members.cluster).stdout
-    assert members.count_keys(2) == 10
-    members.write_keys(2, [100])
-    members.kill(2)
-
-    members.start(0, 1, 2)
-    members.wait_for_voters()
-    assert members.count_keys(0) == 11
-
-
-def test_recover_after_two_disks_are_lost_keeps_runs_and_raises_tokens(cluster):
-    members = EtcdMembers(cluster)
-    with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", processor="processor", wedge_size=1)
-        with run.open_sender() as sender:
-            sender.send_frames(0, [b"first", b"second"])
-        lease = client.claim_wedge(processor="processor", timeout=60)
-        lease.commit(b"result")
-    members.kill(0, 1)
-    members.wipe(0)
-    members.wipe(1)
-    members.start(0, 1)
-    members.wait_for_refusal(0, "majority of the voters has lost its log")
-
-    run_cli("registry", "recover", cluster=cluster)
-    members.wait_for_voters()
-    with wedgeline.connect(cluster.config_path) as client:
-        assert client.get_run("run").read_frame(0) == b"first"
-        assert client.claim_wedge(processor="processor", timeout=60).token >> 32 > (lease.token >> 32) + 1000
-
-
-def test_recover_clears_the_halt_after_every_disk_was_rolled_back(cluster, tmp_path):
-    members = EtcdMembers(cluster)
-    for index in range(3):
-        members.copy_disk(index, tmp_path / str(index))
-    with wedgeline.connect(cluster.config_path) as client:
-        client.create_run("forgotten", processor="processor")
-    credential = cluster.config.load_credential()
-
-    def get_receiver_position():
-        return probes.get_receiver_report(cluster.config.receivers[0], credential).seen_position
-
-    position = get_receiver_position()
-    wait_until(lambda: get_receiver_position() > position)
-    members.kill(0, 1, 2)
-    for index in range(3):
-        members.restore_disk(index, tmp_path / str(index))
-    members.start(0, 1, 2)
-
-    wait_until(lambda: not any(node.pid for node in cluster.get_nodes() if node.role == "coordinator"))
-    assert "lost confirmed writes" in (cluster.directory / "logs/coordinator-0.log").read_text()
-
-    assert "etcd has a quorum" in run_cli("registry", "recover", cluster=cluster).stdout
-    cluster.start()
-    with (
-        wedgeline.connect(cluster.config_path) as client,
-        client.create_run("next", processor="p").open_sender() as sender,
-    ):
-        sender.send_frame(0, b"frame").result(60)
 
 
 def test_five_nodes_survive_one_lost_host_and_the_restart_of_another(create_cluster):

@@ -1,27 +1,22 @@
 """Old, foreign and corrupt registry disks, replaced hosts, and operators' commands that overlap or are interrupted."""
 
 import asyncio
-import contextlib
 import shutil
 import signal
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
 import pytest
 from aetcd.rpc import rpc_pb2
 
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
-from wedgeline.cluster import layout, probes
+from wedgeline.cluster import layout
 from wedgeline.cluster.etcd_log import read_log_summary
-from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory, get_peer_url
+from wedgeline.cluster.etcd_member import get_etcd_directory, get_peer_url
 from wedgeline.cluster.local import LocalCluster
-from wedgeline.cluster.recovery import collect_seen_epoch
-from wedgeline.errors import PreconditionError
-from wedgeline.protocol.records import EPOCH_MARGIN
 from wedgeline.registry import schema
+from wedgeline.registry.dump import load_dump
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.verification import find_corruption
 
@@ -35,25 +30,9 @@ def read_log(members, index):
     return read_log_summary(get_etcd_directory(members.nodes[index]))
 
 
-def list_voters(members, index):
-    def get_voter_urls():
-        with contextlib.suppress(wedgeline.UnavailableError):
-            entries = asyncio.run(EtcdMember(members.config, members.nodes[index]).list_members())
-            return {entry.peerURLs[0] for entry in entries if not entry.isLearner}
-
-    return wait_until(get_voter_urls)
-
-
-def restart_coordinators(cluster):
-    for index in range(3):
-        cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
-    for index in range(3):
-        cluster.start_node(f"coordinator-{index}")
-
-
 def test_old_disk_on_which_a_node_is_the_only_voter_waits_for_the_others(members, tmp_path):
     members.kill(1, 2)
-    run_cli("registry", "recover", cluster=members.cluster)
+    run_cli("registry", "reset", "--force", cluster=members.cluster)
     members.count_keys(0)
     members.copy_disk(0, tmp_path / "old")
     members.start(1, 2)
@@ -96,19 +75,11 @@ def test_guard_keeps_a_log_whose_writes_the_quorum_lacks(members, tmp_path, quor
     log = read_log(members, 2)
 
     members.start(2)
-    members.wait_for_refusal(2, "registry recover --name registry-2")
+    members.wait_for_refusal(2, "lacks confirmed writes" if quorum == "older" else "another registry")
     assert read_log(members, 2) == log
-    result = run_cli("registry", "recover", "--name", "registry-2", cluster=cluster, expected_status=1)
-    assert "stop the other registry nodes" in result.stderr
-    members.kill(0, 1)
-    run_cli("registry", "recover", "--name", "registry-2", cluster=cluster)
-    restart_coordinators(cluster)
-    with wedgeline.connect(cluster.config_path) as client:
-        assert [run.name for run in client.list_runs(timeout=120)] == ["run", "next"]
-    if quorum == "older":
-        members.start(0, 1)
-        members.wait_for_voters()
-        assert list(members.nodes[0].data_directory.glob("etcd-before-recovery-*"))
+    run_cli("registry", "reset", "--force", cluster=cluster)
+    (dump_path,) = members.nodes[2].data_directory.glob("*.dump")
+    assert list(load_dump(dump_path).runs_by_name) == ["run", "next"]
 
 
 @pytest.mark.parametrize("witness", ["role directory", "receiver"])
@@ -183,18 +154,21 @@ def test_corrupt_database_with_the_longest_log_blocks_nobody(members):
     assert [members.count_keys(index) for index in range(3)] == [5, 5, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted voter waits for one that is down")
-@pytest.mark.timeout(300)
-def test_two_voters_restart_without_a_dead_third(members):
-    def get_settled_report():
-        report = members.get_reports()[1]
-        return report if report and (report.is_voter or report.needs_operator) else None
-
-    members.kill(2)
-    members.write_keys(0, range(5))
-    members.kill(1)
-    members.start(1)
-    assert wait_until(get_settled_report).is_voter
+@pytest.mark.parametrize("disk", ["current", "old"])
+def test_restarted_voter_waits_for_a_dead_third_because_its_disk_may_be_old(members, tmp_path, disk):
+    """Members 0 and 1 report the same kind of state in both cases, but with an old disk only member 2 has the keys."""
+    members.copy_disk(1, tmp_path / "old")
+    if disk == "old":
+        members.cluster.signal_node("etcd-0", signal.SIGSTOP)
+    members.write_keys(1, range(5))
+    members.kill(1, 2, 0)
+    if disk == "old":
+        members.restore_disk(1, tmp_path / "old")
+    members.start(0, 1)
+    for index in (0, 1):
+        members.wait_for_refusal(index, "may be on registry-2;")
+    members.start(2)
+    assert members.count_keys(1) == 5
 
 
 @pytest.mark.parametrize("database", ["intact", "corrupt"])
@@ -213,21 +187,19 @@ def test_two_voters_restart_without_a_removed_third(create_cluster, database):
     members.wait_for_voters()
 
 
-def test_two_voters_wait_for_a_removed_third_from_which_the_registry_was_recovered(create_cluster):
+def test_two_voters_wait_for_a_removed_third_on_which_the_registry_was_reset(create_cluster):
     cluster = create_cluster(receiver_count=2)
     members = EtcdMembers(cluster)
     members.remove_voter(2, 0)
     members.write_keys(0, range(5))
     members.kill(0, 1)
     members.start(2)
-    run_cli("registry", "recover", cluster=cluster)
-    receivers_only = msgspec.structs.replace(cluster.config, registry_nodes=[])
-    wait_until(lambda: collect_seen_epoch(receivers_only).seen_epoch > EPOCH_MARGIN)
+    run_cli("registry", "reset", "--force", cluster=cluster)
     members.kill(2)
 
     members.start(0, 1)
     for index in (0, 1):
-        members.wait_for_refusal(index, "may be on registry-2;")
+        members.wait_for_refusal(index, "a reset has replaced the registry")
     members.start(2)
     members.wait_for_voters()
     assert members.count_keys(0) == 0
@@ -238,23 +210,7 @@ def test_unreadable_log_is_kept_and_its_member_rejoins(members):
     (get_etcd_directory(members.nodes[2]) / "member/wal/unreadable.wal").mkdir()
     members.start(2)
     members.wait_for_voters()
-    assert list(members.nodes[2].data_directory.glob("etcd-before-recovery-*/member/wal/unreadable.wal"))
-
-
-def test_concurrent_rebuilds_leave_one_quorum(members):
-    def request_rebuild(index):
-        with contextlib.suppress(PreconditionError):
-            return probes.request_quorum_rebuild(members.nodes[index], members.config.load_credential(), 1)
-
-    members.write_keys(0, range(5))
-    assert members.count_keys(1) == 5
-    members.kill(0, 1, 2)
-    members.start(0, 1)
-    with ThreadPoolExecutor() as executor:
-        assert sum(epoch is not None for epoch in executor.map(request_rebuild, [0, 1])) == 1
-    wait_until(lambda: len(list_voters(members, 0)) == 2)
-    assert request_rebuild(1) is None
-    assert [members.count_keys(index) for index in (0, 1)] == [5, 5]
+    assert list(members.nodes[2].data_directory.glob("etcd-kept-*/member/wal/unreadable.wal"))
 
 
 def test_replaced_host_exits_and_evicts_nobody(members, tmp_path):

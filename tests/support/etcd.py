@@ -76,6 +76,14 @@ class EtcdMembers:
         self.wipe(index)
         shutil.move(source, self.nodes[index].data_directory)
 
+    def lose_disks(self, *indexes):
+        """Restart the members `indexes`, by default all, on empty disks."""
+        indexes = indexes or range(len(self.nodes))
+        self.kill(*indexes)
+        for index in indexes:
+            self.wipe(index)
+        self.start(*indexes)
+
     def get_reports(self):
         """Return the report of each guard, or None for one that is down."""
         reports = probes.probe_nodes(probes.get_guard_report, self.nodes, self.config.load_credential())

@@ -1,4 +1,4 @@
-"""`wedgeline registry`: run a registry node, and back up or recover the registry."""
+"""`wedgeline registry`: run a registry node, and dump, recover or reset the registry."""
 
 from pathlib import Path
 
@@ -7,8 +7,9 @@ from cyclopts import App
 from wedgeline.cli.common import ClusterFile
 from wedgeline.cluster.registry_node import Component, serve_registry_node
 from wedgeline.config import load_config, resolve_config_path
+from wedgeline.errors import PreconditionError
 
-app = App(name="registry", help="Run a registry node, and back up or recover the registry.")
+app = App(name="registry", help="Run a registry node, and dump, recover or reset the registry.")
 
 
 @app.command(name="serve")
@@ -26,20 +27,49 @@ def serve_registry(*, cluster: ClusterFile = None, name: str | None = None, only
 
 
 @app.command(name="recover")
-def recover_quorum(*, cluster: ClusterFile = None, name: str | None = None) -> None:
-    """Override the launch guard when a quorum is gone for good, or clear a halt after a rollback.
+def recover_quorum(*, cluster: ClusterFile = None, lost: list[str] | None = None) -> None:
+    """Continue the registry without nodes that are lost. It loses nothing, and needs a majority of the etcd logs.
 
-    Writes that only the lost nodes held are lost. First make sure that those nodes are really down, start the
-    receivers, and run `registry serve` on every surviving node.
+    First run `registry serve` on every node that has survived. Run this command on a registry host.
 
     Parameters
     ----------
-    name
-        The node to rebuild the quorum from. Default: the running node with the most advanced log.
+    lost
+        The name of a lost node. Repeat it for several. Default: each registry node that does not answer.
     """
     from wedgeline.cluster.recovery import recover_registry
 
-    print(recover_registry(load_config(cluster), name))
+    print(recover_registry(load_config(cluster), lost or ()))
+
+
+@app.command(name="reset")
+def start_empty_registry(*, cluster: ClusterFile = None, force: bool = False) -> None:
+    """Start an empty registry with a new id, when `registry recover` is refused. The open runs end.
+
+    It deletes nothing: each registry node keeps its log and a dump of it, and the receivers keep their frames for
+    `export cluster`. First run `registry serve` on every registry host, whose disk may be empty.
+
+    Parameters
+    ----------
+    force
+        Confirm the reset, which cannot be undone.
+    """
+    from wedgeline.cluster.local import LocalCluster
+    from wedgeline.cluster.local_files import SETTINGS_FILE
+    from wedgeline.cluster.probes import get_guard_summary, probe_nodes
+    from wedgeline.cluster.reset import reset_registry
+
+    config, directory = load_config(cluster), resolve_config_path(cluster).parent
+    if not force:
+        raise PreconditionError(
+            "a reset ends every open run, and the new registry knows no earlier run; nothing was changed. Try "
+            "`wedgeline registry recover` first, and pass --force if that is refused"
+        )
+    # `local up` stops the nodes again if the registry cannot start.
+    is_local = (directory / SETTINGS_FILE).exists()
+    if is_local and not probe_nodes(get_guard_summary, config.registry_nodes, config.load_credential()):
+        LocalCluster(directory).start_registry_nodes()
+    print(reset_registry(config))
 
 
 @app.command(name="dump")

@@ -16,13 +16,17 @@ from wedgeline.transport.connection import describe_error
 logger = logging.getLogger(__name__)
 
 
+def compute_cluster_tag(config: ClusterConfig) -> str:
+    """Return a part of a file name that differs between clusters."""
+    return hashlib.sha256(b"bootstrap" + config.load_credential().key).hexdigest()[:16]
+
+
 class BootstrapMarker:
     def __init__(self, config: ClusterConfig, path: Path) -> None:
         self._config = config
         self._path = path
         # The directory may later get the files of a new cluster, whose marker is valid.
-        cluster_tag = hashlib.sha256(b"bootstrap" + config.load_credential().key).hexdigest()[:16]
-        self._used_path = path.with_name(f"{path.name}-used-{cluster_tag}")
+        self._used_path = path.with_name(f"{path.name}-used-{compute_cluster_tag(config)}")
 
     def is_present(self) -> bool:
         return self._path.exists()

@@ -10,6 +10,8 @@ from wedgeline.errors import ConfigurationError
 # The oldest patch release of each minor version that etcd recommends for production. Older ones can lose or corrupt
 # acknowledged writes. etcd 3.8 no longer writes the snapshot files from which `etcd_log` reads the voters.
 MINIMUM_PATCH_VERSIONS = {(3, 4): 22, (3, 5): 6, (3, 6): 0, (3, 7): 0}
+# The oldest release from which etcd permits an upgrade to each minor version.
+MINIMUM_UPGRADE_SOURCES = {(3, 6): (3, 5, 26), (3, 7): (3, 6, 11)}
 INSTALLATION_HINT = "set etcd.binary to the path that `wedgeline cluster install-etcd` prints"
 VERSION_TIMEOUT = 30.0
 
@@ -43,9 +45,9 @@ class EtcdBinary(NamedTuple):
                 f"{format_version((*self.version[:2], minimum_patch))} or later, or {INSTALLATION_HINT}"
             )
 
-    def check_compatible(self, cluster_version: Version, source: str) -> None:
-        """etcd opens data of its own minor version or of the previous one. `source` has `cluster_version`."""
-        major, minor = cluster_version[:2]
+    def check_compatible(self, version: Version, source: str) -> None:
+        """etcd opens data of its own minor version or of the previous one. `source` has `version`."""
+        major, minor = version[:2]
         if self.version[:2] < (major, minor):
             raise ConfigurationError(
                 f"{self} would be a downgrade, which etcd does not support: {source} has version {major}.{minor}; "
@@ -56,6 +58,18 @@ class EtcdBinary(NamedTuple):
                 f"{self} would skip a minor version, which etcd does not support: {source} has version "
                 f"{major}.{minor}; first run etcd {major}.{minor + 1} on every registry node"
             )
+        if version < (minimum_version := MINIMUM_UPGRADE_SOURCES.get((self.version[0], self.version[1]), ())):
+            raise ConfigurationError(
+                f"{self} would be an upgrade from a release before {format_version(minimum_version)}, which etcd does "
+                f"not support: {source} has version {format_version(version)}; first run "
+                f"{format_version(minimum_version)} or a later {major}.{minor} release on every registry node"
+            )
+
+    def check_log_compatible(self, cluster_version: Version, served_version: Version, source: str) -> None:
+        """A log has no patch number, so the etcd that last served on it, which has `served_version`, supplies that."""
+        if not cluster_version < served_version[:2] == self.version[:2]:  # That one has passed this check.
+            is_same_minor = served_version[:2] == cluster_version[:2]
+            self.check_compatible(served_version if is_same_minor else cluster_version[:2], source)
 
 
 def inspect_etcd_binary(path: Path) -> EtcdBinary:

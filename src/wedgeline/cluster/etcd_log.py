@@ -1,4 +1,4 @@
-"""Reads the Raft log in an etcd data directory, and appends to it for a recovery, without running etcd.
+"""Reads the Raft log in an etcd data directory, and commits its last entries, without running etcd.
 
 A WAL file is a sequence of frames: a little-endian 64-bit word, a `Record` and padding. The low 56 bits of the word are
 the record's size; if the top bit is set, the next-lower byte's low 3 bits are the padding's size. Each record carries
@@ -9,6 +9,7 @@ A snapshot file holds its own CRC-32C, and the membership and the cluster versio
 import json
 import os
 import re
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -35,6 +36,9 @@ _VERSION_ENTRY = re.compile(
     rb"(?:\x08.{1,10}\x12\x03PUT\x1a\x0a/0/version\x22|\xa2\x06.\x08.{1,10}\xa2\x51.\x0a).(\d+\.\d+\.\d+)", re.DOTALL
 )
 _HEAD_COMPARISON = b"\x1a%c%s\x3a" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `Compare`.
+_HEAD_PUT = b"\x0a%c%s\x12" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `PutRequest`.
+# The last successful transaction is among this many. A deposed coordinator stops at the first that is refused.
+_EXAMINED_TRANSACTION_COUNT = 256
 
 
 def _define_message(name: str, **fields: type) -> Any:
@@ -140,6 +144,19 @@ def _decode_expected_head(entry_data: bytes) -> Head | None:
         return None
 
 
+def _decode_written_head(put_data: bytes) -> Head | None:
+    """`put_data` starts with the `PutRequest` of the head, which is the last write of its transaction."""
+    size = offset = 0
+    for offset, byte in enumerate(put_data[len(_HEAD_PUT) :], start=1):  # A variable-length integer.
+        size |= (byte & 0x7F) << 7 * (offset - 1)
+        if byte < 0x80:
+            break
+    try:
+        return decode_stored(put_data[len(_HEAD_PUT) + offset :][:size], Head)
+    except (IndexError, msgspec.DecodeError, RegistryMismatchError):
+        return None
+
+
 def read_log_summary(etcd_directory: Path) -> LogSummary | None:
     """Return None if the directory holds no log, or none that etcd could start from."""
     try:
@@ -151,6 +168,7 @@ def read_log_summary(etcd_directory: Path) -> LogSummary | None:
 def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     member_id = commit_index = 0
     last_transaction = b""
+    head_puts = deque[tuple[int, bytes]](maxlen=_EXAMINED_TRANSACTION_COUNT)  # With the index of the entry.
     first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
@@ -163,11 +181,14 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
             last_position = (entry.term, entry.index)
             while changes and changes[-1][0] >= entry.index:  # An entry replaces those at and after its index.
                 changes.pop()
+            while head_puts and head_puts[-1][0] >= entry.index:
+                head_puts.pop()
             versions.pop(entry.index, None)
             if entry.type == _CONFIGURATION_ENTRY:
                 changes.append((entry.index, _ConfigurationChange.FromString(entry.data)))
-            elif _HEAD_COMPARISON in entry.data:
-                last_transaction = entry.data
+            elif (put_offset := (data := entry.data).rfind(_HEAD_PUT)) >= 0:
+                head_puts.append((entry.index, data[put_offset:]))
+                last_transaction = data if _HEAD_COMPARISON in data else last_transaction
             elif match := _VERSION_ENTRY.match(entry.data):
                 versions[entry.index] = parse_version(match[1].decode())
         elif record.type == _STATE_RECORD:
@@ -203,13 +224,15 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     if cluster_version == _UNDECIDED_VERSION:
         cluster_version = ()
     configurations = [voters for voters in configurations if voters]
+    written_heads = filter(None, (_decode_written_head(put_data) for _, put_data in head_puts))
+    newest_head = max(written_heads, key=lambda head: head.position, default=None)
     return LogSummary(
-        member_id, last_position, configurations, cluster_version, _decode_expected_head(last_transaction)
+        member_id, last_position, configurations, cluster_version, _decode_expected_head(last_transaction), newest_head
     )
 
 
-def commit_whole_log(etcd_directory: Path, summary: LogSummary, term_increase: int) -> None:
-    """Append a Raft state that commits every entry and raises the term. etcd must not be running.
+def commit_whole_log(etcd_directory: Path, summary: LogSummary) -> None:
+    """Append a Raft state that commits every entry. etcd must not be running.
 
     `--force-new-cluster` discards the entries after the stored commit index. etcd does not sync that index, so it
     trails the acknowledged writes.
@@ -218,7 +241,7 @@ def commit_whole_log(etcd_directory: Path, summary: LogSummary, term_increase: i
     for frame in _iter_frames(etcd_directory):
         if frame.record.type == _STATE_RECORD:
             term = max(term, _HardState.FromString(frame.record.data).term)
-    data = _HardState(term=term + term_increase, vote=0, commit=summary.position[1]).SerializeToString()
+    data = _HardState(term=term + 1, vote=0, commit=summary.position[1]).SerializeToString()
     record = _Record(type=_STATE_RECORD, crc=google_crc32c.extend(frame.record.crc, data), data=data)
     with frame.path.open("r+b") as file:
         file.truncate(frame.end_offset)

@@ -22,10 +22,11 @@ from wedgeline.cluster.etcd_binary import EtcdBinary
 from wedgeline.cluster.hosts import listen_on
 from wedgeline.cluster.parent_death import add_parent_death_signal
 from wedgeline.config import ClusterConfig, RegistryNodeConfig, format_address
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import RegistryMismatchError, UnavailableError
 from wedgeline.observability import forward_output
 from wedgeline.registry.etcd import load_tls_credentials
 from wedgeline.registry.etcd_space import read_http_resource
+from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored
 
 logger = logging.getLogger(__name__)
 
@@ -161,20 +162,33 @@ class EtcdMember:
         self.node = node
         self._credentials = load_tls_credentials(config)
 
-    async def call(self, service: type, method: str, request: object, timeout: float = CHANGE_TIMEOUT) -> Any:
+    async def call(
+        self, service: type, method: str, request: object, timeout: float = CHANGE_TIMEOUT, needs_leader: bool = True
+    ) -> Any:
         # A channel for each call, because a channel that has failed delays its next connection.
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
         address = format_address(self.node.host, self.node.etcd_client_port)
         async with grpc.aio.secure_channel(address, self._credentials, options) as channel:
             try:
                 stub_method = getattr(service(channel), method)
-                return await stub_method(request, timeout=timeout, metadata=[("hasleader", "true")])
+                return await stub_method(
+                    request, timeout=timeout, metadata=[("hasleader", "true")] if needs_leader else []
+                )
             except grpc.aio.AioRpcError as error:
                 raise UnavailableError(f"{method} failed on the etcd of {self.node.name}: {error.details()}") from None
 
     async def get_status(self, timeout: float = READ_TIMEOUT) -> Any:
         """Fails unless the member knows a leader."""
         return await self.call(rpc_pb2_grpc.MaintenanceStub, "Status", rpc_pb2.StatusRequest(), timeout)
+
+    async def read_head(self) -> Head | None:
+        """Return the head in this member's database, which may lag. It needs no quorum."""
+        request = rpc_pb2.RangeRequest(key=HEAD_KEY, serializable=True)
+        entries = (await self.call(rpc_pb2_grpc.KVStub, "Range", request, READ_TIMEOUT, needs_leader=False)).kvs
+        try:
+            return decode_stored(entries[0].value, Head) if entries else None
+        except (msgspec.DecodeError, IndexError, RegistryMismatchError) as error:
+            raise UnavailableError(f"cannot decode the head on {self.node.name}: {error}") from None
 
     async def list_members(self) -> list[Any]:
         """Fails unless a quorum runs. The read also makes the member apply every committed membership change."""

@@ -24,7 +24,7 @@ from wedgeline.errors import ConfigurationError, UnavailableError
 
 TRIAL_TIMEOUT = 60.0
 POLL_INTERVAL = 0.02
-_FAST_ELECTION_FLAGS = ["--heartbeat-interval=5", "--election-timeout=25"]
+FAST_ELECTION_FLAGS = ["--heartbeat-interval=5", "--election-timeout=25"]
 
 
 async def run_etcd_trial(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig) -> None:
@@ -40,8 +40,8 @@ async def _launch_trial_member(binary: EtcdBinary, config: ClusterConfig, node: 
     command = build_etcd_command(binary, config, trial_node, {get_peer_url(trial_node): node.name}, is_new=True)
     try:
         with tempfile.TemporaryFile() as output_file:
-            with start_etcd([*command, *_FAST_ELECTION_FLAGS], output_file) as process:
-                failure = await _wait_until_serving(EtcdMember(config, trial_node), process)
+            with start_etcd([*command, *FAST_ELECTION_FLAGS], output_file) as process:
+                failure = await wait_until_serving(EtcdMember(config, trial_node), process)
             if failure is None and read_log_summary(get_etcd_directory(trial_node)) is None:
                 failure = "wrote a log in an unknown format"
             if failure is not None:
@@ -57,7 +57,7 @@ async def _launch_trial_member(binary: EtcdBinary, config: ClusterConfig, node: 
         shutil.rmtree(trial_node.data_directory, ignore_errors=True)
 
 
-async def _wait_until_serving(member: EtcdMember, process: "subprocess.Popen[bytes]") -> str | None:
+async def wait_until_serving(member: EtcdMember, process: "subprocess.Popen[bytes]") -> str | None:
     """Return None once `member` answers, or else what `process` did."""
     deadline = asyncio.get_running_loop().time() + TRIAL_TIMEOUT
     while process.poll() is None:

@@ -4,7 +4,7 @@ If a quorum runs without this member, the guard removes it, sets its log aside, 
 it once it has caught up. It refuses if that quorum lacks a write which the log shows as confirmed, or has no intact
 database to copy. Without a quorum, `launch_policy` decides. Each attempt starts from what etcd and the other guards
 report, so the guard can be killed at any step. A voter's records are verified periodically, and replaced in the same
-way if they are corrupt.
+way if they are corrupt. A member is stopped if its registry has halted, or if another guard knows of a later reset.
 
 It changes neither the log nor the membership before the executable has passed a trial launch, and has a version that
 fits the data. Otherwise it ends with a `ConfigurationError`.
@@ -24,6 +24,8 @@ from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from wedgeline.cluster import rejoin
 from wedgeline.cluster.bootstrap import BootstrapMarker
 from wedgeline.cluster.etcd_binary import EtcdBinary, inspect_etcd_binary, parse_version
@@ -40,14 +42,15 @@ from wedgeline.cluster.etcd_member import (
 from wedgeline.cluster.etcd_trial import run_etcd_trial
 from wedgeline.cluster.files import find_existing_ancestor
 from wedgeline.cluster.guard_messages import (
-    CorruptionReport,
-    GetCorruption,
+    CreateRegistry,
+    DeclareLost,
+    EndLog,
     GetGuardReport,
+    GetGuardSummary,
     GuardEndpoint,
     GuardReport,
-    PermitBootstrap,
-    QuorumRebuilt,
-    RebuildQuorum,
+    GuardSummary,
+    LogEnded,
     guard_request_decoder,
 )
 from wedgeline.cluster.hosts import listen_on
@@ -58,10 +61,12 @@ from wedgeline.cluster.launch_policy import (
     Decision,
     MemberState,
     decide_launch,
+    describe_lost_history,
+    find_newest_log,
 )
-from wedgeline.cluster.probes import get_guard_report, probe_nodes
-from wedgeline.cluster.quorum_rebuild import create_quorum, rebuild_quorum
-from wedgeline.cluster.recovery import collect_seen_epoch
+from wedgeline.cluster.node_files import NodeFiles
+from wedgeline.cluster.private_etcd import create_log, read_log_dump
+from wedgeline.cluster.probes import get_guard_report, get_guard_summary, probe_nodes, probe_receivers
 from wedgeline.cluster.tasks import run_until_first_ends
 from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import (
@@ -72,8 +77,11 @@ from wedgeline.errors import (
     WedgelineError,
 )
 from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.control import Done
 from wedgeline.protocol.messages import Failure, Message
+from wedgeline.registry.dump import describe_corruption
 from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.schema import Head
 from wedgeline.registry.verification import find_corruption
 from wedgeline.rpc.framing import read_message
 from wedgeline.storage.directory import describe_missing_disk
@@ -90,10 +98,8 @@ STATUS_TIMEOUT = 0.5
 VERIFICATION_INTERVAL = 60.0
 VERIFICATION_TIME_SHARE = 0.02
 VERIFICATION_RETRY_DELAY = 2.0
-_MAX_REQUEST_SIZE = 1024
-_CONCURRENT_REBUILD_REASON = (
-    "another command is rebuilding the quorum, or has just done so; see `wedgeline cluster check`"
-)
+WATCH_INTERVAL = 1.0  # Between two checks for a halt and for a later reset.
+_MAX_REQUEST_SIZE = 1 << 16
 
 
 class LaunchGuard:
@@ -110,15 +116,19 @@ class LaunchGuard:
         self._member = EtcdMember(config, self._node)
         self._version = importlib.metadata.version("wedgeline")
         self._process: subprocess.Popen[bytes] | None = None
-        self._is_rebuilding = self._has_served = self._needs_operator = False
-        self._is_recovered = self._is_replacing_records = False
+        self._has_served = self._needs_operator = self._has_new_registry = False
+        self._is_stopping_etcd = False  # This guard has killed it.
+        self._reset_request_count = 0  # Of those that are being served.
+        self._lost_urls: list[str] = []
+        self._files = NodeFiles(config, self._node)
+        self._generation = 0  # As stored at the last attempt to launch etcd.
         self._corruption: str | None = None
         self.address_confirmed = asyncio.Event()  # Until then, another host may turn out to have this name.
         self._wait_reason: str | None = None
         self._failure_count = 0
         self._binary_change_time: int | None = None  # Of the executable that passed the trial for the next launch.
         self._launch_lock = asyncio.Lock()  # Held by whatever may start etcd or change its directory.
-        self._rebuild_requested = asyncio.Event()
+        self._reset_requested = asyncio.Event()
         if problem := describe_missing_disk(find_existing_ancestor(self._node.data_directory)):
             raise ConfigurationError(problem)
         self._node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -136,11 +146,11 @@ class LaunchGuard:
         """Launch etcd whenever that is safe. With `exit_if_killed`, raise if a signal ends it."""
         while True:
             async with self._launch_lock:
-                await run_until_first_ends(self._launch_etcd(exit_if_killed), self._rebuild_requested.wait())
+                await run_until_first_ends(self._launch_etcd(exit_if_killed), self._reset_requested.wait())
 
     async def _launch_etcd(self, exit_if_killed: bool) -> None:
         exit_status = await self._run_etcd(await self._wait_for_launch())
-        if exit_status < 0 and exit_if_killed and not self._is_replacing_records:
+        if exit_status < 0 and exit_if_killed and not self._is_stopping_etcd:
             raise UnavailableError(f"the etcd of {self._node.name} ended with {signal.Signals(-exit_status).name}")
         self._failure_count = 0 if self._has_served else self._failure_count + 1
         logger.warning("etcd exited", extra={"exit_status": exit_status, "failure_count": self._failure_count})
@@ -150,7 +160,7 @@ class LaunchGuard:
         self._set_wait_reason(None)
         with start_etcd(command) as process:
             self._process = process
-            self._has_served = self._is_replacing_records = False
+            self._has_served = self._is_stopping_etcd = False
             self._corruption = None
             supervision = asyncio.create_task(self._supervise_member(process))
             try:
@@ -160,39 +170,55 @@ class LaunchGuard:
                 self._process = None
 
     @contextlib.asynccontextmanager
-    async def _suspend_for_rebuild(self) -> AsyncIterator[None]:
-        """Stop etcd for a block that replaces its log, unless another command is doing the same."""
-        if self._is_rebuilding:
-            raise PreconditionError(_CONCURRENT_REBUILD_REASON)
-        self._is_rebuilding = True
+    async def _suspend_for_reset(self) -> AsyncIterator[None]:
+        """Stop etcd for a block that replaces its log. Such blocks run one at a time."""
+        self._reset_request_count += 1
+        self._reset_requested.set()
         try:
-            await self._check_sole_rebuild()
-            self._rebuild_requested.set()
             async with self._launch_lock:
-                self._rebuild_requested.clear()
-                logger.warning("rebuilding the quorum from this member alone, as an operator asked")
                 yield
-                self._is_recovered, self._failure_count = True, 0
         except OSError as error:
-            raise UnavailableError(f"{self._node.name} could not rebuild the quorum: {error}") from None
+            raise UnavailableError(f"{self._node.name} cannot take part in the reset: {error}") from None
         finally:
-            self._is_rebuilding = False
+            self._reset_request_count -= 1
+            if not self._reset_request_count:
+                self._reset_requested.clear()
 
-    async def _check_sole_rebuild(self) -> None:
-        """Each guard sets its flag before it reads the others', so of two at least one sees the other.
+    async def _end_log(self, generation: int) -> LogEnded:
+        """Dump and set aside the log, unless it has `generation`, and then store that. etcd must not be running."""
+        if generation < self._files.read_generation():
+            raise PreconditionError(f"a later `wedgeline registry reset` has reached {self._node.name}")
+        problem, directories = None, await asyncio.to_thread(self._files.list_log_directories)
+        with contextlib.suppress(UnavailableError):
+            if (state := await self._get_state(include_log=True)).log and state.log_generation >= generation:
+                directories = []
+        if directories:
+            logger.warning("a reset has ended the registry in this log", extra={"generation": generation})
+            problem = await self._save_dump(directories[0])
+        for directory in directories:
+            self._files.keep_log(directory)
+        self._files.write_generation(generation)
+        self._generation, self._failure_count, self._has_new_registry, self._lost_urls = generation, 0, False, []
+        return LogEnded(self._files.list_dumps(), problem)
 
-        The one with the higher name gives up. The other waits, because its rival may have been past this check.
-        """
-        while True:
-            reports = await self._probe_peers(include_log=False)
-            rival_names = [name for name, report in reports.items() if report.is_rebuilding]
-            if not rival_names or min(rival_names) < self._node.name:
-                break
-            await asyncio.sleep(MIN_POLL_INTERVAL)
-        states = [await self._get_state(include_log=False), *(report.state for report in reports.values())]
-        is_recovered = any(state.is_recovered and not state.failure_count for state in states)
-        if rival_names or is_recovered or await find_quorum([self._member, *self._peers]):
-            raise PreconditionError(_CONCURRENT_REBUILD_REASON)
+    async def _save_dump(self, directory: Path) -> str | None:
+        """Return a sentence about what went wrong, or None. The log is kept, so a failure must not stop a reset."""
+        try:
+            dump = await read_log_dump(self._binary, self._config, self._node, directory)
+            await asyncio.to_thread(self._files.write_dump, dump)
+            corruption = describe_corruption(dump)
+            problem = corruption and f"The dump of {self._node.name} is corrupt: {corruption}."
+        except (WedgelineError, OSError, msgspec.DecodeError) as error:
+            problem = f"The log of {self._node.name} is kept, but has no dump: {error}."
+        if problem:
+            logger.error("cannot save an intact dump", extra={"error": problem})
+        return problem
+
+    async def _create_registry(self, head: Head) -> None:
+        if self._files.read_generation() != head.generation or self._files.log_directory.exists():
+            raise PreconditionError(f"another `wedgeline registry reset` has reached {self._node.name}")
+        await create_log(self._binary, self._config, self._node, head)
+        self._has_new_registry = True
 
     async def _wait_for_launch(self) -> list[str]:
         interval = MIN_POLL_INTERVAL
@@ -220,15 +246,23 @@ class LaunchGuard:
     async def _prepare_launch(self) -> list[str] | None:
         """Return the command line of etcd, or None if it may not start yet."""
         reports = await self._get_peer_reports(include_log=False)
+        await self._follow_reset(max((report.state.generation for report in reports.values()), default=0))
         # An etcd that has never had a leader accepts connections but does not answer, so a call to it would time out.
-        peers = [peer for peer in self._peers if peer.node.name not in reports or reports[peer.node.name].has_served]
-        if quorum := await find_quorum(peers):
+        idle_names = {
+            name
+            for name, report in reports.items()
+            if not report.has_served or report.state.generation < self._generation
+        }
+        if quorum := await find_quorum(peer for peer in self._peers if peer.node.name not in idle_names):
             return await self._rejoin_as_learner(*quorum, reports)
 
         reports = await self._get_peer_reports(include_log=True)
         states = {url: reports[name].state for url, name in self._names.items() if name in reports}
         states[get_peer_url(self._node)] = await self._get_state(include_log=True)
         decision = await self._decide_launch(states)
+        if decision.action != Action.WAIT_FOR_OPERATOR and (newest_log := find_newest_log(states)):
+            reason = describe_lost_history(newest_log, await asyncio.to_thread(probe_receivers, self._config))
+            decision = Decision(Action.WAIT_FOR_OPERATOR, reason) if reason else decision
         if decision.action in (Action.WAIT_FOR_ELECTION, Action.WAIT_FOR_OPERATOR):
             self._set_wait_reason(decision.reason, decision.action == Action.WAIT_FOR_OPERATOR)
             return None
@@ -237,27 +271,45 @@ class LaunchGuard:
         ):
             self._set_wait_reason(LOST_REGISTRY_REASON, needs_operator=True)
             return None
-        versions = {url: state.log.cluster_version if state.log else () for url, state in states.items()}
-        newest_url = max(versions, key=versions.__getitem__)
-        if versions[newest_url]:
-            self._binary.check_compatible(versions[newest_url], f"the log of {self._names[newest_url]}")
+        versions = {url: state.log.cluster_version for url, state in states.items() if state.log}
+        for url, version in versions.items():  # An older log is not started, or gets the entries that upgrade it.
+            if version and version == max(versions.values()):
+                self._binary.check_log_compatible(version, states[url].etcd_version, f"the log of {self._names[url]}")
         logger.info("starting etcd", extra={"action": decision.action.name, "reason": decision.reason})
         if decision.action == Action.START_EMPTY:
             nodes = [self._config.get_registry_node(self._names[url]) for url in decision.peer_urls]
             peer_urls = await asyncio.to_thread(read_peer_urls, self._config, nodes)
-            rejoin.set_log_aside(get_etcd_directory(self._node), is_permanent=False)
+            own_log = states[get_peer_url(self._node)].log
+            self._files.set_log_aside(is_kept=bool(own_log and own_log.halt_reason))
             return self._build_command(peer_urls)
         return self._build_command(self._names, is_new=decision.action == Action.BOOTSTRAP)
 
+    async def _follow_reset(self, peer_generation: int) -> None:
+        """End a log that is older than the latest reset that this node or a peer knows of."""
+        try:
+            self._generation = self._files.read_generation()
+            generation = max(self._generation, peer_generation)
+            is_outdated = generation > self._generation
+            if generation and not is_outdated:  # An operator may have put an old log back.
+                with contextlib.suppress(UnavailableError):
+                    is_outdated = (await self._get_state(include_log=True)).log_generation < generation
+            if is_outdated:
+                await self._end_log(generation)
+        except OSError as error:
+            raise UnavailableError(f"cannot access {error.filename}: {describe_error(error)}") from None
+
     async def _decide_launch(self, states: dict[str, MemberState]) -> Decision:
         """The receivers are asked only if the decision depends on them."""
-        decide = functools.partial(decide_launch, get_peer_url(self._node), self._names, states)
-        decision = decide(is_recovery_excluded=False)
-        if decision == decide(is_recovery_excluded=True):
+        own_url = get_peer_url(self._node)
+        decide = functools.partial(decide_launch, own_url, self._names, states, lost_urls=self._lost_urls)
+        decision = decide(is_reset_excluded=False)
+        if decision == decide(is_reset_excluded=True):
             return decision
-        epochs = [state.log.head.position.epoch for state in states.values() if state.log and state.log.head]
-        evidence = await asyncio.to_thread(collect_seen_epoch, self._config)
-        return decide(is_recovery_excluded=evidence.excludes_recovery_after(max(epochs, default=0)))
+        # What a later registry has saved is in two failure domains, so `describe_lost_history` would learn of it.
+        reports = await asyncio.to_thread(probe_receivers, self._config)
+        names = {name for name, report in reports.items() if report.registry_id}
+        silent_domains = {receiver.domain for receiver in self._config.receivers if receiver.name not in names}
+        return decide(is_reset_excluded=bool(names) and len(silent_domains) <= 1)
 
     async def _rejoin_as_learner(
         self, peer: EtcdMember, members: list[Any], reports: dict[str, GuardReport]
@@ -267,6 +319,8 @@ class LaunchGuard:
             log, is_unreadable = (await self._get_state(include_log=True)).log, False
         except UnavailableError:
             log, is_unreadable = None, True
+        if self._generation and ((head := await peer.read_head()) is None or head.generation < self._generation):
+            raise UnavailableError(f"{peer.node.name} still runs a registry that a reset has replaced")
         await rejoin.check_not_replaced(self._config, self._node, log, members, reports.values())
         self.address_confirmed.set()
         relation = await rejoin.compare_log(log, peer)
@@ -285,7 +339,7 @@ class LaunchGuard:
             # etcd admits one learner at a time, so one whose guard has died would block every other node.
             if name == self._node.name or (member.isLearner and name not in reports):
                 await peer.remove_member(member.ID)
-        rejoin.set_log_aside(directory, is_permanent=is_log_kept)
+        self._files.set_log_aside(is_log_kept)
         members = await peer.add_learner(own_url)
         logger.info("starting etcd", extra={"action": "REJOIN_AS_LEARNER", "reason": "a quorum runs without it"})
         return self._build_command(member.peerURLs[0] for member in members)
@@ -301,14 +355,40 @@ class LaunchGuard:
         self._binary.check_compatible(min(versions), "the running quorum")
 
     async def _supervise_member(self, process: "subprocess.Popen[bytes]") -> None:
+        await run_until_first_ends(self._maintain_member(), self._wait_for_halt(), self._wait_for_later_reset())
+        self._is_stopping_etcd = True
+        process.kill()
+
+    async def _maintain_member(self) -> None:
+        """Return when the member must stop, to get an intact database."""
         await run_until_first_ends(self._wait_until_voter(), self._promote_when_current())
         logger.info("etcd is a voter")
-        self._is_recovered = False
+        self._has_new_registry, self._lost_urls = False, []
         self.address_confirmed.set()
+        try:
+            await asyncio.to_thread(self._files.write_etcd_version, self._binary.version)
+        except OSError as error:
+            logger.warning("cannot record the version of etcd", extra={"error": describe_error(error)})
         await self._wait_for_replaceable_corruption()
         logger.error("replacing the corrupt database from the other members", extra={"error": self._corruption})
-        self._is_replacing_records = True
-        process.kill()
+
+    async def _wait_for_halt(self) -> None:
+        """A halted member must not vote, because its later terms would outrank the newest disks when those return."""
+        while True:
+            await asyncio.sleep(WATCH_INTERVAL)
+            with contextlib.suppress(UnavailableError):
+                if (head := await self._member.read_head()) and head.halt_reason:
+                    logger.critical("stopping etcd, because the registry has halted", extra={"error": head.halt_reason})
+                    await asyncio.sleep(WATCH_INTERVAL)  # The standbys read the halt meanwhile.
+                    return
+
+    async def _wait_for_later_reset(self) -> None:
+        nodes = [peer.node for peer in self._peers]
+        while True:
+            await asyncio.sleep(WATCH_INTERVAL)
+            summaries = await asyncio.to_thread(probe_nodes, get_guard_summary, nodes, self._credential)
+            if any(summary.generation > self._generation for summary in summaries.values()):
+                return
 
     async def _wait_for_replaceable_corruption(self) -> None:
         """Return when this member's records are corrupt, the leader's are intact, and no other member rejoins first."""
@@ -320,8 +400,7 @@ class LaunchGuard:
                     self._corruption = await find_corruption(store, own_index)
                     if self._corruption is None:
                         delay = max(VERIFICATION_INTERVAL, (time.monotonic() - start_time) / VERIFICATION_TIME_SHARE)
-                        replaced_directory = rejoin.get_replaced_directory(get_etcd_directory(self._node))
-                        await asyncio.to_thread(shutil.rmtree, replaced_directory, ignore_errors=True)
+                        await asyncio.to_thread(shutil.rmtree, self._files.replaced_directory, ignore_errors=True)
                     elif await rejoin.prepare_replacement(self._config, own_index):
                         return
             await asyncio.sleep(max(delay, time.monotonic() - start_time))
@@ -367,7 +446,7 @@ class LaunchGuard:
 
     async def _get_peer_reports(self, include_log: bool) -> dict[str, GuardReport]:
         return {
-            name: report for name, report in (await self._probe_peers(include_log)).items() if not report.is_rebuilding
+            name: report for name, report in (await self._probe_peers(include_log)).items() if not report.is_resetting
         }
 
     async def _probe_peers(self, include_log: bool) -> dict[str, GuardReport]:
@@ -375,15 +454,20 @@ class LaunchGuard:
         return await asyncio.to_thread(probe_nodes, probe, [peer.node for peer in self._peers], self._credential)
 
     async def _get_state(self, include_log: bool) -> MemberState:
-        log = None
-        if include_log:
-            try:
-                log = await asyncio.to_thread(read_log_summary, get_etcd_directory(self._node))
-            except OSError as error:  # Not the same as an empty disk: the node counts as absent.
-                raise UnavailableError(f"cannot read {error.filename}: {describe_error(error)}") from None
-        marker, is_running = self._bootstrap_marker, self._process is not None
+        try:
+            generation, etcd_version = self._files.read_generation(), self._files.read_etcd_version()
+            log = await asyncio.to_thread(read_log_summary, self._files.log_directory) if include_log else None
+        except OSError as error:  # Not the same as an empty disk: the node counts as absent.
+            raise UnavailableError(f"cannot read {error.filename}: {describe_error(error)}") from None
         return MemberState(
-            log, is_running, marker.is_present(), self._failure_count, marker.is_used(), self._is_recovered
+            log,
+            self._process is not None,
+            self._bootstrap_marker.is_present(),
+            self._failure_count,
+            self._bootstrap_marker.is_used(),
+            self._has_new_registry,
+            generation,
+            etcd_version,
         )
 
     async def _answer_request(self, tcp_socket: socket.socket, role: Role) -> None:
@@ -391,17 +475,18 @@ class LaunchGuard:
             raise AuthenticationError("the launch guard needs the admin credential")
         read = functools.partial(asyncio.get_running_loop().sock_recv, tcp_socket)
         request = await read_message(read, guard_request_decoder, _MAX_REQUEST_SIZE)
-        reply: Message
+        reply: Message = Done()
         try:
-            if isinstance(request, RebuildQuorum):
-                async with self._suspend_for_rebuild():
-                    reply = QuorumRebuilt(await rebuild_quorum(self._binary, self._config, self._node, request))
-            elif isinstance(request, PermitBootstrap):
-                async with self._suspend_for_rebuild():
-                    await create_quorum(self._binary, self._config, self._node, request.head)
-                reply = await self._create_report(GetGuardReport())
-            elif isinstance(request, GetCorruption):
-                reply = CorruptionReport(self._corruption)
+            if isinstance(request, EndLog):
+                async with self._suspend_for_reset():
+                    reply = await self._end_log(request.generation)
+            elif isinstance(request, CreateRegistry):
+                async with self._suspend_for_reset():
+                    await self._create_registry(request.head)
+            elif isinstance(request, DeclareLost):
+                self._lost_urls = request.peer_urls
+            elif isinstance(request, GetGuardSummary):
+                reply = GuardSummary(self._corruption, self._generation)
             else:
                 reply = await self._create_report(request)
         except WedgelineError as error:
@@ -409,23 +494,23 @@ class LaunchGuard:
         await asyncio.get_running_loop().sock_sendall(tcp_socket, encode_message(reply))
 
     async def _create_report(self, request: GetGuardReport) -> GuardReport:
-        status, was_rebuilding = None, self._is_rebuilding
+        status, was_resetting = None, self._reset_request_count > 0
         if self._process is not None and self._has_served and not request.include_log:
             with contextlib.suppress(UnavailableError):
                 status = await self._member.get_status(STATUS_TIMEOUT)
         self._node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         return GuardReport(
             version=self._version,
-            state=await self._get_state(request.include_log and not was_rebuilding),
+            state=await self._get_state(request.include_log and not was_resetting),
             etcd_pid=self._process.pid if self._process else None,
             etcd_version=status.version if status else None,
             has_served=self._process is not None and self._has_served,
             is_voter=status is not None and not status.isLearner,
             is_leader=status is not None and status.leader == status.header.member_id,
-            wait_reason="it is rebuilding the quorum" if was_rebuilding else self._describe_wait(),
+            wait_reason="a reset is replacing its log" if was_resetting else self._describe_wait(),
             needs_operator=self._needs_operator,
             free_bytes=shutil.disk_usage(self._node.data_directory).free,
-            is_rebuilding=was_rebuilding or self._is_rebuilding,
+            is_resetting=was_resetting or self._reset_request_count > 0,
             corruption=self._corruption,
             peer_urls={name: url for url, name in self._names.items()},
         )

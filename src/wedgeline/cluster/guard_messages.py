@@ -6,7 +6,9 @@ import msgspec
 
 from wedgeline.cluster.launch_policy import MemberState
 from wedgeline.config import RegistryNodeConfig
-from wedgeline.protocol.messages import Failure, Message
+from wedgeline.protocol.control import Done
+from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.registry.schema import Head
 
 
 class GetGuardReport(Message, frozen=True):
@@ -26,34 +28,50 @@ class GuardReport(Message, frozen=True, kw_only=True):
     wait_reason: str | None
     needs_operator: bool
     free_bytes: int
-    is_rebuilding: bool = False  # The node then counts as absent, so that no other guard builds on its old log.
+    is_resetting: bool = False  # The node then counts as absent, so that no other guard builds on its old log.
     corruption: str | None = None  # What the last check of its records has found.
     peer_urls: dict[str, str] = {}  # Of its cluster file, by node name.
 
 
-class GetCorruption(Message, frozen=True):
-    """Reply: `CorruptionReport`. Unlike `GetGuardReport`, it accesses neither the disk nor etcd."""
+class GetGuardSummary(Message, frozen=True):
+    """Reply: `GuardSummary`. Unlike `GetGuardReport`, it accesses neither the disk nor etcd."""
 
 
-class CorruptionReport(Message, frozen=True):
+class GuardSummary(Message, frozen=True):
     corruption: str | None
+    generation: int  # As in `MemberState`.
 
 
-class PermitBootstrap(Message, frozen=True):
-    """Reply: `GuardReport`. Creates a registry that has only `head`, which must keep coordinators from taking over."""
+class DeclareLost(Message, frozen=True):
+    """Reply: `Done`. Until its etcd is next a voter, the guard counts the members at `peer_urls` as empty."""
 
-    head: bytes
-
-
-class RebuildQuorum(Message, frozen=True):
-    """Reply: `QuorumRebuilt`. `seen_epoch` is the highest epoch that any other node reported."""
-
-    seen_epoch: int
-    accepts_corruption: bool = False
+    peer_urls: list[str]
 
 
-class QuorumRebuilt(Message, frozen=True):
-    epoch: int
+class EndLog(Message, frozen=True):
+    """Reply: `LogEnded`, or `PreconditionError` if the node has stored a higher generation.
+
+    The guard stops etcd, dumps its log, sets it aside for good, and stores `generation`.
+    """
+
+    generation: int
+
+
+class SavedDump(msgspec.Struct, frozen=True):
+    path: str
+    registry_id: str
+    position: Position
+
+
+class LogEnded(Message, frozen=True):
+    dumps: list[SavedDump]  # All that the node has, also from earlier resets.
+    problem: str | None  # Why its log has no dump, or a corrupt one.
+
+
+class CreateRegistry(Message, frozen=True):
+    """Reply: `Done`, or `PreconditionError` unless the last `EndLog` had the generation of `head`."""
+
+    head: Head
 
 
 class GuardEndpoint(NamedTuple):
@@ -67,8 +85,8 @@ class GuardEndpoint(NamedTuple):
 
 
 guard_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
-    GetGuardReport | GetCorruption | PermitBootstrap | RebuildQuorum
+    GetGuardReport | GetGuardSummary | DeclareLost | EndLog | CreateRegistry
 )
 guard_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
-    GuardReport | CorruptionReport | QuorumRebuilt | Failure
+    GuardReport | GuardSummary | LogEnded | Done | Failure
 )

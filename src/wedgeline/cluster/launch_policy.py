@@ -4,9 +4,13 @@ Any one disk may be empty or old, and nothing on that disk shows it. The rules:
 - A registry is created only with the bootstrap marker, with every node present, and if no node has been a voter.
 - Otherwise every voter that the most advanced log names must be present, because an absent one may hold the only
   remaining copy of an acknowledged write.
-- The list of voters may itself be from the old disk. And an operator may have recovered the registry from a node that
-  is no voter in it. So every configured node must be present, unless a voter has kept running, or two voters have a log
-  and the receivers exclude such a recovery.
+- An operator can declare absent nodes lost. They then count as present and empty, and a majority of the voters must
+  have a log.
+- The list of voters may itself be from the old disk. And an operator may have reset the registry on a node that is no
+  voter in it. So every configured node must be present, unless a voter has kept running, or two voters have a log and
+  the receivers exclude such a reset.
+- A log that ends in a halt counts as an empty disk, so the newest disks serve again once a majority of them is back.
+- No log starts that a receiver proves to be rolled back, or to be replaced by a reset.
 - A log from which etcd cannot start counts as an empty disk, if the others suffice without it.
 - Members with a less advanced log start only as far as a majority needs them. They are then too few to elect a leader
   among themselves, so the first election includes the most advanced log.
@@ -14,19 +18,22 @@ Any one disk may be empty or old, and nothing on that disk shows it. The rules:
 """
 
 import enum
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 
-from wedgeline.registry.schema import Head
+from wedgeline.protocol.data import ReceiverReport
+from wedgeline.registry.election import describe_rollback
+from wedgeline.registry.schema import RESET_HINT, Head
 
 _BOOTSTRAP_TERM = 1  # The term of the initial membership entries. The first leader has a higher one.
 MAX_FAILURE_COUNT = 3  # After this many launches, the database is taken to be corrupt.
-RECOVERY_HINT = "run `wedgeline registry recover`"
 LOST_REGISTRY_REASON = (
-    "no registry node has a log, and this cluster was bootstrapped before; restore a data directory, "
-    "run `wedgeline registry restore` with a dump or --without-dump, "
-    "or create a new cluster with `wedgeline cluster init`"
+    f"no registry node has a log, and this cluster was bootstrapped before; put back the data directories, "
+    f"or {RESET_HINT}"
+)
+INCOMPLETE_RESET_REASON = (
+    "no registry node has a log of the latest reset; if that is not running, repeat `wedgeline registry reset --force`"
 )
 
 
@@ -37,6 +44,11 @@ class LogSummary(msgspec.Struct, frozen=True):
     configurations: list[dict[str, int]]
     cluster_version: tuple[int, ...] = ()  # The version of etcd that the data is committed to. Empty in a new log.
     head: Head | None = None  # The last that it shows as confirmed.
+    newest_head: Head | None = None  # The highest that a transaction in it writes. It holds no later position.
+
+    @property
+    def halt_reason(self) -> str | None:
+        return self.newest_head.halt_reason if self.newest_head else None
 
 
 class MemberState(msgspec.Struct, frozen=True):
@@ -45,7 +57,14 @@ class MemberState(msgspec.Struct, frozen=True):
     has_bootstrap_marker: bool = False
     failure_count: int = 0  # Consecutive launches in which etcd exited before it served.
     has_used_bootstrap: bool = False
-    is_recovered: bool = False  # This guard process has just built the log, for an operator.
+    has_new_registry: bool = False  # This guard process has just created the log, for a reset.
+    generation: int = 0  # Of the latest reset that the node knows of.
+    etcd_version: tuple[int, ...] = ()  # Of the etcd that last served on the node. Empty if that is unknown.
+
+    @property
+    def log_generation(self) -> int:
+        """The generation of the registry in `log`. A log that starts after a snapshot may have no head."""
+        return self.log.newest_head.generation if self.log and self.log.newest_head else self.generation
 
     @property
     def is_failing(self) -> bool:
@@ -66,13 +85,62 @@ class Decision(msgspec.Struct, frozen=True):
     peer_urls: list[str] = []  # For `START_EMPTY`: the running voters, in the order in which etcd asks them.
 
 
+def _select_logs(states: Mapping[str, MemberState]) -> dict[str, LogSummary]:
+    """Return the logs that are not halted, and that no reset has replaced."""
+    generation = max((state.generation for state in states.values()), default=0)
+    return {
+        url: state.log
+        for url, state in sorted(states.items())
+        if state.log and not state.log.halt_reason and state.log_generation >= generation
+    }
+
+
+def find_newest_log(states: Mapping[str, MemberState]) -> LogSummary | None:
+    return max(_select_logs(states).values(), key=lambda log: log.position, default=None)
+
+
+def describe_lost_history(log: LogSummary | None, reports: Mapping[str, ReceiverReport]) -> str | None:
+    """Return why the `reports`, which are by receiver name, forbid a start from `log`, the most advanced one.
+
+    The coordinator would halt for the same position. But until a receiver reached it, it would serve other clients.
+    """
+    if log is None or (head := log.newest_head) is None:
+        return None
+    for name, report in sorted(reports.items()):
+        if report.generation > head.generation:
+            return (
+                f"a reset has replaced the registry in these logs, because {name} belongs to registry "
+                f"{report.registry_id}; start the registry nodes that hold that one, or {RESET_HINT}"
+            )
+        if report.registry_id == head.registry_id and report.seen_position > head.position:
+            return describe_rollback(name, report.seen_position)
+    return None
+
+
 def decide_launch(
-    own_url: str, names: Mapping[str, str], states: Mapping[str, MemberState], is_recovery_excluded: bool = True
+    own_url: str,
+    names: Mapping[str, str],
+    states: Mapping[str, MemberState],
+    is_reset_excluded: bool = True,
+    lost_urls: Collection[str] = (),
 ) -> Decision:
-    """`names` has every configured node and `states` those whose guard answers, both by peer URL."""
-    logs = {url: state.log for url, state in states.items() if state.log is not None}
-    newest_log = max((logs[url] for url in sorted(logs)), key=lambda log: log.position, default=None)
+    """`names` has every configured node and `states` those whose guard answers, both by peer URL.
+
+    `lost_urls` are the nodes that an operator has declared lost. One that answers counts like any other.
+    """
+    logs, newest_log = _select_logs(states), find_newest_log(states)
+    if ending_urls := {url for url, state in states.items() if state.log and url not in logs and state.is_running}:
+        return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {_join_names(names, ending_urls)} to stop etcd")
+    halt_reason = next(filter(None, (state.log and state.log.halt_reason for state in states.values())), None)
+    lost_urls = set(lost_urls) - states.keys()
+    states = {url: MemberState() for url in lost_urls} | dict(states)
+    if newest_log is None and halt_reason:
+        return Decision(Action.WAIT_FOR_OPERATOR, halt_reason)
+    if newest_log is None and any(state.generation for state in states.values()):
+        return Decision(Action.WAIT_FOR_OPERATOR, INCOMPLETE_RESET_REASON)
     if newest_log is None or newest_log.position[0] <= _BOOTSTRAP_TERM:
+        if lost_urls:
+            return Decision(Action.WAIT_FOR_OPERATOR, LOST_REGISTRY_REASON)
         return _decide_bootstrap(own_url, names, states)
 
     configurations = newest_log.configurations
@@ -83,29 +151,31 @@ def decide_launch(
         for url, log in logs.items()
         if any(voters.get(url) == log.member_id for voters in configurations)
     }
-    is_current = any(states[url].is_running or states[url].is_recovered for url in positions)
-    is_current |= len(positions) > 1 and is_recovery_excluded
+    is_current = any(states[url].is_running or states[url].has_new_registry for url in positions)
+    is_current |= len(positions) > 1 and is_reset_excluded
     if absent_urls := (voter_urls if is_current else voter_urls | names.keys()) - states.keys():
         return Decision(
             Action.WAIT_FOR_OPERATOR,
-            f"no quorum runs, and the newest writes may be on {_join_names(names, absent_urls)}; "
-            f"start every registry node, or if a quorum is lost for good, {RECOVERY_HINT}",
-        )
-    if empty_urls := _find_empty_majority(configurations, positions):
-        return Decision(
-            Action.WAIT_FOR_OPERATOR,
-            f"a majority of the voters has lost its log ({_join_names(names, empty_urls)}), so acknowledged "
-            f"writes may be lost; restore a data directory, or {RECOVERY_HINT}",
+            halt_reason
+            or f"no quorum runs, and the newest writes may be on {_join_names(names, absent_urls)}; "
+            "start every registry node, or to continue without those, run `wedgeline registry recover`",
         )
     usable_positions = {url: position for url, position in positions.items() if not states[url].is_failing}
-    if not _find_empty_majority(configurations, usable_positions):
+    if empty_urls := _find_empty_voters(configurations, usable_positions if lost_urls else positions, bool(lost_urls)):
+        return Decision(
+            Action.WAIT_FOR_OPERATOR,
+            halt_reason
+            or f"too many voters have lost their log ({_join_names(names, empty_urls)}), so confirmed writes may be "
+            f"lost; put back their data directories, or {RESET_HINT}",
+        )
+    if not _find_empty_voters(configurations, usable_positions):
         positions = usable_positions
 
     def rank_member(url: str) -> tuple[int, int, int, str]:
         term, index = positions.get(url, (-1, -1))
         return states[url].failure_count, -term, -index, url
 
-    ranked_urls = sorted(voter_urls, key=rank_member)
+    ranked_urls = sorted(voter_urls - lost_urls, key=rank_member)
     newest_position = max(positions.values())
     newest_urls = [url for url in ranked_urls if positions.get(url) == newest_position]
     electors = {newest_urls[0], *(url for url in voter_urls if states[url].is_running)}
@@ -124,10 +194,13 @@ def decide_launch(
     return Decision(Action.START_EMPTY, reason, sorted(url for url in voter_urls if states[url].is_running))
 
 
-def _find_empty_majority(configurations: list[dict[str, int]], positions: Mapping[str, tuple[int, int]]) -> set[str]:
+def _find_empty_voters(
+    configurations: list[dict[str, int]], positions: Mapping[str, tuple[int, int]], needs_majority: bool = False
+) -> set[str]:
+    """Return the voters without a log if they are a majority, or with `needs_majority`, unless the others are one."""
     for voters in configurations:
         empty_urls = {url for url in voters if positions.get(url, (0, 0)) == (0, 0)}
-        if len(empty_urls) > len(voters) // 2:
+        if len(empty_urls) * 2 > len(voters) or (needs_majority and len(empty_urls) * 2 == len(voters)):
             return empty_urls
     return set()
 

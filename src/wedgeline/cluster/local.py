@@ -8,6 +8,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Self
 
@@ -116,6 +117,14 @@ class LocalCluster:
         except BaseException:
             _stop_nodes(started_nodes)
             raise
+
+    def start_registry_nodes(self) -> None:
+        """Start each launch guard and coordinator that is down, and return when they answer, with or without a log."""
+        nodes = [node for node in self._list_nodes().values() if node.role in ("etcd", "coordinator")]
+        self._launch_nodes(nodes, [])
+        for node in nodes:
+            if reason := self._wait_for_nodes([node], partial(self._describe_silent_node, node), START_TIMEOUT):
+                raise UnavailableError(f"{reason}; see {node.process.log_path}")
 
     def stop(self) -> None:
         with lock_file(self.directory / "lock"):

@@ -19,6 +19,7 @@ from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import get_etcd_directory
 from wedgeline.cluster.files import find_existing_ancestor
 from wedgeline.cluster.hosts import listen_on
+from wedgeline.cluster.node_files import NodeFiles
 from wedgeline.config import ClusterConfig, Credential, NodeConfig, ReceiverConfig, RegistryNodeConfig, Role
 from wedgeline.errors import AuthenticationError, ConfigurationError
 from wedgeline.protocol.placement import ReceiverState
@@ -66,7 +67,9 @@ def check_layout(config: ClusterConfig) -> Iterator[Finding]:
         yield _ONE_DOMAIN_FINDING
     hosts = [node.host.lower() for node in config.registry_nodes]
     if (host := max(hosts, key=hosts.count)) and hosts.count(host) * 2 >= len(hosts):
-        yield Finding("layout", "warning", f"the registry stops if {host} fails; use three registry hosts")
+        yield Finding(
+            "layout", "warning", f"the registry stops if {host} fails; use five registry hosts, or at least three"
+        )
 
 
 def _check_secrets(config: ClusterConfig, credential: Credential) -> Iterator[Finding]:
@@ -106,7 +109,7 @@ def _check_guard(config: ClusterConfig, node: RegistryNodeConfig, credential: Cr
         yield Finding(subject, "error", report.wait_reason or "etcd runs, but is not a voter in a quorum")
         return
     if report.corruption:
-        remedy = "start every registry node, and if this lasts, run `wedgeline registry dump` and restore that dump"
+        remedy = "start every registry node; if every database is corrupt, use `wedgeline registry reset`"
         yield Finding(subject, "error", f"its database is corrupt: {report.corruption}; {remedy}")
     for port in (node.etcd_client_port, node.etcd_peer_port):
         try:
@@ -124,7 +127,8 @@ def _check_etcd_binary(config: ClusterConfig, node: RegistryNodeConfig, subject:
             return Finding(subject, "warning", "this host has no etcd; the first start downloads it")
         binary = inspect_etcd_binary(path)
         if (log := read_log_summary(get_etcd_directory(node))) and log.cluster_version:
-            binary.check_compatible(log.cluster_version, f"the log of {node.name}")
+            served_version = NodeFiles(config, node).read_etcd_version()
+            binary.check_log_compatible(log.cluster_version, served_version, f"the log of {node.name}")
     except (ConfigurationError, OSError) as error:
         return Finding(subject, "error", str(error))
     return Finding(subject, "ok", f"this host has {binary}")

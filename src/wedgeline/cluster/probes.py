@@ -1,6 +1,7 @@
 """Requests to one named node, each on a new connection and without retries."""
 
 import contextlib
+import functools
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -8,27 +9,30 @@ from typing import TypeVar
 import msgspec
 
 from wedgeline.cluster.guard_messages import (
-    CorruptionReport,
-    GetCorruption,
+    CreateRegistry,
+    DeclareLost,
+    EndLog,
     GetGuardReport,
+    GetGuardSummary,
     GuardEndpoint,
     GuardReport,
-    PermitBootstrap,
-    QuorumRebuilt,
-    RebuildQuorum,
+    GuardSummary,
+    LogEnded,
     guard_reply_decoder,
 )
-from wedgeline.config import Credential, NodeConfig, RegistryNodeConfig
+from wedgeline.config import ClusterConfig, Credential, NodeConfig, RegistryNodeConfig
 from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import encode_value
+from wedgeline.protocol.control import Done
 from wedgeline.protocol.messages import Message, Position, unwrap_reply
 from wedgeline.protocol.status import ClusterStatus
+from wedgeline.registry.schema import Head
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 
 PROBE_TIMEOUT = 1.0
-COMMAND_TIMEOUT = 5.0  # `cluster check`, `registry restore` and `registry recover` do not retry a busy node.
+COMMAND_TIMEOUT = 5.0  # `cluster check`, `registry recover` and `registry reset` do not retry a busy node.
 LOG_READ_TIMEOUT = 10.0
-REBUILD_TIMEOUT = 600.0
+RESET_TIMEOUT = 600.0
 MAX_CONCURRENT_PROBE_COUNT = 64
 
 _Node = TypeVar("_Node", bound=NodeConfig)
@@ -42,20 +46,20 @@ def get_guard_report(
     return unwrap_reply(reply, GuardReport)
 
 
-def get_corruption(node: RegistryNodeConfig, credential: Credential) -> str | None:
-    reply = _call_guard(node, credential, GetCorruption(), PROBE_TIMEOUT, PROBE_TIMEOUT)
-    return unwrap_reply(reply, CorruptionReport).corruption
+def get_guard_summary(node: RegistryNodeConfig, credential: Credential) -> GuardSummary:
+    return unwrap_reply(_call_guard(node, credential, GetGuardSummary(), PROBE_TIMEOUT, PROBE_TIMEOUT), GuardSummary)
 
 
-def request_quorum_rebuild(
-    node: RegistryNodeConfig, credential: Credential, seen_epoch: int, accepts_corruption: bool = False
-) -> int:
-    reply = _call_guard(node, credential, RebuildQuorum(seen_epoch, accepts_corruption), REBUILD_TIMEOUT)
-    return unwrap_reply(reply, QuorumRebuilt).epoch
+def declare_members_lost(node: RegistryNodeConfig, credential: Credential, peer_urls: list[str]) -> None:
+    unwrap_reply(_call_guard(node, credential, DeclareLost(peer_urls), COMMAND_TIMEOUT), Done)
 
 
-def permit_bootstrap(node: RegistryNodeConfig, credential: Credential, head: bytes) -> None:
-    unwrap_reply(_call_guard(node, credential, PermitBootstrap(head), REBUILD_TIMEOUT), GuardReport)
+def end_log(node: RegistryNodeConfig, credential: Credential, generation: int) -> LogEnded:
+    return unwrap_reply(_call_guard(node, credential, EndLog(generation), RESET_TIMEOUT), LogEnded)
+
+
+def create_registry(node: RegistryNodeConfig, credential: Credential, head: Head) -> None:
+    unwrap_reply(_call_guard(node, credential, CreateRegistry(head), RESET_TIMEOUT), Done)
 
 
 def get_receiver_report(
@@ -64,6 +68,13 @@ def get_receiver_report(
     with contextlib.closing(Connection.open(node, credential, timeout)) as connection:
         connection.send_message(data.GetReceiverReport(includes_usage))
         return unwrap_reply(connection.receive_message(data.data_reply_decoder), data.ReceiverReport)
+
+
+def probe_receivers(config: ClusterConfig, timeout: float = PROBE_TIMEOUT) -> dict[str, data.ReceiverReport]:
+    """Return the report of each configured receiver that answers by name, unless it has another cluster's disks."""
+    get_report = functools.partial(get_receiver_report, timeout=timeout)
+    reports = probe_nodes(get_report, config.receivers, config.load_credential())
+    return {name: report for name, report in reports.items() if not report.is_of_other_cluster}
 
 
 def ping_coordinator(node: NodeConfig, credential: Credential, timeout: float = PROBE_TIMEOUT) -> control.Pong:

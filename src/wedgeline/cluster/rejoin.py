@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import enum
-import shutil
-import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -13,7 +11,6 @@ from urllib.parse import urlsplit
 import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
-from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, get_peer_url
 from wedgeline.cluster.guard_messages import GuardReport
 from wedgeline.cluster.launch_policy import LogSummary
@@ -23,13 +20,13 @@ from wedgeline.registry import schema
 from wedgeline.registry.election import decode_head
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.machine import MAX_EPOCH_COUNT
+from wedgeline.registry.schema import RESET_HINT
 from wedgeline.registry.verification import find_corruption
-from wedgeline.storage.files import sync_directory
 
 
 class LogRelation(enum.Enum):
     CONTAINED = enum.auto()  # The quorum has every write that the log shows as confirmed.
-    WRITTEN_OFF = enum.auto()  # An operator has accepted the loss of any that it lacks.
+    WRITTEN_OFF = enum.auto()  # The log is halted, or precedes a restore by version 0.3.3 or earlier.
     AHEAD = enum.auto()
     FOREIGN = enum.auto()
 
@@ -49,7 +46,7 @@ async def compare_log(log: LogSummary | None, peer: EtcdMember) -> LogRelation:
     head = decode_head(await _read_value(peer, schema.HEAD_KEY))
     if head is None or head.registry_id != log.head.registry_id:
         return LogRelation.FOREIGN
-    if epoch < head.first_intact_epoch:
+    if log.halt_reason or epoch < head.first_intact_epoch:
         return LogRelation.WRITTEN_OFF
     if epoch == head.position.epoch:
         is_contained = head.first_batch == log.head.first_batch and batch <= head.position.batch
@@ -62,17 +59,13 @@ async def compare_log(log: LogSummary | None, peer: EtcdMember) -> LogRelation:
 
 
 def describe_refusal(relation: LogRelation, name: str, directory: Path) -> str | None:
-    remedy = f"to keep them, stop the other registry nodes and run `wedgeline registry recover --name {name}`"
     if relation == LogRelation.AHEAD:
         return (
-            f"the running quorum lacks confirmed writes that {name} holds; {remedy}; "
-            "to accept their loss, run `wedgeline registry recover` now"
+            f"the running quorum lacks confirmed writes that {name} holds; put back the newest data directories of the "
+            f"other registry nodes, or {RESET_HINT}"
         )
     if relation == LogRelation.FOREIGN:
-        return (
-            f"the running quorum is another registry, and lacks the writes that {name} holds; {remedy}; "
-            f"to join it, move {directory} elsewhere"
-        )
+        return f"the running quorum is another registry than the one in {directory}; to join it, move that elsewhere"
     return None
 
 
@@ -118,37 +111,9 @@ async def prepare_replacement(config: ClusterConfig, member_index: int) -> bool:
 
 def describe_corrupt_quorum(name: str, directory: Path) -> str:
     return (
-        f"every voter that answers has a corrupt database, and {name} may hold the last intact one; to use it and "
-        f"lose later writes, stop the other registry nodes and run `wedgeline registry recover --name {name}`; "
-        f"to copy the corrupt database, move {directory} elsewhere"
+        f"every voter that answers has a corrupt database, and {name} may hold the last intact one; "
+        f"{RESET_HINT} and dumps that database, or to copy the corrupt one, move {directory} elsewhere"
     )
-
-
-def get_replaced_directory(directory: Path) -> Path:
-    """Return where the previous log stays until the member has verified the records that it has received."""
-    return directory.with_name("etcd-replaced")
-
-
-def set_log_aside(directory: Path, is_permanent: bool) -> None:
-    """Rename, so that a crash leaves the whole log or none of it."""
-    if not directory.exists():
-        return
-    target = get_replaced_directory(directory)
-    if is_permanent:
-        target = directory.with_name(f"etcd-before-recovery-{time.time_ns()}")
-    elif _get_position(target) > _get_position(directory):  # The last attempt to replace it did not get far.
-        target = directory.with_suffix(".deleted")
-    shutil.rmtree(target, ignore_errors=True)
-    directory.rename(target)
-    sync_directory(directory.parent)
-    shutil.rmtree(directory.with_suffix(".deleted"), ignore_errors=True)
-
-
-def _get_position(directory: Path) -> tuple[int, int]:
-    with contextlib.suppress(OSError):
-        if log := read_log_summary(directory):
-            return log.position
-    return 0, 0
 
 
 async def check_not_replaced(

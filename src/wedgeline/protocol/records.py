@@ -32,7 +32,6 @@ from wedgeline.errors import ProtocolError
 START_ATTACHMENT = "start.cbor"
 ID_COUNTER_BITS = 32
 DESCRIPTOR_ORIGIN = 0
-EPOCH_MARGIN = 1000  # A recovery skips these epochs: far more takeovers than every surviving node can have missed.
 
 Identifier = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Count = Identifier

@@ -10,6 +10,7 @@ import socket
 import time
 from collections.abc import Callable, Coroutine
 from functools import partial
+from typing import NamedTuple
 
 from wedgeline.config import ClusterConfig, Role
 from wedgeline.errors import RegistryMismatchError, UnavailableError, WedgelineError
@@ -33,14 +34,19 @@ logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL = 1.0
 STANDBY_SILENCE_TIMEOUT = 5.0
-CORRUPTION_PROBE_INTERVAL = 5.0
+GUARD_PROBE_INTERVAL = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 PART_TIMEOUT = 10.0
 GC_THRESHOLD = 50_000  # Allocations between two collections. With the default, full ones scan every connection often.
 
 
-CorruptionProbe = Callable[[], dict[str, str]]  # Blocks, and returns the corruption of each etcd member by node name.
+class GuardFindings(NamedTuple):
+    corruption: dict[str, str]  # Of each corrupt etcd member, by node name.
+    generation: int  # Of the latest reset that a launch guard knows of.
+
+
+GuardProbe = Callable[[], GuardFindings]  # It blocks.
 
 
 class Coordinator:
@@ -58,15 +64,15 @@ class Coordinator:
         self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # By connection id.
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
-        self._is_flush_scheduled = self._is_reporting_halt = False
+        self._is_flush_scheduled = False
         self._relay_handshake_slots = asyncio.Semaphore(MAX_RELAY_HANDSHAKE_COUNT)
         self._turns = TurnQueue()
         self._logged_state = (Phase.STANDBY, False)
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._metrics: dict[str, MetricValue] = {}
 
-    async def serve_forever(self, probe_corruption: CorruptionProbe) -> None:
-        stop_metrics_server = start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
+    async def serve_forever(self, probe_guards: GuardProbe) -> None:
+        start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
         try:
             logger.info("started as a standby", extra={"port": self._node.port})
             for coroutine in (
@@ -74,22 +80,11 @@ class Coordinator:
                 self._run_ticks(),
                 self._watch_store(),
                 self._watch_standbys(),
-                self._watch_corruption(probe_corruption),
+                self._watch_guards(probe_guards),
                 self._compact_store(),
             ):
                 self._start_task(coroutine)
             await self._failure
-        except RegistryMismatchError:
-            stop_metrics_server()  # This process can serve again after a recovery.
-            raise
-        finally:
-            await self._stop_tasks()
-
-    async def report_halt(self, reason: str) -> None:
-        """Answer each client with `reason`, until cancelled."""
-        self._core.phase, self._core.halt_reason, self._is_reporting_halt = Phase.HALTED, reason, True
-        try:
-            await self._listener.serve_forever()
         finally:
             await self._stop_tasks()
 
@@ -143,8 +138,6 @@ class Coordinator:
     def _flush_outputs(self) -> None:
         self._is_flush_scheduled = False
         core = self._core
-        if core.phase == Phase.HALTED and not self._is_reporting_halt:
-            raise RegistryMismatchError(core.halt_reason)
         answers: dict[int, list[bytes]] = {}  # By connection id.
         for output in core.take_outputs():
             if isinstance(output, SendAnswer):
@@ -157,6 +150,8 @@ class Coordinator:
             self._logged_state = (core.phase, core.is_active)
             epoch = core.head.position.epoch if core.head else 0
             logger.info("phase changed", extra={"phase": core.phase.value, "is_active": core.is_active, "epoch": epoch})
+            if core.phase == Phase.HALTED:
+                logger.critical("the coordinator has halted", extra={"error": core.halt_reason})
 
     def _send_answers(self, answers: dict[int, list[bytes]]) -> None:
         """Write once to each connection, since a system call costs as much as a request. `answers` is emptied."""
@@ -270,11 +265,14 @@ class Coordinator:
             self._metrics = self._collect_metrics()
             await asyncio.sleep(STATUS_INTERVAL)
 
-    async def _watch_corruption(self, probe_corruption: CorruptionProbe) -> None:
+    async def _watch_guards(self, probe_guards: GuardProbe) -> None:
         """A standby probes too, so that its first status after a takeover is right."""
         while True:
-            self._core.store_status.corrupt_members = await asyncio.to_thread(probe_corruption)
-            await asyncio.sleep(CORRUPTION_PROBE_INTERVAL)
+            self._core.store_status.corrupt_members, generation = await asyncio.to_thread(probe_guards)
+            self._store.generation = max(self._store.generation, generation)
+            if self._core.head and self._core.head.generation < generation:  # Its members may still have a quorum.
+                self._deliver_event(self._core.step_down)
+            await asyncio.sleep(GUARD_PROBE_INTERVAL)
 
     async def _compact_store(self) -> None:
         """A successor loads at a later revision than any that this coordinator has written, so this is always safe."""
@@ -351,12 +349,8 @@ class Coordinator:
         return metrics
 
 
-async def report_halt(config: ClusterConfig, node_name: str, reason: str) -> None:
-    await Coordinator(config, node_name).report_halt(reason)
-
-
-async def serve_coordinator(config: ClusterConfig, node_name: str, probe_corruption: CorruptionProbe) -> None:
-    """Serve until cancelled. Raise `RegistryMismatchError` if the registry has lost confirmed writes."""
+async def serve_coordinator(config: ClusterConfig, node_name: str, probe_guards: GuardProbe) -> None:
+    """Serve until cancelled. Raise `RegistryMismatchError` if the registry has a later format."""
     gc.set_threshold(GC_THRESHOLD)
     gc.freeze()  # A full collection would otherwise scan the imported modules, which takes 40 ms.
-    await Coordinator(config, node_name).serve_forever(probe_corruption)
+    await Coordinator(config, node_name).serve_forever(probe_guards)

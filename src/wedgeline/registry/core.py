@@ -1,7 +1,7 @@
 """One coordinator, without I/O: takeover, loading, batches and their confirmation, and the rollback detector.
 
     STANDBY ──▶ TAKING_OVER ──▶ LOADING ──▶ ACTIVE ──▶ HALTED
-       ▲─────────────┴─────────────┴──────────┘ a transaction finds another head
+       ▲─────────────┴─────────────┴──────────┴──────────┘ etcd has another head
 
 Rules:
 - At most one transaction is in flight. It is conditional on the head that this coordinator wrote last, and after a
@@ -9,6 +9,8 @@ Rules:
 - An answer that depends on state leaves only when its batch is confirmed. A deposed coordinator confirms nothing.
 - Records are served only if they match the digest in the head. Otherwise each etcd member is read in turn. If none
   matches, only a load that can name the damaged records, and skip them, is served.
+- A position that a client has seen, and that the history lacks, halts the registry. Nothing clears a halt: a halted
+  coordinator serves again only when etcd has another head, from the newest disks or from a reset.
 - Service time, on which everything expires, stops while a batch is overdue or this process is stalled.
 
 The driver calls `advance_time` before other events and at least every `TICK_INTERVAL`, and `take_outputs` after them.
@@ -202,7 +204,7 @@ class CoordinatorCore:
             self._part_requests += part_cache.requests
             self._outputs += part_cache.requests
             part_cache.requests = []
-        if self.phase == Phase.STANDBY and self._read is None and now >= self._next_store_time:
+        if self.phase in (Phase.STANDBY, Phase.HALTED) and self._read is None and now >= self._next_store_time:
             self._start_read(ReadHead())
         elif self.machine and self._in_flight is None:
             batches = self.machine.state.batches
@@ -388,13 +390,15 @@ class CoordinatorCore:
         self._outputs.append(request)
 
     def _observe_head(self, value: bytes | None) -> None:
-        previous = self.head = election.decode_head(value)
+        earlier_head, previous = self.head, election.decode_head(value)
+        self.head, self.phase, self.halt_reason = previous, Phase.STANDBY, None
         self._next_store_time = self.clock.monotonic + election.POLL_INTERVAL
+        if earlier_head and previous and earlier_head.registry_id != previous.registry_id:
+            self._seen_position = Position()
         if previous:
             self._seen_position = max(self._seen_position, previous.position)
         if previous and previous.halt_reason:
-            self.phase = Phase.HALTED
-            self.halt_reason = previous.halt_reason
+            self._enter_halt(previous.halt_reason)
         elif self._detector.observe_head(previous, self.clock.monotonic):
             self._takeover_count += 1
             epoch = previous.position.epoch + 1 if previous else 1
@@ -433,8 +437,7 @@ class CoordinatorCore:
         self.revision = result.revision
         if in_flight.head.halt_reason:
             self.step_down()
-            self.phase = Phase.HALTED
-            self.halt_reason = in_flight.head.halt_reason
+            self._enter_halt(in_flight.head.halt_reason)
         elif in_flight.batch is None:
             self._start_loading(in_flight.head)
         else:
@@ -538,12 +541,12 @@ class CoordinatorCore:
 
     def _start_halt(self, witness: str, position: Position) -> None:
         """The halt is a conditional write. If it fails, this coordinator was merely deposed, and nothing is lost."""
-        self.halt_reason = (
-            f"the registry has lost confirmed writes: {witness} has seen batch {position.batch} of epoch "
-            f"{position.epoch}, which is not in its history; restore the newest etcd data, or accept the loss with "
-            "`wedgeline registry recover`"
-        )
+        self.halt_reason = election.describe_rollback(witness, position)
         self._close_connections()
+
+    def _enter_halt(self, reason: str) -> None:
+        """The positions since the rollback are not in the true history, and must not halt that when it returns."""
+        self.phase, self.halt_reason, self._seen_position = Phase.HALTED, reason, Position()
 
     # Packed parts
 

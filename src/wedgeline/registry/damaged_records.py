@@ -4,7 +4,7 @@ Rules:
 - A load that has met such a record is discarded, and the next one skips that record. Nothing stored is changed.
 - The other records of its frame set and of that set's runs are skipped too. Without one of them, a wedge could get a
   second result, or a frame could be discarded that must stay.
-- The ids of skipped collections are not unknown: nothing of them is deleted, adopted or created again.
+- The ids of skipped collections are not unknown: nothing of them is deleted or created again.
 - A run whose record cannot be decoded may reprocess any frame set with a lower id. Those stay in service, but nothing
   of them is discarded, released or deleted. Its name is unknown too, so it is renamed if another run has taken that.
 - The membership and the archives' records cannot be skipped, because every run depends on them.
@@ -20,7 +20,7 @@ from wedgeline.registry import schema
 logger = logging.getLogger(__name__)
 
 INDEPENDENT_TYPES = (schema.EpochRecord, schema.TombstoneRecord, schema.OrphanRecord, schema.ResultFilesRecord)
-REMEDY = "use `wedgeline registry restore` with an earlier dump, or with a new one and --omit-damaged"
+REMEDY = "between runs, use `wedgeline registry reset --force` and then `wedgeline export cluster`"
 
 
 class LoadError(Exception):

@@ -19,9 +19,8 @@ from wedgeline.registry.clock import Clock
 from wedgeline.registry.damaged_records import DamagedRecords, LoadError
 from wedgeline.registry.digest import compute_digest
 from wedgeline.registry.election import decode_head
-from wedgeline.registry.etcd import EtcdStore
+from wedgeline.registry.etcd import EtcdStore, retry_until_available
 from wedgeline.registry.machine import StateMachine
-from wedgeline.registry.recovery import retry_until_available
 from wedgeline.registry.state import Settings, State, StoreStatus
 from wedgeline.registry.verification import DIGEST_MISMATCH, describe_corrupt_value
 

@@ -10,7 +10,7 @@ import xxhash
 
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.digest import DIGEST_MODULUS, hash_record
-from wedgeline.registry.schema import EpochRecord, Head, decode_stored, encode_stored
+from wedgeline.registry.schema import RESET_HINT, EpochRecord, Head, decode_stored, encode_stored
 from wedgeline.registry.store import Transaction
 
 POLL_INTERVAL = 0.1
@@ -38,6 +38,19 @@ def create_first_head(previous: Head | None, epoch: int, writer_id: str, node_na
         digest=previous.digest if previous else 0,
         generation=previous.generation if previous else 0,
         earlier_registry_ids=previous.earlier_registry_ids if previous else [],
+    )
+
+
+def create_reset_head(writer_id: str, generation: int) -> Head:
+    """Return the head of the empty registry that a reset starts. `writer_id` is random, and determines its id."""
+    return msgspec.structs.replace(create_first_head(None, 1, writer_id, None), generation=generation)
+
+
+def describe_rollback(witness: str, position: Position) -> str:
+    """Return why the registry halts after `witness` has seen `position`, with the remedies."""
+    return (
+        f"the registry has lost confirmed writes: {witness} has seen batch {position.batch} of epoch {position.epoch}, "
+        f"which is not in its history; put back the newest data directories of the registry nodes, or {RESET_HINT}"
     )
 
 

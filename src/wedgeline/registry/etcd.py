@@ -13,15 +13,16 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 import grpc
+import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from wedgeline.registry.etcd_space import MemberSpace, SpaceReport
-from wedgeline.registry.schema import HEAD_KEY, is_corrupt
+from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored, is_corrupt
 from wedgeline.registry.store import HeadValue, Page, ReadPage, Transaction
 
 logger = logging.getLogger(__name__)
@@ -35,6 +36,7 @@ HEAD_READ_TIMEOUT = 2.0
 REQUEST_TIMEOUT = 10.0
 PREFIX_READ_TIMEOUT = 300.0
 RECLAIM_INTERVAL = 2.0
+RETRY_TIMEOUT = 30.0
 UNUSED_KEY = HEAD_KEY + b".unused"
 METADATA = (("hasleader", "true"),)  # A member without a leader fails at once.
 CHANNEL_OPTIONS = (
@@ -43,6 +45,8 @@ CHANNEL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),
 )
+
+_Result = TypeVar("_Result")
 
 
 class QuotaExceededError(UnavailableError):
@@ -67,16 +71,18 @@ def compute_prefix_end(prefix: bytes) -> bytes:
     return prefix[:-1] + bytes([prefix[-1] + 1])
 
 
+async def retry_until_available(function: Callable[..., Awaitable[_Result]], *arguments: object) -> _Result:
+    """Call a method of `EtcdStore` until it succeeds, for at most `RETRY_TIMEOUT` seconds."""
+    deadline = asyncio.get_running_loop().time() + RETRY_TIMEOUT
+    while asyncio.get_running_loop().time() < deadline:
+        with contextlib.suppress(UnavailableError):
+            return await function(*arguments)
+    return await function(*arguments)
+
+
 def _is_permanent_refusal(error: Any) -> bool:
     """gRPC refuses a message far above etcd's size limit before etcd sees it."""
     return error.code() == grpc.StatusCode.INVALID_ARGUMENT or "received message larger than max" in error.details()
-
-
-def _has_corrupt_head(response: Any) -> bool:
-    """The member has then also evaluated the comparison wrongly. A head is only read by a lone operation."""
-    return len(response.responses) == 1 and any(
-        is_corrupt(entry.value) for entry in response.responses[0].response_range.kvs
-    )
 
 
 def load_tls_credentials(config: ClusterConfig) -> Any:
@@ -111,6 +117,7 @@ class EtcdStore:
         self._member_index = names.index(preferred_node_name) if preferred_node_name else 0
         self.is_quota_exceeded = False  # The outcome of the last transaction.
         self._next_reclaim_time = 0.0
+        self.generation = 0  # The highest that is known. A member whose head has a lower one counts as failed.
 
     async def __aenter__(self) -> Self:
         return self
@@ -211,6 +218,18 @@ class EtcdStore:
         await self._members[self._member_index].space.clear_space_alarms()
         self._next_reclaim_time = loop.time() + RECLAIM_INTERVAL
 
+    def _describe_unusable_head(self, response: Any) -> str | None:
+        """Return why the head in `response` says nothing about the registry. Only a lone operation reads a head."""
+        for entry in response.responses[0].response_range.kvs if len(response.responses) == 1 else ():
+            if is_corrupt(entry.value):  # The member has then also evaluated the comparison wrongly.
+                return "its database has a corrupt head"
+            with contextlib.suppress(msgspec.DecodeError):  # The caller reports that.
+                generation = decode_stored(entry.value, Head).generation
+                if generation < self.generation:
+                    return "it holds a registry that a reset has replaced"
+                self.generation = generation
+        return None
+
     async def _call_members(
         self, method_name: str, request: Any, hedge_delay: float, timeout: float, only_index: int | None = None
     ) -> Any:
@@ -236,8 +255,8 @@ class EtcdStore:
                         if method_name == "Txn" and request.compare and _is_permanent_refusal(rpc_error):
                             raise TransactionRefusedError(f"etcd refused a transaction: {error}") from None
                     else:
-                        if method_name == "Txn" and _has_corrupt_head(response):
-                            error = f"{self._members[member_index].name}: its database has a corrupt head"
+                        if method_name == "Txn" and (problem := self._describe_unusable_head(response)):
+                            error = f"{self._members[member_index].name}: {problem}"
                             continue
                         self._member_index = member_index
                         return response

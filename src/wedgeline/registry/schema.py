@@ -25,6 +25,7 @@ OLDEST_FORMAT_VERSION = 1
 CHECKSUM_FORMAT_VERSION = 3
 CHECKSUM_SIZE = 8
 HEAD_KEY = b"wedgeline/head"
+RESET_HINT = "start an empty registry with `wedgeline registry reset --force`, which ends the open runs"
 
 _Value = TypeVar("_Value")
 

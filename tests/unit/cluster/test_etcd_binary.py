@@ -1,3 +1,4 @@
+import contextlib
 import hashlib
 import platform
 import tarfile
@@ -71,3 +72,29 @@ def test_verified_release_is_installed_if_the_distribution_has_an_unsafe_version
     digest = hashlib.sha256(archive_path.read_bytes()).hexdigest()
     monkeypatch.setitem(etcd_installation.RELEASE_ARCHIVES, platform.machine(), ("test", digest))
     assert inspect_etcd_binary(etcd_installation.install_etcd()).version == (3, 5, 30)
+
+
+@pytest.mark.parametrize(
+    ("version", "source_version", "is_accepted"),
+    [
+        ((3, 6, 5), (3, 5, 25), False),
+        ((3, 6, 5), (3, 5, 26), True),
+        ((3, 7, 0), (3, 6, 10), False),
+        ((3, 7, 0), (3, 6, 11), True),
+        ((3, 5, 6), (3, 4, 22), True),
+    ],
+)
+def test_upgrade_needs_the_patch_release_that_etcd_requires(version, source_version, is_accepted):
+    binary, cluster_version = EtcdBinary(Path("etcd"), version), (*source_version[:2], 0)
+    with contextlib.nullcontext() if is_accepted else pytest.raises(ConfigurationError, match="upgrade from a release"):
+        binary.check_compatible(source_version, "the running quorum")
+    with contextlib.nullcontext() if is_accepted else pytest.raises(ConfigurationError, match="upgrade from a release"):
+        binary.check_log_compatible(cluster_version, source_version, "the log")
+
+
+def test_log_of_an_unknown_patch_release_is_not_upgraded_but_an_upgrade_that_has_begun_continues():
+    binary = EtcdBinary(Path("etcd"), (3, 6, 5))
+    with pytest.raises(ConfigurationError, match=r"first run 3\.5\.26"):
+        binary.check_log_compatible((3, 5, 0), (), "the log")
+    binary.check_log_compatible((3, 5, 0), (3, 6, 4), "the log")
+    binary.check_log_compatible((3, 6, 0), (), "the log")

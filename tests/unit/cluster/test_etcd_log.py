@@ -73,13 +73,13 @@ def log(tmp_path):
     return LogWriter(tmp_path)
 
 
-def test_torn_record_ends_the_log_and_recovery_commits_what_precedes_it(log):
+def test_torn_record_ends_the_log_and_a_dump_commits_what_precedes_it(log):
     log.append_change(etcd_log._REMOVE_MEMBER, 3, is_committed=False)
     log.append_entries(1, is_committed=False, data=b"x" * 100)
     log.segment_paths[0].write_bytes(log.segment_paths[0].read_bytes()[:-50])
     remaining_voters = {url: member_id for url, member_id in VOTERS.items() if member_id != 3}
     assert log.get_state() == (11, [VOTERS, remaining_voters])
-    commit_whole_log(log.directory, read_log_summary(log.directory), 1)
+    commit_whole_log(log.directory, read_log_summary(log.directory))
     assert log.get_state() == (11, [remaining_voters])
 
 

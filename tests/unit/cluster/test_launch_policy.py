@@ -1,8 +1,12 @@
 import itertools
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from wedgeline.cluster.launch_policy import Action, LogSummary, MemberState, decide_launch
+from wedgeline.cluster.launch_policy import Action, LogSummary, MemberState, decide_launch, describe_lost_history
+from wedgeline.protocol.messages import Position
+from wedgeline.registry.schema import Head
 
 NAMES = {"a": "node-a", "b": "node-b", "c": "node-c"}
 START_ACTIONS = (Action.START_FROM_DISK, Action.START_EMPTY)
@@ -90,7 +94,7 @@ def test_marker_that_was_copied_again_does_not_replace_a_registry():
 def test_one_log_does_not_prove_that_an_absent_node_is_no_voter(voters):
     states = {"a": create_state("a", (2, 9), [voters]), "b": MemberState()}
     assert set(decide_actions(states).values()) == {Action.WAIT_FOR_OPERATOR}
-    states["a"] = create_state("a", (2, 9), [voters], is_recovered=True)
+    states["a"] = create_state("a", (2, 9), [voters], has_new_registry=True)
     assert decide_actions(states)["a"] == Action.START_FROM_DISK
 
 
@@ -101,8 +105,66 @@ def test_most_advanced_log_that_cannot_start_yields_only_to_a_majority():
     assert decide_actions(states)["a"] == Action.START_FROM_DISK
 
 
-def test_every_guard_prefers_the_same_of_two_recovered_logs():
+def test_every_guard_prefers_the_same_of_two_single_voter_logs():
     states = {url: create_state(url, (9, 9), [url]) for url in "abc"}
     for order in itertools.permutations("abc"):
         actions = decide_actions({url: states[url] for url in order})
         assert [url for url in order if actions[url] in START_ACTIONS] == ["a"]
+
+
+def add_head(state, **fields):
+    head = Head("registry", Position(3, 70), 0, "writer", None, **fields)
+    return replace(state, log=replace(state.log, newest_head=head))
+
+
+@pytest.mark.parametrize("urls", ["abc", "abcde"])
+def test_lost_nodes_are_skipped_only_with_a_majority_of_logs_and_the_most_advanced_wins(urls):
+    majority, names = len(urls) // 2 + 1, {url: url for url in urls}
+    for disks in itertools.product(["lost", None, (2, 9), (3, 5)], repeat=len(urls)):
+        positions = {url: disk for url, disk in zip(urls, disks, strict=True) if disk != "lost"}
+        states = {url: create_state(url, position, [urls]) for url, position in positions.items()}
+        decisions = {url: decide_launch(url, names, states, lost_urls=urls) for url in states}
+        electors = [url for url, decision in decisions.items() if decision.action in START_ACTIONS]
+        if sum(map(bool, positions.values())) < majority:
+            assert not electors and all("registry reset" in decision.reason for decision in decisions.values())
+            continue
+        assert len(electors) >= majority
+        for quorum in itertools.combinations(electors, majority):
+            assert max(filter(None, positions.values())) in [positions[url] for url in quorum]
+
+
+def test_log_that_cannot_start_is_no_survivor():
+    states = {"a": create_state("a", (2, 9)), "b": create_state("b", (2, 9), failure_count=3)}
+    assert "registry reset" in decide_launch("a", NAMES, states, lost_urls="c").reason
+
+
+def test_halted_log_yields_to_a_majority_of_other_logs_although_its_term_is_higher():
+    halted_states = {url: add_head(create_state(url, (9, 9)), halt_reason="a rollback") for url in "abc"}
+    newest_states = {url: add_head(create_state(url, (2, 50))) for url in "ab"}
+    for states in (halted_states, halted_states | {"a": newest_states["a"]}):
+        assert {decide_launch(url, NAMES, states).reason for url in "abc"} == {"a rollback"}
+    states = halted_states | newest_states
+    assert list(decide_actions(states).values()) == [Action.START_FROM_DISK] * 2 + [Action.WAIT_FOR_ELECTION]
+    states["c"] = replace(states["c"], is_running=True)
+    assert set(decide_actions(states).values()) == {Action.WAIT_FOR_ELECTION}
+
+
+def test_no_log_starts_after_any_node_has_stored_a_later_generation():
+    states = {url: add_head(create_state(url, (2, 9))) for url in "ab"} | {"c": MemberState(generation=5)}
+    assert all("repeat `wedgeline registry reset" in decide_launch(url, NAMES, states).reason for url in "abc")
+
+
+@pytest.mark.parametrize(
+    ("registry_id", "generation", "position", "expected_text"),
+    [
+        ("registry", 5, Position(3, 70), None),
+        ("registry", 5, Position(3, 71), "lost confirmed writes"),
+        ("registry", 5, Position(4, 0), "lost confirmed writes"),
+        ("earlier", 0, Position(9, 0), None),
+        ("later", 6, Position(1, 0), "a reset has replaced"),
+    ],
+)
+def test_receiver_forbids_a_start_from_an_outdated_log(registry_id, generation, position, expected_text):
+    report = SimpleNamespace(registry_id=registry_id, generation=generation, seen_position=position)
+    reason = describe_lost_history(add_head(create_state("a", (2, 9)), generation=5).log, {"receiver": report})
+    assert reason is None if expected_text is None else expected_text in reason

@@ -1,12 +1,12 @@
-"""`registry restore` and `registry recover` probe each node with the timeout of `cluster check`."""
+"""`registry recover` and `registry reset` probe each node with the timeout of `cluster check`."""
 
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from wedgeline.cluster import probes, recovery
-from wedgeline.errors import UnavailableError
+from wedgeline.cluster import probes, recovery, reset
+from wedgeline.errors import PreconditionError, UnavailableError
 
 
 @pytest.fixture
@@ -32,14 +32,20 @@ def probe_timeouts(monkeypatch):
 def test_recover_probes_with_the_command_timeout(monkeypatch, config, probe_timeouts):
     monkeypatch.setattr(recovery, "EtcdMember", Mock())
     monkeypatch.setattr(recovery, "_wait_for_quorum", AsyncMock(return_value=False))
-    with pytest.raises(UnavailableError, match="no running node"):
-        recovery.recover_registry(config, None)
-    assert probe_timeouts == [5.0] * 3  # The receiver, the coordinator and the guard.
+    with pytest.raises(PreconditionError, match="no registry node answers"):
+        recovery.recover_registry(config)
+    assert probe_timeouts == [5.0] * 2  # The receiver and the guard.
+
+
+def test_reset_probes_with_the_command_timeout(config, probe_timeouts):
+    with pytest.raises(UnavailableError, match="no registry node answers, and nothing was changed"):
+        reset.reset_registry(config)
+    assert probe_timeouts == [5.0] * 2
 
 
 def test_guard_requests_connect_with_the_command_timeout(config, probe_timeouts):
     with pytest.raises(TimeoutError):
-        probes.permit_bootstrap(config.registry_nodes[0], None, b"head")
+        probes.end_log(config.registry_nodes[0], None, generation=1)
     with pytest.raises(TimeoutError):
-        probes.request_quorum_rebuild(config.registry_nodes[0], None, seen_epoch=1)
+        probes.declare_members_lost(config.registry_nodes[0], None, [])
     assert probe_timeouts == [5.0] * 2

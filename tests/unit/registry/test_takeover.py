@@ -7,6 +7,8 @@ from wedgeline.errors import AuthenticationError, RegistryMismatchError, StaleTo
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.core import Phase
+from wedgeline.registry.election import create_reset_head
+from wedgeline.registry.schema import HEAD_KEY, encode_stored
 
 
 @pytest.fixture
@@ -183,7 +185,36 @@ def test_rollback_under_a_running_coordinator_halts_every_node(harness, admin):
         receiver.stop()
     harness.store.values = snapshot
     harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
-    assert "registry recover" in harness.nodes[2].core.halt_reason
+    assert "registry reset" in harness.nodes[2].core.halt_reason
+
+
+def test_halted_coordinators_serve_again_when_the_newest_records_return(harness, admin):
+    old_values = dict(harness.store.values)
+    admin.create_run()
+    for receiver in harness.receivers:
+        receiver.stop()
+    newest_values, harness.store.values = harness.store.values, old_values
+    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+    harness.advance_time(10)
+    assert all(node.core.phase == Phase.HALTED for node in harness.nodes)
+    harness.store.values = newest_values
+    harness.advance_time(5)
+    assert admin.call(control.GetRun("run")).name == "run"
+
+
+def test_reset_ends_a_halt_and_its_generation_survives_takeovers(harness, admin):
+    old_values, old_registry_id = dict(harness.store.values), harness.active_node.core.head.registry_id
+    admin.create_run()
+    for receiver in harness.receivers:
+        receiver.stop()
+    harness.store.values = old_values
+    harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
+    harness.store.values = {HEAD_KEY: encode_stored(create_reset_head("writer", 7))}
+    harness.advance_time(5)
+    restart_all_nodes(harness)
+    assert harness.create_client().call(control.ListRuns()).runs == []
+    head = harness.active_node.core.head
+    assert (head.generation, head.registry_id != old_registry_id) == (7, True)
 
 
 def test_rollback_is_detected_although_the_epoch_is_used_again(harness, admin):

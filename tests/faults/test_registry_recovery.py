@@ -1,0 +1,109 @@
+"""`registry recover` loses nothing or refuses, and a rollback halts the registry until the newest disks return."""
+
+import signal
+
+import pytest
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from tests.support.etcd import EtcdMembers
+from wedgeline.cluster import probes
+from wedgeline.errors import StaleTokenError
+
+
+def run_recover(cluster, *arguments, expected_status=0):
+    result = run_cli("registry", "recover", *arguments, cluster=cluster, expected_status=expected_status)
+    return result.stderr if expected_status else result.stdout
+
+
+def wait_for_receiver_positions(cluster):
+    """Return when each receiver has seen a position that follows every earlier write."""
+    for _ in range(2):  # The first reply can be to a request that was in flight.
+        old_reports = probes.probe_receivers(cluster.config)
+        wait_until(
+            lambda old_reports=old_reports: all(
+                report.seen_position > old_reports[name].seen_position
+                for name, report in probes.probe_receivers(cluster.config).items()
+            )
+        )
+
+
+def test_recover_keeps_the_writes_that_one_survivor_lacks_and_the_lost_node_rejoins(create_cluster):
+    cluster = create_cluster(receiver_count=2)
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert "nothing to recover" in run_recover(cluster)
+        members.kill(1)
+        run = client.create_run("run", "processor", wedge_size=1, attachments={"geometry": b"own"})
+        with run.open_sender() as sender:
+            sender.send_frames(0, [b"first", b"second"])
+            sender.flush()
+            client.claim_wedge("processor", timeout=60).commit(b"result")
+            revoked_lease = client.claim_wedge("processor", timeout=60)
+            revoked_lease.release()
+            client.create_run("deleted", None).delete(force=True)
+            members.kill(2, 0)
+            members.start(0, 1)
+            members.wait_for_refusal(1, "registry recover")
+
+            assert "no answer from registry-2" in run_recover(cluster, "--lost", "registry-1", expected_status=1)
+            assert "continues without registry-2" in run_recover(cluster, "--lost", "registry-2")
+            sender.send_frame(2, b"third").result(60)
+        run.finish(timeout=60)
+        assert [each.name for each in client.list_runs()] == ["run"]
+        assert (run.get_result(0).payload, run.attachments["geometry"]) == (b"result", b"own")
+        assert [frame.payload for frame in run.iter_frames(range(9))] == [b"first", b"second", b"third"]
+        assert client.claim_wedge("processor", timeout=60).token > revoked_lease.token
+        with pytest.raises(StaleTokenError):
+            revoked_lease.renew()
+    members.start(2)
+    members.wait_for_voters()
+
+
+@pytest.mark.parametrize("other_nodes", ["down", "empty", "one down and one empty"])
+def test_recover_refuses_a_minority_of_the_logs_and_changes_nothing(create_cluster, other_nodes):
+    members = EtcdMembers(create_cluster(receiver_count=0))
+    members.write_keys(0, range(5))
+    members.kill(0, 1, 2)
+    empty_indexes = {"down": [], "empty": [1, 2], "one down and one empty": [1]}[other_nodes]
+    for index in empty_indexes:
+        members.wipe(index)
+    members.start(0, *empty_indexes)
+    assert "`wedgeline registry reset --force`" in run_recover(members.cluster, expected_status=1)
+    assert [report.etcd_pid for report in members.get_reports() if report] == [None] * (1 + len(empty_indexes))
+
+
+@pytest.mark.parametrize("witness", ["running receivers", "late receivers"])
+def test_rollback_halts_until_the_newest_disks_return(create_cluster, tmp_path, witness):
+    cluster = create_cluster(receiver_count=2)
+    members, receiver_names = EtcdMembers(cluster), ["receiver-0", "receiver-1"]
+    for index in range(3):
+        members.copy_disk(index, tmp_path / f"old-{index}")
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"frame")
+    wait_for_receiver_positions(cluster)
+    for name in receiver_names if witness == "late receivers" else ():
+        cluster.signal_node(name, signal.SIGSTOP)
+    members.kill(0, 1, 2)
+    for index in range(3):
+        members.nodes[index].data_directory.rename(tmp_path / f"newest-{index}")
+        (tmp_path / f"old-{index}").rename(members.nodes[index].data_directory)
+    members.start(0, 1, 2)
+    for name in receiver_names:
+        cluster.signal_node(name, signal.SIGCONT)
+    wait_until(lambda: not any(report.etcd_pid for report in members.get_reports()))
+    for index in range(3):
+        members.wait_for_refusal(index, "lost confirmed writes")
+    assert "lost confirmed writes" in run_recover(cluster, expected_status=1)
+
+    for index in (0, 1):  # A majority suffices.
+        members.kill(index)
+    for index in (0, 1):
+        members.restore_disk(index, tmp_path / f"newest-{index}")
+    members.start(0, 1)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_run("run", timeout=60).read_frame(0) == b"frame"
+        client.create_run("next", None)
+    members.wait_for_voters()
