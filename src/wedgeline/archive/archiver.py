@@ -12,7 +12,7 @@ from wedgeline.archive.jobs import Slot
 from wedgeline.archive.pool import SlotPool
 from wedgeline.client.client import Client
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import UnavailableError
+from wedgeline.errors import RegistryResetError, UnavailableError
 from wedgeline.observability import configure_logging
 from wedgeline.protocol import control
 
@@ -24,7 +24,21 @@ logger = logging.getLogger(__name__)
 def run_archiver(
     config: ClusterConfig, name: str, directory: Path, slot_count: int, keeps_only_hits: bool, may_release: bool
 ) -> None:
-    """Work until `PreconditionError` says that the archive's settings have changed."""
+    """Work until `PreconditionError` says that the archive's settings have changed.
+
+    After a reset of the registry, the archive is opened again for the new one.
+    """
+    while True:
+        try:
+            _serve_registry(config, name, directory, slot_count, keeps_only_hits, may_release)
+            return
+        except RegistryResetError as error:
+            logger.warning("reconnecting", extra={"event": "registry_reset", "reason": str(error)})
+
+
+def _serve_registry(
+    config: ClusterConfig, name: str, directory: Path, slot_count: int, keeps_only_hits: bool, may_release: bool
+) -> None:
     with Client(config) as client:
         while True:
             try:
@@ -35,7 +49,7 @@ def run_archiver(
     logger.info("archiving", extra={"event": "started", "slot_count": slot_count})
     with (
         SlotPool[None](partial(scrub_earlier_archives, config, name)) as scrub_pool,
-        SlotPool(partial(_iter_outcomes, config, name, directory, settings)) as pool,
+        SlotPool(partial(_iter_outcomes, config, client.registry.registry_id, name, directory, settings)) as pool,
     ):
         scrub_pool.start_slots(1 if settings.has_earlier_archives else 0)
         pool.start_slots(slot_count)
@@ -46,10 +60,12 @@ def run_archiver(
 
 
 def _iter_outcomes(
-    config: ClusterConfig, name: str, directory: Path, settings: control.ArchiveSettings
+    config: ClusterConfig, registry_id: str | None, name: str, directory: Path, settings: control.ArchiveSettings
 ) -> Iterator[None]:
     configure_logging(name)
     slot = Slot(
-        Client(config), settings, Destination(directory, settings.options.marker_id, settings.options.mount_point)
+        Client(config, registry_id=registry_id),
+        settings,
+        Destination(directory, settings.options.marker_id, settings.options.mount_point),
     )
     return (None for _ in slot.iter_outcomes())

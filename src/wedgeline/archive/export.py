@@ -138,7 +138,7 @@ def _export_once(
             time.sleep(MAX_BACKOFF)
     frame_counts: dict[int, int] = {}  # This and the next are by wedge index, because a job can be repeated.
     written_sizes: dict[int, int] = {}
-    with SlotPool(partial(_iter_outcomes, client.config, settings, destination)) as pool:
+    with SlotPool(partial(_iter_outcomes, client.config, client.registry.registry_id, settings, destination)) as pool:
         pool.start_slots(job_count if follow else min(job_count, status.wedge_count))
         for event in pool.iter_events():
             if isinstance(event, SlotExit) and event.exit_status:
@@ -181,9 +181,9 @@ def _export_once(
 
 
 def _iter_outcomes(
-    config: ClusterConfig, settings: control.ExportSettings, destination: ExportDestination
+    config: ClusterConfig, registry_id: str | None, settings: control.ExportSettings, destination: ExportDestination
 ) -> Iterator[WedgeOutcome | None]:
-    return Slot(Client(config), settings, destination).iter_outcomes()
+    return Slot(Client(config, registry_id=registry_id), settings, destination).iter_outcomes()
 
 
 def _require_complete(status: RunStatus, master_gaps: list[Gap]) -> None:

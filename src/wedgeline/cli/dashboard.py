@@ -1,15 +1,21 @@
 """`wedgeline dashboard`."""
 
 import contextlib
+import threading
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, ClusterFile, Timeout
 from wedgeline.client.client import Client
-from wedgeline.config import load_config, resolve_config_path
+from wedgeline.config import ClusterConfig, load_config, resolve_config_path
 from wedgeline.dashboard.monitor import StatusMonitor
 from wedgeline.dashboard.server import DashboardServer, derive_secret
 from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.observability import configure_logging
 from wedgeline.protocol.limits import validate_range
+
+if TYPE_CHECKING:
+    from wedgeline.dashboard.preview import PreviewService
 
 
 def serve_dashboard(
@@ -48,19 +54,31 @@ def serve_dashboard(
     elif d_min is not None:
         raise InvalidRequestError("--d-min needs --space-group")
     configure_logging("dashboard")
-    with Client(load_config(cluster)) as client:
+    config = load_config(cluster)
+    secret = derive_secret(config.load_credential(), preview)
+    with contextlib.ExitStack() as connection:
+        client, monitor, previews = connection.enter_context(_connect_services(config, preview, timeout))
+        with DashboardServer(monitor, host, port, secret, previews, merges) as server:
+            print(server.url, flush=True)
+            threading.Thread(target=server.serve_forever, name="wedgeline-dashboard", daemon=True).start()
+            while client.registry.reset_event.wait():
+                connection.close()
+                services = connection.enter_context(_connect_services(config, preview, timeout))
+                client, server.monitor, server.previews = services
+
+
+@contextlib.contextmanager
+def _connect_services(
+    config: ClusterConfig, has_preview: bool, timeout: float
+) -> Iterator[tuple[Client, StatusMonitor, "PreviewService | None"]]:
+    """Yield a client, and everything that caches what it reads. A reset of the registry replaces all of them."""
+    with Client(config) as client:
         with contextlib.suppress(UnavailableError):  # The page shows an outage. A wrong credential ends the command.
             client.registry.get_membership(timeout)
         previews = None
-        if preview:
+        if has_preview:
             from wedgeline.dashboard.preview import PreviewService  # Imports h5py, which takes 0.1 s.
 
             previews = PreviewService(client, timeout)
-        with (
-            StatusMonitor(client, timeout) as monitor,
-            DashboardServer(
-                monitor, host, port, derive_secret(client.registry.credential, preview), previews, merges
-            ) as server,
-        ):
-            print(server.url, flush=True)
-            server.serve_forever()
+        with StatusMonitor(client, timeout) as monitor:
+            yield client, monitor, previews

@@ -1,5 +1,6 @@
 """`wedgeline status`, `gaps`, `failures` and `history`."""
 
+import contextlib
 import sys
 import time
 from collections.abc import Iterator
@@ -14,7 +15,13 @@ from wedgeline.cli.status_view import render_status, render_text
 from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic, print_table
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
-from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError, WedgelineError
+from wedgeline.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    RegistryResetError,
+    UnavailableError,
+    WedgelineError,
+)
 from wedgeline.health import indicators
 from wedgeline.health.findings import shorten_reason
 from wedgeline.health.run_rules import has_unreadable_data, select_current_run
@@ -58,7 +65,7 @@ def _iter_reports(
             if needs_map and latest.run:
                 wedge_map = client.get_run(latest.run.name, timeout).get_wedge_map(timeout)
                 latest = msgspec.structs.replace(latest, wedge_map=wedge_map)
-        except AuthenticationError:
+        except (AuthenticationError, RegistryResetError):
             raise
         except WedgelineError as error:
             if run_name is not None and not isinstance(error, UnavailableError):
@@ -153,6 +160,9 @@ def show_status(
     """
     if watch and (check or strict):
         raise InvalidRequestError("--watch excludes --check and --strict; pass only one of them")
+    while watch and run is None:  # The watch of a cluster goes on with the registry that a reset has started.
+        with Client(load_config(cluster)) as client, contextlib.suppress(RegistryResetError):
+            _watch_status(client, None, json, timeout)
     with Client(load_config(cluster)) as client:
         if watch:
             report = _watch_status(client, run, json, timeout)

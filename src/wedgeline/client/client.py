@@ -47,10 +47,19 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float =
 
 
 class Client:
-    """Thread-safe. Leases and senders end when the client is closed. Do not use a client across `fork`."""
+    """Thread-safe. Leases and senders end when the client is closed. Do not use a client across `fork`.
+
+    A client belongs to one registry: `registry_id`, or else the first that answers. After a reset of that registry, the
+    client and its runs, leases and senders raise `RegistryResetError`.
+    """
 
     def __init__(
-        self, config: ClusterConfig, archive_directory: Path | None = None, *, lookup_timeout: float | None = None
+        self,
+        config: ClusterConfig,
+        archive_directory: Path | None = None,
+        *,
+        lookup_timeout: float | None = None,
+        registry_id: str | None = None,
     ) -> None:
         self.config = config
         credential = config.load_credential()
@@ -59,7 +68,7 @@ class Client:
             raise UnavailableError(
                 f"the lookup of {', '.join(hosts)} did not end within {lookup_timeout:g} s; check the name servers"
             )
-        self.registry = RegistryClient(config.registry_nodes, credential, config_path=config.get_path())
+        self.registry = RegistryClient(config.registry_nodes, credential, registry_id, config_path=config.get_path())
         self.records = RecordClient(credential, self.registry.get_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)

@@ -150,6 +150,11 @@ class Lease:
     def __repr__(self) -> str:
         return f"Lease(run_name={self.run_name!r}, wedge_index={self.wedge_index}, token={self.token})"
 
+    @property
+    def is_client_closed(self) -> bool:
+        """Whether its client is closed, so that no further call can succeed."""
+        return self._registry.is_closed
+
     def iter_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
         """Yield the frames in order. `timeout` applies to each frame."""
         return self._iter_frames(self.grant, timeout)

@@ -105,7 +105,7 @@ class Attempt:
                 with contextlib.suppress(UnavailableError):
                     self.lease.renew(REGISTRY_PROBE_TIMEOUT)
                     store_failure_count += 1
-                if store_failure_count == MAX_STORE_FAILURE_COUNT:
+                if store_failure_count == MAX_STORE_FAILURE_COUNT or self.lease.is_client_closed:
                     raise
                 self.log_event("commit_delayed", logging.WARNING, reason=str(error))
 

@@ -12,9 +12,10 @@ from pathlib import Path
 
 from wedgeline.client.client import Client
 from wedgeline.config import load_config
-from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.errors import ConfigurationError, RegistryResetError, UnavailableError
 from wedgeline.observability import configure_logging, start_metrics_server
 from wedgeline.protocol import control
+from wedgeline.protocol.messages import describe_reset
 from wedgeline.rpc.futures import Waiter
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.worker.interruption import TERMINATING_SIGNALS
@@ -36,19 +37,31 @@ logger = logging.getLogger(__name__)
 def supervise_worker(
     settings: WorkerSettings, cluster_file: Path | None, metrics_host: str, metrics_port: int | None
 ) -> None:
-    """Return after a stop signal or for lack of work. Must be called on the main thread."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))  # No lease is held yet.
+    """Return after a stop signal or for lack of work. Must be called on the main thread.
+
+    After a reset of the registry, the children are replaced too, because they cache runs by ids that are issued again.
+    """
     config = load_config(cluster_file)
     start_child = partial(ChildProcess, settings, config.load_credential())
-    with contextlib.ExitStack() as stack:
-        children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
-        configure_logging(settings.name, LOG_TIMEOUT)  # After the forks: a processor configures its own logging.
-        client = stack.enter_context(Client(config, settings.archive_directory))
-        context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
-        _wait_for_registry(client, None if settings.idle_timeout is None else DEFAULT_TIMEOUT)
-        supervisor = Supervisor(context, [Slot(context, index, child) for index, child in enumerate(children)])
-        start_metrics_server(metrics_host, metrics_port, supervisor.get_metrics)
-        supervisor.run_slots()
+    handlers = {number: signal.getsignal(number) for number in TERMINATING_SIGNALS}
+    handlers[signal.SIGTERM] = lambda *_: sys.exit(0)  # These apply while no lease is held.
+    supervisors: list[Supervisor] = []  # Only the latest, whose metrics are served.
+    while not supervisors or supervisors[0].needs_successor:
+        for signal_number, handler in handlers.items():
+            if signal_number in STOP_SIGNALS or handler == signal.SIG_IGN:
+                signal.signal(signal_number, handler)
+        is_first = not supervisors
+        with contextlib.ExitStack() as stack:
+            children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
+            if is_first:  # After the forks: a processor configures its own logging.
+                configure_logging(settings.name, LOG_TIMEOUT)
+            client = stack.enter_context(Client(config, settings.archive_directory))
+            context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
+            _wait_for_registry(client, None if settings.idle_timeout is None else DEFAULT_TIMEOUT)
+            supervisors[:] = [Supervisor(context, [Slot(context, *entry) for entry in enumerate(children)])]
+            if is_first:
+                start_metrics_server(metrics_host, metrics_port, lambda: supervisors[0].get_metrics())
+            supervisors[0].run_slots()
 
 
 def _wait_for_registry(client: Client, timeout: float | None) -> None:
@@ -94,6 +107,12 @@ class Supervisor:
         self._stop_waiter = Waiter()  # Unlike an Event, it is safe to use in a signal handler.
         self._threads = [threading.Thread(target=self._serve_slot, args=(slot,), daemon=True) for slot in slots]
         self._logged_reason: str | None = None
+        self._is_reset = False
+
+    @property
+    def needs_successor(self) -> bool:
+        """Whether a reset of the registry has ended the slots, and no stop signal has arrived since."""
+        return self._is_reset and not set(self._context.received_signals).intersection(STOP_SIGNALS)
 
     def get_metrics(self) -> dict[str, float]:
         counts = self._context.event_counts
@@ -112,7 +131,13 @@ class Supervisor:
         for thread in self._threads:
             thread.start()
         stop_request = self._wait_for_stop_request()
+        if isinstance(stop_request, RegistryResetError):
+            self._log_event("registry_reset", logging.WARNING, reason=str(stop_request))
+            self._context.aborting.set()  # No result of the earlier registry can be committed.
         self._stop_slots()
+        if isinstance(stop_request, RegistryResetError):
+            self._is_reset = True
+            return
         if isinstance(stop_request, Exception):
             raise stop_request
         self._log_event("stopped", reason="idle" if stop_request is None else signal.Signals(stop_request).name)
@@ -136,6 +161,8 @@ class Supervisor:
         while True:
             if self._stop_waiter.wait_for_notification(time.monotonic() + CHECK_INTERVAL):
                 return self._stop_requests.pop(0)
+            if (registry := self._context.client.registry).reset_event.is_set():
+                return RegistryResetError(describe_reset(registry.registry_id or ""))
             refusals = [refusal for slot in self._slots if (refusal := slot.refusal)]
             if len(refusals) == len(self._slots) and not self._count_leases():
                 self._log_refusal(refusals[0])
