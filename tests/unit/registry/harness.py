@@ -219,7 +219,7 @@ class ModelReceiver:
             {},
             {},
         )  # By series. A corrupt record is in `rows` until it is verified.
-        self.used_bytes = 0
+        self.used_bytes, self.earlier_registry_bytes = 0, {}
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
         self.unreadable_collection_ids = []
@@ -262,6 +262,7 @@ class ModelReceiver:
             connection_count=0,
             problem=None,
             accepts_frames=not (self.directive and self.directive.disk_refusal),
+            earlier_registry_bytes=self.earlier_registry_bytes,
         )
         added, removed = subtract_inventories(current, self._reported), subtract_inventories(self._reported, current)
         fields = (self._stream_key, self._sequence, added, removed, True, self.applied_position, health)
