@@ -7,13 +7,15 @@ from typing import Annotated
 from cyclopts import App, Parameter
 
 from wedgeline.cli.common import EXIT_FAILURE, ClusterFile, JsonFlag, print_json
-from wedgeline.cli.terminal import print_diagnostic, print_table
+from wedgeline.cli.progress import show_progress
+from wedgeline.cli.terminal import escape_text, print_diagnostic, print_table
 from wedgeline.cluster import deployment, preflight, roles
 from wedgeline.cluster.etcd_installation import install_etcd
 from wedgeline.cluster.layout import CONFIG_FILE
 from wedgeline.cluster.python_installation import install_python
 from wedgeline.config import NodeConfig, ReceiverConfig, load_config, resolve_config_path
 from wedgeline.errors import ConfigurationError
+from wedgeline.units import format_size
 
 Locations = Annotated[list[str], Parameter(consume_multiple=True)]
 
@@ -136,3 +138,43 @@ def check_cluster(*, cluster: ClusterFile = None, json: JsonFlag = False) -> int
     else:
         print_table(("LEVEL", "SUBJECT", "DETAIL"), [(row.level, row.subject, row.detail) for row in findings])
     return 0 if is_ok else EXIT_FAILURE
+
+
+@app.command(name="purge")
+def purge_earlier_records(
+    directory: Path,
+    /,
+    *,
+    drop_corrupt: bool = False,
+    jobs: int | None = None,
+    cluster: ClusterFile = None,
+    json: JsonFlag = False,
+) -> int:
+    """Read an `export cluster` back from disk, and free on the receivers what it holds. Exits with 1 if more remains.
+
+    Parameters
+    ----------
+    directory
+        The directory that `export cluster` wrote.
+    drop_corrupt
+        Also give up the records of which no receiver returns an intact copy. This cannot be undone.
+    jobs
+        The number of wedges that are read at once. The default is 8, or twice the number of cores if that is lower.
+    """
+    from wedgeline.archive.pool import disable_blas_threads
+    from wedgeline.cluster_export.purge import purge_cluster  # Imports h5py, which no other cluster command needs.
+
+    disable_blas_threads()
+    with show_progress("runs") as report_progress:
+        purge = purge_cluster(load_config(cluster), directory, drop_corrupt, jobs, report_progress)
+    if json:
+        print_json(purge)
+    elif purge.registry_ids:
+        print(f"freed {format_size(purge.purged_bytes)} of registry {', '.join(purge.registry_ids)}")
+    else:
+        print("no receiver that answered holds records of an earlier registry")
+    for each in purge.remainders:
+        print_diagnostic(escape_text(f"error: {each.records} remain ({format_size(each.byte_count)}): {each.reason}"))
+    for problem in purge.problems:
+        print_diagnostic(escape_text(f"error: more may remain: {problem}"))
+    return EXIT_FAILURE if purge.remainders or purge.problems else 0

@@ -1,5 +1,6 @@
 """`wedgeline export`."""
 
+import shlex
 from pathlib import Path
 
 import msgspec
@@ -9,14 +10,27 @@ import wedgeline
 from wedgeline.archive.export import FrameExport, export_attachments, export_frames
 from wedgeline.archive.pool import disable_blas_threads
 from wedgeline.archive.results import ResultExporter, describe_missing
-from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, ConnectTimeout, JsonFlag, RunName, print_json
+from wedgeline.cli.common import (
+    DEFAULT_TIMEOUT,
+    EXIT_FAILURE,
+    EXIT_GAPS,
+    ClusterFile,
+    ConnectTimeout,
+    JsonFlag,
+    RunName,
+    print_json,
+)
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
-from wedgeline.cli.terminal import escape_text
+from wedgeline.cli.terminal import escape_text, print_diagnostic
+from wedgeline.cluster_export.knowledge import group_gaps
+from wedgeline.cluster_export.report import ClusterExport
+from wedgeline.config import load_config
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.protocol.gaps import format_gaps, format_intervals, list_unexcluded_gaps
-from wedgeline.units import format_size
+from wedgeline.protocol.records import format_numbers
+from wedgeline.units import format_count, format_size
 
 USUAL_DESCRIPTOR_LIMIT = 1024
 SPARE_DESCRIPTOR_COUNT = 256  # For the reader's own files.
@@ -167,3 +181,73 @@ def _print_frame_export(export: FrameExport) -> None:
         )
     if export.verified_frame_count and not export.has_images:
         print("no frame is a Stream V2 image, so there is no /entry/data/data; see /entry/frames in each wedge file")
+
+
+@app.command(name="cluster")
+def write_cluster(
+    directory: Path,
+    /,
+    *,
+    registry_id: str | None = None,
+    dump: Path | None = None,
+    jobs: int | None = None,
+    cluster: ClusterFile = None,
+    json: JsonFlag = False,
+) -> int:
+    """Write the runs of a lost registry from the receivers, for `run import`. Repeat the command to resume.
+
+    The exit status is 1 if a receiver or a disk could not be read, and otherwise 3 if a run lacks anything.
+
+    Parameters
+    ----------
+    directory
+        Gets a directory RUN for each run. Name the archive, if there is one: released frames are only there.
+    registry_id
+        Export only this registry. The default is every registry that a reset has replaced.
+    dump
+        A file of `registry dump` from before the loss. It adds the results, counts and names that it knows.
+    jobs
+        The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
+    """
+    from wedgeline.cluster_export.export import export_cluster  # Imports the registry, which no other export needs.
+
+    disable_blas_threads()
+    with show_progress("runs") as report_progress:
+        export = export_cluster(load_config(cluster), directory, registry_id, dump, jobs, report_progress)
+    if json:
+        print_json(export)
+    else:
+        _print_cluster_export(export, directory)
+    for problem in export.problems:
+        print_diagnostic(f"error: {escape_text(problem)}")
+    if export.problems:
+        print_diagnostic("error: the export may lack frames; correct the above, and repeat the command")
+        return EXIT_FAILURE
+    return EXIT_GAPS if export.has_omissions else 0
+
+
+def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
+    for run in export.runs:
+        count = f"an uncertain {run.frame_count}" if run.is_frame_count_uncertain else run.frame_count
+        contents = f"{run.exported_frame_count} of {count} frames, {format_count(run.result_count, 'result')}"
+        print(escape_text(f"{run.directory}: {contents}"))
+        for reason, frames in group_gaps(list_unexcluded_gaps(run.gaps, run.excluded_frames)).items():
+            print(escape_text(f"  frames {format_numbers(frames)} are missing: {reason}"))
+        if run.conflicting_frames:
+            print(f"  other versions of frames {format_intervals(run.conflicting_frames)} are in {run.name}.version-*")
+        if run.lost_attachments:
+            print(f"  attachments {', '.join(run.lost_attachments)} are missing: they were released, or are lost")
+        if run.lost_wedges:
+            print(f"  the results of wedges {format_intervals(run.lost_wedges)} are missing, and are computed again")
+        if run.is_unnamed:
+            print("  these frames have no descriptor, so only --dump can supply their name and their attachments")
+    written_size = format_size(sum(run.written_bytes for run in export.runs))
+    runs = format_count(len(export.runs), "run")
+    print(f"exported {runs} of registry {', '.join(export.registry_ids)}, and wrote {written_size}")
+    if export.unassigned_object_count:
+        objects = format_count(export.unassigned_object_count, "object")
+        print(f"the files unassigned-*.tar keep {objects} that only the registry could name, such as results")
+    if export.has_omissions and not export.is_archive:
+        print("what `archive --release` has released is only in the archive; export into that directory to get it")
+    path = shlex.quote(str(directory))
+    print(escape_text(f"next: `wedgeline run import {path}/RUN` for each run, and `wedgeline cluster purge {path}`"))

@@ -30,7 +30,7 @@ COMMANDS = {
     "run": ("run:app", "List, finish, reprocess, prioritize and delete runs."),
     "verify": ("maintenance:verify_run", "Read every copy of a run and check each checksum."),
     "drain": ("maintenance:drain_receiver", "Move a receiver's copies away so that it can be retired."),
-    "export": ("export:app", "Write frames as NXmx, or results in wedge order."),
+    "export": ("export:app", "Write frames as NXmx, results in wedge order, or the runs of a lost registry."),
     "archive": ("archive:archive_runs", "Write every run to a directory as it arrives, and free the receivers."),
     "merge": ("merge:merge_runs", "Merge CrystFEL or DIALS results, and show completeness and CC1/2 as they grow."),
     "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),

@@ -1,0 +1,107 @@
+"""Sorts the collections of one registry into frame sets and their runs.
+
+A run is known from a run directory, from a dump or from its descriptor on the receivers. Frames that belong to no known
+run get an *unnamed run*, whose id is that of the frame set. No attachment is assigned to it, as that would be a guess.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.client.client import DEFAULT_WEDGE_SIZE
+from wedgeline.cluster_export.directories import is_version_directory
+from wedgeline.cluster_export.objects import StoredObjects
+from wedgeline.cluster_export.source import RecordSource, select_frame_copies
+from wedgeline.errors import WedgelineError
+from wedgeline.formats.run_descriptor import RunDescriptor, decode_descriptor
+
+
+@dataclass
+class FrameSetEntry:
+    frame_set_id: int
+    is_stored: bool  # A receiver has a segment of it.
+    descriptors: list[RunDescriptor] = field(default_factory=list)  # Oldest first. Never empty in a `Catalog`.
+    directories: list[RunDirectory] = field(default_factory=list)  # The existing ones, version directories too.
+
+    def find_directory(self, descriptor: RunDescriptor) -> RunDirectory | None:
+        for directory in self.directories:
+            found = directory.descriptor
+            if (found.registry_id, found.run_id) == (descriptor.registry_id, descriptor.run_id):
+                return directory
+        return None
+
+
+@dataclass(frozen=True)
+class Catalog:
+    frame_sets: list[FrameSetEntry]  # Those that the receivers store first, so that they get the plain names.
+    other_collection_ids: list[int]  # They have only objects, and belong to no known run.
+
+
+def is_unnamed(descriptor: RunDescriptor) -> bool:
+    return descriptor.run_id == descriptor.frame_set_id
+
+
+def _describe_unnamed_run(registry_id: str, frame_set_id: int) -> RunDescriptor:
+    return RunDescriptor(
+        name=f"unnamed-{frame_set_id:x}",
+        registry_id=registry_id,
+        run_id=frame_set_id,
+        frame_set_id=frame_set_id,
+        creation_time=0.0,
+        processor=None,
+        wedge_size=DEFAULT_WEDGE_SIZE,
+        metadata={},
+        attachments={},
+    )
+
+
+def _read_descriptor(source: RecordSource, collection_id: int) -> RunDescriptor | None:
+    objects = StoredObjects(source, collection_id)
+    versions = sorted((version for version in objects.versions if version.is_descriptor), reverse=True)
+    problem = "no receiver returned an intact copy"
+    for _, payload in objects.iter_intact(versions):
+        try:
+            return decode_descriptor(payload)
+        except WedgelineError as error:
+            problem = str(error)
+    if versions:
+        source.problems[f"the descriptor of run {collection_id:#x} cannot be read: {problem}"] = None
+    return None
+
+
+def read_catalog(
+    source: RecordSource, directories: Sequence[RunDirectory], dumped_runs: Sequence[RunDescriptor] = ()
+) -> Catalog:
+    """Return the frame sets of which the receivers or the dump have anything."""
+    collection_ids = source.list_collections()
+    known_runs = [*dumped_runs, *(each.descriptor for each in directories if not is_version_directory(each))]
+    runs = {descriptor.run_id: descriptor for descriptor in known_runs if not is_unnamed(descriptor)}
+    frame_set_ids = {descriptor.frame_set_id for descriptor in known_runs}
+    for collection_id in collection_ids:  # A run precedes its frame set, whose long listing is then not needed here.
+        is_known = collection_id in runs or collection_id in frame_set_ids
+        if not is_known and (descriptor := _read_descriptor(source, collection_id)):
+            runs[collection_id] = descriptor
+            frame_set_ids.add(descriptor.frame_set_id)
+    other_ids = []
+    for collection_id in sorted(set(collection_ids) - runs.keys() - frame_set_ids):
+        if any(len(select_frame_copies(copies)) for copies in source.iter_copies(collection_id)):
+            frame_set_ids.add(collection_id)
+        else:
+            other_ids.append(collection_id)
+
+    stored_ids = set(collection_ids)
+    entries = {key: FrameSetEntry(key, key in stored_ids) for key in sorted(frame_set_ids)}
+    for _, descriptor in sorted(runs.items()):
+        entries[descriptor.frame_set_id].descriptors.append(descriptor)
+    for directory in directories:
+        if entry := entries.get(directory.descriptor.frame_set_id):
+            entry.directories.append(directory)
+    for entry in entries.values():
+        entry.descriptors = entry.descriptors or [_describe_unnamed_run(source.registry_id, entry.frame_set_id)]
+    relevant_ids = stored_ids | {descriptor.run_id for descriptor in dumped_runs}
+    frame_sets = [
+        entry
+        for entry in entries.values()
+        if entry.is_stored or any(descriptor.run_id in relevant_ids for descriptor in entry.descriptors)
+    ]
+    return Catalog(sorted(frame_sets, key=lambda entry: not entry.is_stored), other_ids)

@@ -1,0 +1,98 @@
+"""Answers the export's questions from a registry dump, whose packed parts are objects on the receivers."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from pyroaring import BitMap
+
+from wedgeline.cluster_export.knowledge import RELEASED_REASON, RunKnowledge
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import UnavailableError
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.records import ObjectPointer, Row
+from wedgeline.registry.dump import load_dump
+from wedgeline.registry.model.packed_parts import PartMissError, ReadPart
+from wedgeline.registry.status.queries import describe_results
+
+PartReader = Callable[[ObjectPointer], bytes | None]
+_Value = TypeVar("_Value")
+
+
+class DumpReader:
+    def __init__(self, path: Path) -> None:
+        self._state = load_dump(path)
+        self.registry_id = self._state.head.registry_id
+
+    def list_problems(self, config: ClusterConfig) -> list[str]:
+        """Name the dump's damaged records, and its receivers that the export cannot ask because `config` lacks them."""
+        state, names = self._state, {receiver.name for receiver in config.receivers}
+        problems = [
+            f"{info.name} is absent: the dump has it as a receiver, but the cluster file does not"
+            for info in state.membership.receivers
+            if info.state != ReceiverState.RETIRED and info.name not in names
+        ]
+        if state.damaged_records.errors:
+            problems.append(f"the dump's {state.damaged_records.describe_errors()}")
+        return problems
+
+    def list_descriptors(self) -> list[RunDescriptor]:
+        runs = self._state.runs.values()
+        return [RunDescriptor.create(self.registry_id, run.info, run.record.creation_time) for run in runs]
+
+    def describe_run(self, run_id: int) -> RunKnowledge:
+        if (run := self._state.runs.get(run_id)) is None:
+            return RunKnowledge()
+        frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
+        return RunKnowledge(
+            frame_set.extent,
+            frame_set.record.frame_count is not None and not frame_set.record.is_frame_count_uncertain,
+            frame_set.record.finish_reason,
+            frame_set.saved,
+            copies.discarded.numbers,
+            frame_set.failures,
+            {RELEASED_REASON: copies.released.numbers},
+            run.exclusions,
+            run.completed,
+        )
+
+    def list_saved_rows(self, frame_set_id: int, frames: BitMap, read_part: PartReader) -> list[Row]:
+        """Return the rows that the dump has for `frames`, or none if they are in a lost part."""
+        if (frame_set := self._state.frame_sets.get(frame_set_id)) is None:
+            return []
+        rows = self._call_with_parts(partial(frame_set.get_rows, frames), read_part)
+        return [] if rows is None else [row for row in rows.tolist() if row[2]]  # A lost row has the checksum 0.
+
+    def iter_results(self, run_id: int, read_part: PartReader) -> Iterator[AcceptedResult]:
+        """Yield the accepted results, except those of a lost part."""
+        cursor, run = 0, self._state.runs.get(run_id)
+        while run and cursor < len(run.completed):
+            if wedges := self._call_with_parts(partial(run.list_committed, cursor), read_part):
+                yield from describe_results(self._state, run, wedges)
+                cursor += len(wedges)
+            elif (part_index := run.find_cursor_part(cursor)) is not None:
+                cursor = run.parts.entry_offsets[part_index + 1]
+            else:
+                return
+
+    def _call_with_parts(self, function: Callable[[], _Value], read_part: PartReader) -> _Value | None:
+        """Call `function` until it has the parts that it needs. Return None if one of them cannot be read."""
+        cache = self._state.part_cache
+        while True:
+            try:
+                return function()
+            except UnavailableError:
+                return None
+            except PartMissError:
+                pointers = [request.pointer for request in cache.requests if isinstance(request, ReadPart)]
+                cache.requests.clear()
+                if not pointers:
+                    return None
+                for pointer in pointers:
+                    if (payload := read_part(pointer)) is None:
+                        cache.record_failure(pointer, "no receiver returned an intact copy")
+                    else:
+                        cache.store_payload(pointer, payload)

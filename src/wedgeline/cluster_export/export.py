@@ -1,0 +1,267 @@
+"""Turns what the receivers store under a registry id into run directories.
+
+Every step reads what the directory has and adds the rest through write-once files, so an export can be repeated, and
+interrupted at any point. The manifest comes last, and `purge.py` frees no frame that a manifest does not account for.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.archive.pool import resolve_process_count
+from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, sync_ancestors
+from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.cluster import probes
+from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
+from wedgeline.cluster_export.directories import VERSION_INFIX, find_run_directories, format_version_id
+from wedgeline.cluster_export.dump_reader import DumpReader
+from wedgeline.cluster_export.frames import WedgePool, WedgeProcessor, WriteTask
+from wedgeline.cluster_export.knowledge import (
+    NO_VERSION_REASON,
+    FoundFrames,
+    RunKnowledge,
+    create_manifest,
+    find_declared_count,
+)
+from wedgeline.cluster_export.objects import ObjectExporter, list_directory_objects
+from wedgeline.cluster_export.report import ClusterExport, RunExport
+from wedgeline.cluster_export.source import RecordSource
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
+from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.gaps import get_interval_numbers, list_intervals
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
+from wedgeline.protocol.tables import RecordArray, get_numbers
+from wedgeline.storage.fenced_file import name_path_in_errors
+
+WedgeCopies = Iterable[tuple[int, RecordArray]]  # With the wedge index, in ascending order.
+
+
+def export_cluster(
+    config: ClusterConfig,
+    root: Path,
+    registry_id: str | None = None,
+    dump_path: Path | None = None,
+    job_count: int | None = None,
+    report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
+) -> ClusterExport:
+    """Write the runs of `registry_id`, or by default of every earlier registry, to directories in `root`."""
+    job_count, root = resolve_process_count("the number of jobs", job_count), root.resolve()
+    dump, is_archive = DumpReader(dump_path) if dump_path else None, (root / MARKER_NAME).exists()
+    directories = find_run_directories(root)
+    with RecordSource(config) as survey:
+        exported_ids = directories.keys() & {dump.registry_id} if dump else set()
+        registry_ids = _select_registry_ids(survey, registry_id, exported_ids, is_archive)
+    if dump and dump.registry_id not in registry_ids:
+        raise PreconditionError(
+            f"{dump_path} is a dump of registry {dump.registry_id}, expected one of registry "
+            f"{' or '.join(registry_ids)}; pass a dump from before the reset, or none"
+        )
+    with name_path_in_errors("create", root):
+        root.mkdir(parents=True, exist_ok=True)
+        sync_ancestors(root)
+    report, problems = ClusterExport(registry_ids=registry_ids, is_archive=is_archive), survey.problems
+    problems |= dict.fromkeys(dump.list_problems(config) if dump else ())
+    for each_id in registry_ids:
+        with RecordSource(config, each_id, survey.failed_indexes) as source, WedgePool(source, job_count) as pool:
+            own_dump = dump if dump and dump.registry_id == each_id else None
+            _RegistryExporter(source, pool, root, own_dump, report, report_progress).export_runs(directories[each_id])
+        problems |= source.problems
+    report.problems = list(problems)
+    return report
+
+
+def _find_running_registries(config: ClusterConfig) -> set[str | None]:
+    pongs = probes.probe_nodes(probes.ping_coordinator, config.registry_nodes, config.load_credential())
+    return {pong.registry_id for pong in pongs.values() if pong.is_active}
+
+
+def _select_registry_ids(
+    survey: RecordSource, registry_id: str | None, exported_ids: set[str], is_archive: bool
+) -> list[str]:
+    """A receiver's present registry counts as an earlier one if it is lost, or if the receiver has missed the reset.
+
+    `exported_ids` are the registries of which the output directory has runs, and to which a dump can add.
+    """
+    replies = survey.list_registries()
+    present_ids = {reply.registry_id for reply in replies if reply.registry_id}
+    earlier_ids = [key for reply in replies for key in reply.earlier_registry_ids] + sorted(exported_ids - present_ids)
+    earlier_ids = list(dict.fromkeys(earlier_ids))
+    present_ids -= set(earlier_ids)
+    summary = f"the earlier registries are {', '.join(earlier_ids)}" if earlier_ids else "there is no earlier registry"
+    summary = "; ".join([summary, *survey.problems])
+    if registry_id is None and earlier_ids and len(present_ids) < 2:
+        return earlier_ids
+    if registry_id is None:
+        if registry_ids := earlier_ids + sorted(present_ids - _find_running_registries(survey.config)):
+            return registry_ids
+        raise PreconditionError(f"{summary}; `wedgeline export frames` exports a run of the running registry")
+    if registry_id not in (*earlier_ids, *present_ids):
+        raise InvalidRequestError(f"no receiver holds records of registry {registry_id!r:.100}; {summary}")
+    if registry_id in present_ids and is_archive and registry_id in _find_running_registries(survey.config):
+        raise PreconditionError(f"registry {registry_id} is running, so only `wedgeline archive` may archive its runs")
+    return [registry_id]
+
+
+def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescriptor:
+    """Return a run that only stores frames, and has the metadata and the attachments of `run`."""
+    suffix = f"{VERSION_INFIX}{version_number}"
+    return msgspec.structs.replace(
+        run,
+        name=run.name.encode()[: MAX_NAME_LENGTH - len(suffix)].decode(errors="ignore") + suffix,
+        registry_id=format_version_id(run.registry_id, version_number),
+        processor=None,
+        expected_frame_count=None,
+        original_run=None,
+        source_run_id=None,
+        parent_run_id=None,
+        stage_names=[],
+    )
+
+
+@dataclass
+class _RegistryExporter:
+    source: RecordSource
+    pool: WedgePool
+    root: Path
+    dump: DumpReader | None
+    report: ClusterExport
+    report_progress: Callable[[int, int], None]
+
+    def export_runs(self, directories: Sequence[RunDirectory]) -> None:
+        catalog = read_catalog(self.source, directories, self.dump.list_descriptors() if self.dump else ())
+        for index, entry in enumerate(catalog.frame_sets):
+            self.report_progress(index, len(catalog.frame_sets))
+            try:
+                self._export_frame_set(entry)
+            except (StorageError, PreconditionError) as error:
+                self.source.problems[f"run {entry.descriptors[0].name} is not exported in full: {error}"] = None
+        for collection_id in catalog.other_collection_ids:
+            objects = ObjectExporter(self.source, collection_id, [self.root])
+            self.report.unassigned_object_count += objects.keep_unassigned(set())
+
+    def _claim_directory(self, entry: FrameSetEntry, descriptor: RunDescriptor) -> RunDirectory:
+        directory = entry.find_directory(descriptor) or choose_run_directory(self.root, descriptor)
+        directory.claim()
+        return directory
+
+    def _create_history(self) -> LinkHistory:
+        """The registry recorded which names of the archive were link files, so any absent one may have been one."""
+        return LinkHistory(BitMap(range(MAX_FRAME_COUNT if self.report.is_archive else 0)))
+
+    def _export_frame_set(self, entry: FrameSetEntry) -> None:
+        directories = [self._claim_directory(entry, descriptor) for descriptor in entry.descriptors]
+        knowledge = {directory: self._collect_knowledge(directory) for directory in directories}
+        shared = list(itertools.chain(*knowledge.values()))
+        for directory in directories:
+            self._export_objects(directory)
+        # Only a run that version 0.1.0 has reprocessed has wedge files of another size than its source.
+        for wedge_size in dict.fromkeys(directory.wedges.wedge_size for directory in directories):
+            first, *others = group = [each for each in directories if each.wedges.wedge_size == wedge_size]
+            for other in others:
+                first.link_wedge_files(other.layout, history=self._create_history())
+            wedges = self.source.iter_wedge_copies(entry.frame_set_id, wedge_size)
+            found, deferred = self._write_frames(first, wedges, find_declared_count(shared), self.dump)
+            for other in others:
+                other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), self._create_history())
+            for directory in group:
+                self._finish_directory(directory, knowledge[directory], shared, found)
+                found.written_bytes = 0  # The other directories share the files.
+            self._export_versions(entry, first, deferred)
+
+    def _collect_knowledge(self, directory: RunDirectory) -> list[RunKnowledge]:
+        manifest = directory.read_manifest()
+        knowledge = [RunKnowledge.from_manifest(manifest)] if manifest else []
+        return [self.dump.describe_run(directory.descriptor.run_id), *knowledge] if self.dump else knowledge
+
+    def _export_objects(self, directory: RunDirectory) -> None:
+        if is_unnamed(directory.descriptor):
+            return
+        run_id = directory.descriptor.run_id
+        objects = ObjectExporter(self.source, run_id, [directory.path, self.root])
+        objects.add_attachments(directory)
+        if self.dump:
+            objects.add_results(directory, self.dump.iter_results(run_id, objects.read_object))
+        descriptors = {version for version in objects.stored.versions if version.is_descriptor}
+        self.report.unassigned_object_count += objects.keep_unassigned(list_directory_objects(directory) | descriptors)
+
+    def _write_frames(
+        self, directory: RunDirectory, wedges: WedgeCopies, frame_count: int | None, dump: DumpReader | None
+    ) -> tuple[FoundFrames, WedgeCopies]:
+        """Return what was found, without `frames` and `stub_frames`, and the copies of the deferred versions."""
+        source, frame_set_id, found, deferred = self.source, directory.descriptor.frame_set_id, FoundFrames(), []
+        parts = ObjectExporter(source, frame_set_id, [self.root])
+
+        def iter_tasks() -> Iterator[WriteTask]:
+            location, is_archive = (directory.path, directory.layout.run_name), self.report.is_archive
+            for wedge_index, copies in wedges:
+                rows = dump.list_saved_rows(frame_set_id, get_numbers(copies), parts.read_object) if dump else []
+                yield WriteTask(location, wedge_index, copies, rows, frame_count, is_archive, source.failed_indexes)
+
+        for outcome in self.pool.map_tasks(WedgeProcessor.write_wedge, iter_tasks()):
+            source.problems |= outcome.problems
+            source.failed_indexes |= outcome.failed_indexes
+            found.written_bytes += outcome.written_bytes
+            found.unreadable_frames |= outcome.unreadable_frames
+            if outcome.summary:
+                directory.wedges.add_summary(outcome.wedge_index, outcome.summary)
+            if len(outcome.deferred_copies):
+                found.conflicting_frames |= get_numbers(outcome.deferred_copies)
+                deferred.append((outcome.wedge_index, outcome.deferred_copies))
+        return found, deferred
+
+    def _export_versions(self, entry: FrameSetEntry, run_directory: RunDirectory, deferred: WedgeCopies) -> None:
+        for version_number in itertools.count(1):
+            if not deferred:
+                return
+            descriptor = _describe_version_run(run_directory.descriptor, version_number)
+            descriptor = msgspec.structs.replace(descriptor, wedge_size=run_directory.wedges.wedge_size)
+            directory = self._claim_directory(entry, descriptor)
+            for name, payload in run_directory.read_attachments().items():
+                directory.add_attachment(name, payload)
+            found, deferred = self._write_frames(directory, deferred, None, None)
+            found.conflicting_frames = BitMap()
+            every_frame = {NO_VERSION_REASON: BitMap(range(MAX_FRAME_COUNT))}
+            knowledge = [RunKnowledge(gap_reasons=every_frame, excludes_gaps=True)]
+            self._finish_directory(directory, knowledge, knowledge, found)
+
+    def _finish_directory(
+        self, directory: RunDirectory, own: list[RunKnowledge], shared: list[RunKnowledge], found: FoundFrames
+    ) -> None:
+        """Write the manifest and the derived files, and add the run to the report."""
+        descriptor, history = directory.descriptor, LinkHistory()
+        with name_path_in_errors("write to", directory.path):
+            scan_wedge = partial(directory.wedges.scan_wedge, frame_count=None, history=history, verifies_links=False)
+            summaries = list(filter(None, map(scan_wedge, directory.layout.list_wedge_indexes())))
+        found.frames = BitMap().union(*(summary.frames for summary in summaries))
+        found.stub_frames = BitMap().union(*(summary.stub_frames for summary in summaries))
+        manifest = create_manifest(descriptor, own, shared, found)
+        old = directory.read_manifest()
+        if old is None or manifest != msgspec.structs.replace(old, generation=0, data_name="", file_wedge_size=0):
+            directory.write_manifest(manifest)
+        derived = directory.regenerate_derived_files(history)
+        result_wedges = BitMap(entry.wedge_index for entry, _ in directory.open_results().iter_results())
+        self.report.runs.append(
+            RunExport(
+                name=descriptor.name,
+                registry_id=self.source.registry_id,
+                directory=bytes(directory.path).decode(errors="replace"),
+                frame_count=manifest.frame_count,
+                is_frame_count_uncertain=manifest.is_frame_count_uncertain,
+                exported_frame_count=len(derived.frames - derived.corrupt_frames),
+                written_bytes=found.written_bytes,
+                result_count=len(result_wedges),
+                gaps=derived.master.gaps,
+                excluded_frames=manifest.excluded_frames,
+                conflicting_frames=list_intervals(found.conflicting_frames),
+                lost_attachments=sorted(descriptor.attachments.keys() - directory.read_attachments().keys()),
+                lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - result_wedges),
+                is_unnamed=is_unnamed(descriptor),
+            )
+        )

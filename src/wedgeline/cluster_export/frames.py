@@ -1,0 +1,185 @@
+"""Writes the frames of single wedges, and reads them back, in several processes.
+
+Two sender sessions can have stored different bytes under one frame number, and only the registry knew which version it
+saved. A run's directory therefore gets a version only if it is the only one, or if a dump or a file of that directory
+has its checksum. Each other version is *deferred* to a version directory, which takes any version that it has room for.
+"""
+
+import contextlib
+import functools
+import multiprocessing
+import os
+import signal
+import threading
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from pyroaring import BitMap
+
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.archive.wedge_store import ForeignFileError, summarize_file
+from wedgeline.archive.wedge_union import Wedge, WedgeSummary, get_frame_numbers
+from wedgeline.cluster_export.directories import is_version_directory
+from wedgeline.cluster_export.source import RecordSource, Versions, group_versions
+from wedgeline.config import ClusterConfig
+from wedgeline.errors import WedgelineError
+from wedgeline.protocol.records import Row
+from wedgeline.protocol.tables import RecordArray
+
+TASKS_PER_PROCESS = 4  # Submitted ahead of the oldest unfinished one.
+
+_Task = TypeVar("_Task")
+_Outcome = TypeVar("_Outcome")
+
+
+@dataclass(frozen=True)
+class WriteTask:
+    location: tuple[Path, str]  # The path and the run name of a claimed directory.
+    wedge_index: int
+    copies: RecordArray
+    saved_rows: list[Row]  # From a dump.
+    frame_count: int | None  # If it is declared.
+    is_archive: bool
+    failed_indexes: set[int]  # Of the receivers that have failed in any process.
+
+
+@dataclass(frozen=True)
+class WriteOutcome:
+    wedge_index: int
+    summary: WedgeSummary | None  # Of the wedge's current file.
+    written_bytes: int
+    unreadable_frames: BitMap  # The directory needs them, but no receiver returned an intact copy.
+    deferred_copies: RecordArray
+    problems: dict[str, None]  # This and the next are as in `RecordSource`.
+    failed_indexes: set[int]
+
+
+@dataclass(frozen=True)
+class ReadTask:
+    locations: list[tuple[Path, str]]  # Of directories with one wedge size.
+    wedge_index: int
+    rows: set[Row]
+
+
+@dataclass
+class WedgeProcessor:
+    """What one process keeps between its tasks."""
+
+    source: RecordSource
+    open_directory: Callable[[Path, str], RunDirectory] = field(
+        default_factory=lambda: functools.lru_cache(4)(RunDirectory.open)
+    )
+
+    def write_wedge(self, task: WriteTask) -> WriteOutcome:
+        source, directory = self.source, self.open_directory(*task.location)
+        source.failed_indexes |= task.failed_indexes
+        wedge = old_wedge = directory.read_wedge(task.wedge_index)
+        versions = group_versions(task.copies, rotation=task.wedge_index)
+        own_rows = _select_own_rows(versions, wedge, task.saved_rows, is_version_directory(directory))
+        absent_rows = sorted(own_rows - wedge.rows)
+
+        def iter_frames() -> Iterator[tuple[int, bytes]]:
+            choices = [versions[row] for row in absent_rows]
+            payloads = source.iter_payloads(directory.descriptor.frame_set_id, task.copies, choices)
+            pairs = zip(absent_rows, payloads, strict=True)
+            return ((row[0], payload) for row, payload in pairs if payload is not None)
+
+        if absent_rows:
+            is_count_valid = task.frame_count is not None and absent_rows[-1][0] < task.frame_count
+            frame_count = task.frame_count if is_count_valid else None
+            wedge = directory.add_frames(
+                task.wedge_index, iter_frames, frame_count=frame_count, is_first_file=not task.is_archive
+            )
+        current_file = directory.wedges.confirm_wedge(wedge, has_link=False).current_file
+        return WriteOutcome(
+            task.wedge_index,
+            summarize_file(current_file) if current_file else None,
+            sum(row[1] for row in wedge.rows - old_wedge.rows),
+            get_frame_numbers(own_rows - wedge.rows),
+            task.copies.take([index for row, indexes in versions.items() if row not in own_rows for index in indexes]),
+            source.problems,
+            source.failed_indexes,
+        )
+
+    def select_held_rows(self, task: ReadTask) -> set[Row]:
+        """Return the rows of `task` of which a directory has an intact and durable frame."""
+        held_rows: set[Row] = set()
+        for location in task.locations:
+            if held_rows != task.rows:
+                directory = self.open_directory(*location)
+                with contextlib.suppress(ForeignFileError):
+                    wedge = directory.read_wedge(task.wedge_index)
+                    directory.wedges.confirm_wedge(wedge, has_link=False)
+                    held_rows |= task.rows & wedge.rows
+        return held_rows
+
+
+def _select_own_rows(versions: Versions, wedge: Wedge, saved_rows: list[Row], takes_any_version: bool) -> set[Row]:
+    """Return the `versions` that belong in the directory that has `wedge`: at most one for each frame number."""
+    version_counts = Counter(row[0] for row in versions)
+    candidates = [row for row in reversed(versions) if takes_any_version or version_counts[row[0]] == 1]
+    listed_rows = [row for file in wedge.files if file.contents for row in file.contents.rows]
+    known_rows = [*saved_rows, *listed_rows, *(stub.row for stub in wedge.stubs), *wedge.rows]
+    return versions.keys() & {row[0]: row for row in (*candidates, *known_rows)}.values()  # A later row wins.
+
+
+_processor: WedgeProcessor | None = None  # Of a child process.
+
+
+def _start_child(config: ClusterConfig, registry_id: str) -> None:
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    global _processor
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+    _processor = WedgeProcessor(RecordSource(config, registry_id))
+
+
+def _run_in_child(method: Callable[[WedgeProcessor, _Task], _Outcome], task: _Task) -> _Outcome:
+    assert _processor is not None
+    return method(_processor, task)
+
+
+class WedgePool:
+    """Runs methods of `WedgeProcessor`. Threads would not help, because h5py holds one lock for every call.
+
+    The processes are spawned, so a calling script needs an `if __name__ == "__main__"` guard, unless it uses one job.
+    """
+
+    def __init__(self, source: RecordSource, job_count: int) -> None:
+        self._processor = WedgeProcessor(source)
+        self._job_count = job_count
+        context, arguments = multiprocessing.get_context("spawn"), (source.config, source.registry_id)
+        self._executor = ProcessPoolExecutor(job_count, context, _start_child, arguments)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._executor.shutdown(cancel_futures=True)
+
+    def map_tasks(
+        self, method: Callable[[WedgeProcessor, _Task], _Outcome], tasks: Iterable[_Task]
+    ) -> Iterator[_Outcome]:
+        """Yield the outcomes in the order of `tasks`, of which only a few are consumed ahead."""
+        if self._job_count == 1:
+            yield from (method(self._processor, task) for task in tasks)
+            return
+        futures: deque[Future[Any]] = deque()
+        try:
+            for task in tasks:
+                futures.append(self._executor.submit(_run_in_child, method, task))
+                if len(futures) >= TASKS_PER_PROCESS * self._job_count:
+                    yield futures.popleft().result()
+            while futures:
+                yield futures.popleft().result()
+        except BrokenProcessPool:
+            raise WedgelineError("a process of this command was killed; repeat the command to resume") from None
