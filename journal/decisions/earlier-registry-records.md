@@ -36,8 +36,9 @@ registry, and purged. A list of predecessors in the head is not enough either, b
 the metadata has a digest of the cluster's secret. Two clusters that share a secret are one cluster to every handshake too.
 
 Directories of 0.3.3 have no digest, and a changed secret gives another. Such directories open without any write until the
-registry confirms them: by having their id, or by listing it among those that its reset found on receivers. That costs one restart
-after the upgrade. It also ends an old bug, in which a receiver finalized the segments of another cluster before it was refused.
+registry confirms them: by having their id, or by listing it among those that its reset found on the cluster's nodes. That costs one restart
+after the upgrade. It also ends an old bug, in which a receiver finalized the segments of another cluster before it was refused. A directory of 0.3.3 from another
+cluster that a receiver has open during the reset cannot be recognized, and is taken for an earlier registry's.
 
 A list of earlier ids cannot order a registry that a receiver has never seen, such as the middle one of two missed resets. The
 generation does.

@@ -45,12 +45,12 @@ def reset_registry(config: ClusterConfig) -> str:
             "no registry node answers, and nothing was changed; run `wedgeline registry serve` on each registry host, "
             "whose disk may be empty, and repeat the command"
         )
-    head = create_reset_head(
-        secrets.token_hex(16), choose_generation(guard_reports.values(), receiver_reports.values())
-    )
+    generation = choose_generation(guard_reports.values(), receiver_reports.values())
     try:
         with ThreadPoolExecutor() as executor:
-            replies = list(executor.map(lambda node: probes.end_log(node, credential, head.generation), nodes))
+            replies = list(executor.map(lambda node: probes.end_log(node, credential, generation), nodes))
+        earlier_ids = _list_earlier_registry_ids(receiver_reports.values(), replies)
+        head = create_reset_head(secrets.token_hex(16), generation, earlier_ids)
         probes.create_registry(nodes[0], credential, head)
     except PreconditionError:
         raise
@@ -77,6 +77,13 @@ def choose_generation(guard_reports: Iterable[GuardReport], receiver_reports: It
     for state in (report.state for report in guard_reports):
         generations += [state.generation, state.log_generation]
     return max(time.time_ns() // 1_000_000, max(generations, default=0) + 1)
+
+
+def _list_earlier_registry_ids(receiver_reports: Iterable[ReceiverReport], replies: list[LogEnded]) -> list[str]:
+    """Return the id of each registry of this cluster that a receiver or a registry node knows."""
+    registry_ids = [key for report in receiver_reports for key in (*report.earlier_registry_ids, report.registry_id)]
+    registry_ids += [dump.registry_id for reply in replies for dump in reply.dumps]
+    return list(dict.fromkeys(filter(None, registry_ids)))
 
 
 def _wait_for_nodes(

@@ -162,6 +162,7 @@ class ReceiverReport(Message, frozen=True):
     is_free_threaded: bool = False
     generation: int = 0  # Of `registry_id`, as in `RegistryIdentity`.
     is_of_other_cluster: bool = False  # Its directories have the id of a cluster with another secret.
+    earlier_registry_ids: list[str] = []  # Every earlier registry that it knows of, with or without records.
 
 
 class ListStoredRegistries(Message, frozen=True):

@@ -195,6 +195,7 @@ class Receiver:
             IS_FREE_THREADED,
             context.store.binding.generation,
             context.store.binding.is_of_other_cluster,
+            context.store.binding.earlier_registry_ids,
         )
 
     def _get_health(self) -> ReceiverHealth:

@@ -5,6 +5,8 @@ many times in a row. A failed read starts the count again, so an etcd outage cau
 host slows the standby as much as the active coordinator. Safety depends on none of this, only on the comparison.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 import xxhash
 
@@ -41,9 +43,10 @@ def create_first_head(previous: Head | None, epoch: int, writer_id: str, node_na
     )
 
 
-def create_reset_head(writer_id: str, generation: int) -> Head:
+def create_reset_head(writer_id: str, generation: int, earlier_registry_ids: Sequence[str] = ()) -> Head:
     """Return the head of the empty registry that a reset starts. `writer_id` is random, and determines its id."""
-    return msgspec.structs.replace(create_first_head(None, 1, writer_id, None), generation=generation)
+    head = create_first_head(None, 1, writer_id, None)
+    return msgspec.structs.replace(head, generation=generation, earlier_registry_ids=list(earlier_registry_ids))
 
 
 def describe_rollback(witness: str, position: Position) -> str:

@@ -74,7 +74,7 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     # 0 unless `registry reset` has started this registry. It is then above that of every earlier registry of the
     # cluster, and a receiver changes only to a registry with a higher generation.
     generation: int = 0
-    # The registries that the cluster's receivers belonged to at that reset. A data directory without the id of the
+    # The earlier registries that the cluster's nodes knew at that reset. A data directory without the id of the
     # cluster, as versions before 0.4.0 left it, follows this registry only from one of those.
     earlier_registry_ids: list[str] = []
 

@@ -1,6 +1,5 @@
 """The disks and drains of receivers in a registry that a reset has started."""
 
-import msgspec
 import pytest
 
 from tests.unit.registry.harness import ModelClient
@@ -14,9 +13,7 @@ from wedgeline.registry import election, schema
 def reset_registry(harness, generation=1):
     """Start an empty registry. The receivers follow it, and keep only their lists of known disks."""
     harness.nodes.clear()
-    head = msgspec.structs.replace(
-        election.create_first_head(None, 1, f"reset-{generation}", None), generation=generation
-    )
+    head = election.create_reset_head(f"reset-{generation}", generation)
     harness.store.values = {schema.HEAD_KEY: schema.encode_stored(head)}
     harness.start_node("coordinator-0")
     for receiver in harness.receivers:
