@@ -163,7 +163,8 @@ class SegmentFiles:
     def _list_subdirectories(self, directory: DataDirectory) -> list[tuple[str, str]]:
         """Return (registry id, name) for each subdirectory, and with an empty name for the top level."""
         names = _list_names(directory, "", SUBDIRECTORY_PREFIX)
-        subdirectories = [(name.removeprefix(SUBDIRECTORY_PREFIX), name) for name in names]
+        registry_ids = filter(str.isalnum, (name.removeprefix(SUBDIRECTORY_PREFIX) for name in names))
+        subdirectories = [(registry_id, SUBDIRECTORY_PREFIX + registry_id) for registry_id in registry_ids]
         return [*subdirectories, (owner, "")] if (owner := self._binding.get_owner(directory)) else subdirectories
 
     def _iter_subdirectories(self, registry_id: str) -> Iterator[tuple[DataDirectory, str]]:
@@ -187,10 +188,12 @@ class SegmentFiles:
 
 
 def _list_names(directory: DataDirectory, subdirectory_name: str, prefix: str) -> list[str]:
+    """A subdirectory that has just been purged is empty, and so is an operator's file with the name of one."""
     if directory.read_watchdog.is_expired:
         raise TimeoutError("the disk does not respond")
-    with directory.read_watchdog.watch_operation():
+    with directory.read_watchdog.watch_operation(), suppress(FileNotFoundError, NotADirectoryError):
         return [name for name in os.listdir(directory.get_read_path(subdirectory_name)) if name.startswith(prefix)]
+    return []
 
 
 def _list_segments(directory: DataDirectory, subdirectory_name: str, collection_id: int | None = None) -> list[Segment]:

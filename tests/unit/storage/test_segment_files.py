@@ -108,3 +108,9 @@ def test_other_registry_id_has_no_segment(directory_after_reset, registry_id):
         assert store.segment_files.list_segments(registry_id, None) == []
         (segment,) = store.segment_files.list_segments("second", None)
         assert not len(store.segment_files.list_records(registry_id, *segment)[0])
+
+
+def test_file_with_the_name_of_a_subdirectory_is_ignored(directory_after_reset):
+    (directory_after_reset / "registry-notes").write_text("an operator's file")
+    with RecordingStore(directory_after_reset) as store:
+        assert (store.get_space().problem, store.segment_files.list_problems()) == (None, [])
