@@ -15,7 +15,8 @@ import pytest
 from tests.unit.test_program_run import create_wedge
 from wedgeline.config import Credential, Role
 from wedgeline.worker.child import load_processor
-from wedgeline.worker.code_identity import ChangedCodeError, CodeTracker, StaleDependencyError
+from wedgeline.worker.code_identity import CodeTracker, StaleDependencyError
+from wedgeline.worker.file_digests import ChangedCodeError
 from wedgeline.worker.messages import CommandProcessor, FunctionProcessor, Setup
 
 FILES = {
@@ -178,6 +179,21 @@ def test_absence_of_a_named_file_is_a_digest(settings):
 def test_change_during_the_attempt_fails_it(script, name):
     with pytest.raises(ChangedCodeError, match=f"the {name} has changed.*below {{scratch}}"):
         process_wedge(create_shell(script))
+
+
+def test_log_that_an_argument_names_has_one_digest_while_every_attempt_writes_it():
+    settings = CommandProcessor("""sh -c '[ -e quiet ] || date +%N >> "$0"' new.log""")
+    with pytest.raises(ChangedCodeError, match=r"new\.log"):  # It may be an input that the program creates only once.
+        process_wedge(settings)
+    _, digests = process_wedge(settings)
+    assert process_wedge(settings)[1] == digests
+    Path("quiet").touch()
+    assert has_conflict(digests, process_wedge(settings)[1])
+
+
+def test_dependency_is_never_an_output():
+    with pytest.raises(ChangedCodeError, match=r"dependency progress\.log"):
+        process_wedge(CommandProcessor("touch progress.log", dependencies=("progress.log",)))
 
 
 def test_module_in_memory_keeps_the_digest_of_what_was_loaded():

@@ -10,7 +10,7 @@ import threading
 from collections.abc import Hashable, Mapping
 
 from wedgeline.protocol.limits import MAX_CLAIM_DIGEST_COUNT
-from wedgeline.worker.file_digests import DigestCache, read_signatures
+from wedgeline.worker.file_digests import ChangedCodeError, DigestCache, read_signatures
 from wedgeline.worker.messages import CodeDigest
 
 MAX_RUN_COUNT = 16  # The digests of an older run are sent again.
@@ -49,6 +49,6 @@ class CodeReporter:
         return {name: code.digest for name, code in conflicts.items() if self._is_current(code)}
 
     def _is_current(self, code: CodeDigest) -> bool:
-        with contextlib.suppress(OSError):  # The next attempt reports the error, if it persists.
+        with contextlib.suppress(OSError, ChangedCodeError):  # The next attempt reports the error, if it persists.
             return not code.patterns or self._cache.compute_digest(read_signatures(code.patterns)) == code.digest
         return False

@@ -54,6 +54,12 @@ class CommandFiles:
             files[self._program] = _create_pattern(program_path)
         return {f"file {path}": (pattern,) for path, pattern in files.items()}
 
+    def list_possible_outputs(self) -> set[str]:
+        """Return the names of the arguments that are neither scripts, parameter files nor executables."""
+        return {
+            f"file {path}" for path in self._arguments if not (path.endswith(CODE_SUFFIXES) or _is_executable(path))
+        }
+
 
 def get_dependency_name(path: str) -> str:
     """Return the last component of `path`, so that workers may have a dependency in different directories."""
