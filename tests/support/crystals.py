@@ -18,6 +18,7 @@ class Crystal:
     reflections: list  # Of h, k, l and the intensity, or of whole lines.
     cell: tuple = CELL
     centering: str = "P"
+    lattice_lines: str = ""
 
 
 def create_random_crystals(frame_numbers, seed=0, cell=CELL):
@@ -37,7 +38,7 @@ def _format_crystal(crystal):
     template = "%4i %4i %4i %10.2f       1.00       5.00       1.00   10.0   20.0 panel0\n"
     return (
         f"--- Begin crystal\nCell parameters {a / 10:.5f} {b / 10:.5f} {c / 10:.5f} nm, {alpha} {beta} {gamma} deg\n"
-        f"centering = {crystal.centering}\nReflections measured after indexing\n"
+        f"{crystal.lattice_lines}centering = {crystal.centering}\nReflections measured after indexing\n"
         "   h    k    l          I   sigma(I)       peak background  fs/px  ss/px panel\n"
         + "".join(line + "\n" if isinstance(line, str) else template % line for line in crystal.reflections)
         + "End of reflections\n--- End crystal\n"

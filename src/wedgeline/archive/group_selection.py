@@ -7,7 +7,7 @@ from wedgeline.formats.crystfel import FORMAT_LINE
 from wedgeline.formats.result_file import ResultFormat
 from wedgeline.formats.result_selection import select_chunks, select_experiments
 from wedgeline.protocol.control import AcceptedResult, RunInfo
-from wedgeline.protocol.groups import MAX_RESULT_GROUP_COUNT, MISSING_GROUP, OVERFLOW_GROUP
+from wedgeline.protocol.groups import MAX_RESULT_GROUP_COUNT, MISSING_GROUP, OVERFLOW_GROUP, get_sort_key
 from wedgeline.protocol.records import decode_bitmap
 
 
@@ -23,7 +23,7 @@ def require_group(run: RunInfo, entries: list[AcceptedResult], group: str) -> No
     if names.isdisjoint((group, OVERFLOW_GROUP)):
         raise InvalidRequestError(
             f"no result of run {run.name} has a frame whose {run.group_by} is {group!r:.200}; "
-            f"its groups are {sorted(names)!r:.1000}"
+            f"its groups are {sorted(names, key=get_sort_key)!r:.1000}"
         )
 
 

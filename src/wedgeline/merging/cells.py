@@ -75,15 +75,16 @@ class CellSums:
     def get_mean(self) -> Floats:
         return np.array([total / (self.count * CELL_SCALE) for total in self._sums])
 
+    def get_standard_deviation(self) -> Floats:
+        pairs = zip(self._sums, self._square_sums, strict=True)
+        roots = [math.sqrt(self.count * square_sum - total * total) for total, square_sum in pairs]
+        return np.array([root / (self.count * CELL_SCALE) for root in roots])
+
     def get_distribution(self) -> CellDistribution | None:
         if not self.count:
             return None
-        deviations = [
-            math.sqrt(self.count * square_sum - total * total) / (self.count * CELL_SCALE)
-            for total, square_sum in zip(self._sums, self._square_sums, strict=True)
-        ]
         histograms = [
             [(round(index * BIN_WIDTH, 6), count) for index, count in sorted(histogram.items())]
             for histogram in self._histograms
         ]
-        return CellDistribution(self.get_mean().tolist(), deviations, histograms, BIN_WIDTH)
+        return CellDistribution(self.get_mean().tolist(), self.get_standard_deviation().tolist(), histograms, BIN_WIDTH)

@@ -20,6 +20,8 @@ class Crystal:
     frame_number: int | None  # None if the result does not give it.
     cell: list[float]  # In angstroms and degrees.
     centering: str | None  # As in a Hall symbol: "R" is a rhombohedral lattice on hexagonal axes.
+    lattice_type: str | None = None  # This and the next are as the indexer declares them, such as "monoclinic" and "b".
+    unique_axis: str | None = None
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,8 @@ _SERIAL_NUMBER = re.compile(rb"\nImage serial number: (\d{1,18})\n")
 _NUMBER = rb"(\d{1,9}(?:\.\d*)?)"
 _CELL = re.compile(rb"Cell parameters %s %s %s nm, %s %s %s deg" % ((_NUMBER,) * 6))
 _CENTERING = re.compile(rb"\ncentering = ([A-Z])")
+_LATTICE_TYPE = re.compile(rb"\nlattice_type = ([a-z]+)")
+_UNIQUE_AXIS = re.compile(rb"\nunique_axis = ([abc])\n")
 _HALL_CENTERINGS = {"H": "R", "R": "P"}
 _COLUMN_NAMES = [b"h", b"k", b"l", b"I"]
 
@@ -87,8 +89,12 @@ def _parse_crystal(description: bytes, frame_number: int | None) -> Crystal:
     if (cell := _CELL.search(description)) is None:
         raise InvalidStreamError("a crystal has no valid 'Cell parameters' line")
     a, b, c, *angles = map(float, cell.groups())
-    centering = match[1].decode() if (match := _CENTERING.search(description)) else None
-    return Crystal(frame_number, [10 * a, 10 * b, 10 * c, *angles], _HALL_CENTERINGS.get(centering or "", centering))
+    centering, lattice_type, unique_axis = (
+        match[1].decode() if (match := pattern.search(description)) else None
+        for pattern in (_CENTERING, _LATTICE_TYPE, _UNIQUE_AXIS)
+    )
+    centering = _HALL_CENTERINGS.get(centering or "", centering)
+    return Crystal(frame_number, [10 * a, 10 * b, 10 * c, *angles], centering, lattice_type, unique_axis)
 
 
 def _decode_fixed_columns(characters: NDArray[np.uint8]) -> tuple[Floats, NDArray[np.bool_]]:

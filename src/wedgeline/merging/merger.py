@@ -35,13 +35,14 @@ from wedgeline.merging.shells import LIMIT_MARGIN, Shells
 from wedgeline.merging.statistics import GroupStatistics, MergeStatistics
 from wedgeline.merging.sums import IntensitySums, ReflectionIndex
 from wedgeline.merging.symmetry import MAX_MILLER_INDEX, Symmetry, decode_keys
-from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP, RESERVED_GROUPS
+from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP, RESERVED_GROUPS, get_sort_key, sort_groups
 from wedgeline.storage.fenced_file import Staging, update_file
 
 # The mean cells of two runs must agree within these.
 RUN_LENGTH_TOLERANCE = 0.03
 RUN_ANGLE_TOLERANCE = 2.0
 MIN_CHECKED_CRYSTAL_COUNT = 20  # While results still arrive, a few misindexed crystals must not refuse a run.
+MIN_MEAN_CRYSTAL_COUNT = 5  # Fewer crystals do not show the standard error of their mean cell.
 
 
 class RunIdentity(Protocol):
@@ -81,6 +82,7 @@ class Merger:
         self._index = ReflectionIndex()
         self._runs: defaultdict[str, _RunState] = defaultdict(_RunState)
         self._total = _GroupSums()
+        self._empty_crystal_count = 0  # Merged crystals that have no observation.
         self._groups: defaultdict[str, _GroupSums] = defaultdict(_GroupSums)
 
     @property
@@ -116,6 +118,7 @@ class Merger:
                 self._groups[value].cells.add_cell(crystal.cell)
         is_valid = is_fitting[observations.crystal_indexes] & np.isfinite(observations.intensities)
         crystal_indexes, intensities = observations.crystal_indexes[is_valid], observations.intensities[is_valid]
+        self._empty_crystal_count += int(is_fitting.sum() - np.count_nonzero(np.bincount(crystal_indexes)))
         rows = self._index.assign_rows(self._symmetry.compute_keys(observations.miller_indexes)[is_valid])
         half_sets = np.array([get_half_set(run.name, result.wedge_index, index) for index in range(len(crystals))])
         half_sets = half_sets[crystal_indexes]
@@ -141,7 +144,8 @@ class Merger:
             space_group=self._symmetry.symbol,
             total=total,
             groups={
-                value: _compute_group_statistics(sums, shells, rows) for value, sums in sorted(self._groups.items())
+                value: _compute_group_statistics(sums, shells, rows)
+                for value, sums in sort_groups(self._groups).items()
             },
             rejected_crystal_count=rejected_count,
             ambiguity_operators=operators,
@@ -155,14 +159,17 @@ class Merger:
             raise IncompleteRunError(f"no result has an integrated reflection, so {path} was not written")
         cell = self._get_cell()
         keys, rows, _ = self._select_reflections(cell)
-        groups = {value: sums.intensities.select_rows(rows) for value, sums in sorted(self._groups.items())}
+        groups = {value: sums.intensities.select_rows(rows) for value, sums in sort_groups(self._groups).items()}
         total = self._total.intensities.select_rows(rows)
         content = encode_mtz(self._symmetry.space_group, cell, decode_keys(keys), total, groups)
         update_file(path, partial(_publish_content, path, content))
 
     def _limit_groups(self, new_values: set[str | None]) -> list[str]:
         """Return the values beyond the limit, after adding the sums of those that had any to `OVERFLOW_GROUP`."""
-        values = sorted({value for value in (*new_values, *self._groups) if value is not None} - {*RESERVED_GROUPS})
+        values = sorted(
+            {value for value in (*new_values, *self._groups) if value is not None} - {*RESERVED_GROUPS},
+            key=get_sort_key,
+        )
         for value in self._groups.keys() & values[MAX_GROUP_COUNT:]:
             sums, overflow_sums = self._groups.pop(value), self._groups[OVERFLOW_GROUP]
             overflow_sums.cells.add_sums(sums.cells)
@@ -190,8 +197,12 @@ class Merger:
                 raise CellMismatchError(
                     f"{state.rejected_count} of {state.rejected_count + state.cells.count} crystals of run {name} do "
                     f"not fit space group {self._symmetry.symbol}, such as one with cell {format_cell(example.cell)} "
-                    f"and centering {example.centering or 'unknown'}; check the space group and its axis setting"
+                    f"and centering {example.centering or 'unknown'}"
+                    f"{f', with unique axis {example.unique_axis}' if example.unique_axis else ''}; "
+                    "check the space group and its axis setting"
                 )
+            if state.cells.count >= max(min_crystal_count, MIN_MEAN_CRYSTAL_COUNT):
+                self._validate_mean_cell(name, state.cells)
         means = {name: state.cells.get_mean() for name, state in runs if state.cells.count >= min_crystal_count}
         for first, second in itertools.combinations(means, 2):
             if not compare_cells(means[first], means[second], RUN_LENGTH_TOLERANCE, RUN_ANGLE_TOLERANCE):
@@ -200,6 +211,14 @@ class Merger:
                     f"({format_cell(means[second])}) disagree by more than {RUN_LENGTH_TOLERANCE:.0%} or "
                     f"{RUN_ANGLE_TOLERANCE:g} degrees; merge them separately"
                 )
+
+    def _validate_mean_cell(self, run_name: str, cells: CellSums) -> None:
+        mean = cells.get_mean()
+        if not self._symmetry.check_mean_cell(mean, cells.get_standard_deviation() / math.sqrt(cells.count - 1)):
+            raise CellMismatchError(
+                f"the mean cell of the {cells.count} crystals of run {run_name}, {format_cell(mean)}, does not have "
+                f"the symmetry of space group {self._symmetry.symbol}; check the space group and its axis setting"
+            )
 
     def _list_warnings(self, total: GroupStatistics, operators: list[str], rejected_count: int) -> list[str]:
         symbol, warnings = self._symmetry.symbol, []
@@ -210,6 +229,11 @@ class Merger:
             )
         if rejected_count:
             warnings.append(f"{rejected_count} crystals are not merged, because their cells do not fit {symbol}")
+        if self._empty_crystal_count:
+            warnings.append(
+                f"{self._empty_crystal_count} of {total.crystal_count} crystals have no integrated reflection; "
+                "indexamajig omits them with --no-refls-in-stream or --integration=none"
+            )
         if total.cell:
             mean, deviation = np.array(total.cell.mean), np.array(total.cell.standard_deviation)
             if not compare_cells(mean, mean + deviation, RUN_LENGTH_TOLERANCE, RUN_ANGLE_TOLERANCE):

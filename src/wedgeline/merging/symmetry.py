@@ -19,6 +19,10 @@ KEY_BASE = 8192  # A hexagonal operator can double an index, and an index has a 
 # A cell fits if no operator changes it by more than these. A right angle can therefore be off by half of the second.
 FIT_LENGTH_TOLERANCE = 0.05
 FIT_ANGLE_TOLERANCE = 5.0
+# The mean of many cells is far more precise than one. It fits within these, plus `MEAN_ERROR_FACTOR` standard errors.
+MEAN_LENGTH_TOLERANCE = 0.01
+MEAN_ANGLE_TOLERANCE = 1.0
+MEAN_ERROR_FACTOR = 4
 MAX_OBLIQUITY = 1.5  # Degrees by which a lattice can miss a higher symmetry and still be indexed in either way.
 MAX_POSSIBLE_COUNT = 50_000_000
 
@@ -53,14 +57,31 @@ class Symmetry:
         return np.asarray(self._operations.systematic_absences(miller_indexes) | ~miller_indexes.any(1))
 
     def check_crystals(self, crystals: list[Crystal]) -> NDArray[np.bool_]:
-        """Tell for each crystal whether its cell and centering fit the space group."""
+        """Tell for each crystal whether its cell, centering and unique axis fit the space group."""
         cells = np.array([crystal.cell for crystal in crystals]).reshape(-1, 1, 6)
         metrics = compute_metrics(cells)
         mates = convert_metrics(self._transform_metrics(metrics))
         is_fitting = compare_cells(cells, mates, FIT_LENGTH_TOLERANCE, FIT_ANGLE_TOLERANCE).all(1)
         centerings = (None, self.space_group.centring_type())
         has_centering = np.array([crystal.centering in centerings for crystal in crystals], bool)
-        return np.asarray(is_fitting & has_centering & (np.linalg.det(np.nan_to_num(metrics[:, 0])) > 1))
+        has_axis = np.array([self._has_unique_axis(crystal) for crystal in crystals], bool)
+        return np.asarray(is_fitting & has_centering & has_axis & (np.linalg.det(np.nan_to_num(metrics[:, 0])) > 1))
+
+    def _has_unique_axis(self, crystal: Crystal) -> bool:
+        """Return False if the crystal declares the lattice of the space group with another unique axis."""
+        system = self.space_group.crystal_system_str().replace("trigonal", "hexagonal")
+        if crystal.lattice_type != system or system not in ("monoclinic", "tetragonal", "hexagonal"):
+            return True
+        axis = self.space_group.monoclinic_unique_axis() if system == "monoclinic" else "c"
+        return crystal.unique_axis in (None, axis)
+
+    def check_mean_cell(self, cell: Floats, standard_error: Floats) -> bool:
+        """Return whether no operator changes the mean `cell` by more than chance and a small calibration error can."""
+        mates = convert_metrics(self._transform_metrics(compute_metrics(cell)))
+        length_tolerance = MEAN_LENGTH_TOLERANCE + MEAN_ERROR_FACTOR * float((standard_error / cell)[:3].max())
+        # The change of a right angle is twice its deviation.
+        angle_tolerance = MEAN_ANGLE_TOLERANCE + 2 * MEAN_ERROR_FACTOR * float(standard_error[3:].max())
+        return bool(compare_cells(cell, mates, length_tolerance, angle_tolerance).all())
 
     def constrain_cell(self, cell: Floats) -> gemmi.UnitCell:
         """Return the nearest cell that has the symmetry exactly, so that symmetry mates have the same resolution."""

@@ -1,13 +1,18 @@
 """The groups of a run: its frames, divided by the value of the metadata key `group_by`.
 
 Rules:
-- The name of a group is `str(value)`. A longer one than `MAX_GROUP_NAME_SIZE` ends in a checksum of the whole text.
+- The name of a group is `str(value)`, and equal numbers have one name, whatever their types.
+- A longer name than `MAX_GROUP_NAME_SIZE` ends in a checksum of the whole text.
 - No value gives the name `MISSING_GROUP` or `OVERFLOW_GROUP`: such a text gets a backslash in front.
 - The groups of a result partition the frames of its wedge. It names `MAX_RESULT_GROUP_COUNT` values at most.
 - Status names the first `MAX_GROUP_COUNT` values in commit order, and sums the others in `OVERFLOW_GROUP`.
 """
 
+import ctypes
+import math
+import sys
 from collections.abc import Mapping
+from typing import TypeVar
 
 import msgspec
 
@@ -23,6 +28,10 @@ MAX_RESULT_GROUP_COUNT = 256
 MAX_GROUP_NAME_SIZE = 128  # Bytes of UTF-8.
 MAX_GROUP_KEY_LENGTH = 200
 MAX_CRYSTAL_COUNT = 1000  # In one frame.
+MAX_EXACT_INTEGER = 2**53
+FLOAT32_DIGIT_COUNT = 9  # So many decimal digits identify any 32-bit float.
+
+_Value = TypeVar("_Value")
 
 
 class FrameGroup(msgspec.Struct, frozen=True, array_like=True):
@@ -40,11 +49,17 @@ class GroupStatus(msgspec.Struct, frozen=True, gc=False):
     hit_count: int = 0
     indexed_count: int = 0  # Frames.
     crystal_count: int = 0
+    unmarked_frame_count: int = 0  # Frames of results that do not name their hits. `hit_count` omits those hits.
+
+    @property
+    def hit_rate(self) -> float | None:
+        """Hits as a share of frames. None without frames, or if the hits of some are unknown."""
+        return self.hit_count / self.frame_count if self.frame_count and not self.unmarked_frame_count else None
 
     @property
     def indexing_rate(self) -> float | None:
-        """Indexed frames as a share of hits. None without hits."""
-        return self.indexed_count / self.hit_count if self.hit_count else None
+        """Indexed frames as a share of hits. None without hits, or if the hits of some frames are unknown."""
+        return self.indexed_count / self.hit_count if self.hit_count and not self.unmarked_frame_count else None
 
     def __add__(self, other: "GroupStatus") -> "GroupStatus":
         return GroupStatus(
@@ -52,6 +67,7 @@ class GroupStatus(msgspec.Struct, frozen=True, gc=False):
             self.hit_count + other.hit_count,
             self.indexed_count + other.indexed_count,
             self.crystal_count + other.crystal_count,
+            self.unmarked_frame_count + other.unmarked_frame_count,
         )
 
 
@@ -60,15 +76,40 @@ def add_group_counts(totals: dict[str, GroupStatus], counts: Mapping[str, GroupS
         totals[name] = totals[name] + status if name in totals else status
 
 
-def sort_groups(groups: Mapping[str, GroupStatus]) -> dict[str, GroupStatus]:
-    """Order by name, with the reserved groups last."""
-    return {name: groups[name] for name in sorted(groups, key=lambda name: (name in RESERVED_GROUPS, name))}
+def get_sort_key(name: str) -> tuple[bool, float, str]:
+    """Order numbers by value, then other names as text, and the reserved groups last."""
+    try:
+        number = float(name)
+    except ValueError:
+        number = math.inf
+    return name in RESERVED_GROUPS, math.inf if math.isnan(number) else number, name
+
+
+def sort_groups(groups: Mapping[str, _Value]) -> dict[str, _Value]:
+    return {name: groups[name] for name in sorted(groups, key=get_sort_key)}
+
+
+def _normalize_numbers(value: object) -> object:
+    """Give each float the value that its author wrote, and a whole one the type `int`.
+
+    A 32-bit 0.1 arrives as 0.10000000149011612, and 0.1 + 0.2 as 0.30000000000000004. Both get the shortest decimal
+    that their precision cannot tell from them.
+    """
+    if isinstance(value, list):
+        return list(map(_normalize_numbers, value))
+    if not isinstance(value, float) or not math.isfinite(value):
+        return value
+    if not (value.is_integer() and abs(value) <= MAX_EXACT_INTEGER):
+        decimals = (float(f"{value:.{digit_count}g}") for digit_count in range(1, FLOAT32_DIGIT_COUNT + 1))
+        float32_decimals = (decimal for decimal in decimals if ctypes.c_float(decimal).value == value)
+        value = next(float32_decimals, float(f"{value:.{sys.float_info.dig}g}"))
+    return int(value) if value.is_integer() and abs(value) <= MAX_EXACT_INTEGER else value
 
 
 def format_group_name(value: object) -> str:
     if value is None:
         return MISSING_GROUP
-    text = str(value)
+    text = str(_normalize_numbers(value))
     data = ("\\" + text if text.lstrip("\\") in RESERVED_GROUPS else text).encode(errors="backslashreplace")
     if len(data) <= MAX_GROUP_NAME_SIZE:
         return data.decode()

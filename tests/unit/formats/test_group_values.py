@@ -97,3 +97,28 @@ def test_dials_archives_of_groups_share_no_file_name():
     assert len({name.lower() for name in file_names}) == len(names) + 1
     for name in file_names:
         assert re.fullmatch(r"run[\w-]{,50}_frames\.json", name, re.ASCII)
+
+
+@pytest.mark.parametrize(
+    ("values", "name"),
+    [
+        ([1, 1.0], "1"),
+        ([0, -0.0], "0"),
+        ([0.1, np.float32(0.1).item()], "0.1"),
+        ([0.3, 0.1 + 0.2], "0.3"),
+        ([2.5e-9, np.float32(2.5e-9).item()], "2.5e-09"),
+        ([123456792, 123456792.0], "123456792"),
+        ([1e300], "1e+300"),
+        ([0.123456789012], "0.123456789012"),
+        ([[1, 0.1], [1.0, np.float32(0.1).item()]], "[1, 0.1]"),
+        (["1.0"], "1.0"),
+        ([True], "True"),
+    ],
+)
+def test_equal_numbers_have_one_name(values, name):
+    assert set(map(groups.format_group_name, values)) == {name}
+
+
+def test_numbers_sort_by_value_before_text():
+    names = ["-10", "-1", "2.5e-09", "2", "10", "100", "False", "True", "dark", "nan", groups.MISSING_GROUP]
+    assert list(groups.sort_groups(dict.fromkeys(reversed(names)))) == names

@@ -131,7 +131,7 @@ def test_groups_past_the_limit_are_summed_in_any_order():
         add_payload(second, *second_result)
     statistics = first.get_statistics()
     assert second.get_statistics() == statistics
-    assert [group.crystal_count for group in statistics.groups.values()] == [16] + [1] * 64
+    assert [group.crystal_count for group in statistics.groups.values()] == [1] * 64 + [16]
     assert sum(group.observation_count for group in statistics.groups.values()) == statistics.total.observation_count
     assert statistics.warnings == ["there are over 64 groups, so some are merged as (other values)"]
 
@@ -265,3 +265,48 @@ def test_missing_extra_is_named(monkeypatch):
 def test_centering_of_a_dials_crystal_follows_its_change_of_basis(hall_symbol, centering):
     crystals, _ = read_archive(encode_dials_archive(create_random_crystals([0]), hall_symbol))
     assert [crystal.centering for crystal in crystals] == [centering]
+
+
+@pytest.mark.parametrize(
+    ("symbol", "cell"),
+    [
+        ("P43212", (20, 20.6, 30, 90, 90, 90)),
+        ("P212121", (20, 23, 30, 90, 92, 90)),
+        ("P1121", (20, 23, 30, 90, 92, 90)),
+    ],
+)
+def test_space_group_that_each_crystal_nearly_fits_and_their_mean_does_not_is_refused(symbol, cell):
+    merger = merge_crystals(create_random_crystals(range(30), cell=cell), symbol)
+    with pytest.raises(CellMismatchError, match=r"the mean cell of the 30 crystals .* does not have the symmetry"):
+        merger.get_statistics()
+
+
+@pytest.mark.parametrize("crystal_count", [1, 5, 30])
+def test_scatter_of_the_cells_refuses_no_right_space_group(crystal_count):
+    generator = np.random.default_rng(0)
+    for _ in range(50):
+        cells = CELL + generator.normal(0, [0.15, 0.15, 0.2, 0.4, 0.4, 0.4], (crystal_count, 6))
+        crystals = [Crystal(number, [(1, 2, 3, 1.0)], cell.round(3).tolist()) for number, cell in enumerate(cells)]
+        assert merge_crystals(crystals).get_statistics().total.crystal_count == crystal_count
+
+
+def test_space_group_with_another_unique_axis_than_the_crystals_declare_is_refused():
+    crystals = create_random_crystals(range(30), cell=(20, 23, 30, 90, 90.3, 90))
+    for crystal in crystals:
+        crystal.lattice_lines = "lattice_type = monoclinic\nunique_axis = b\n"
+    assert merge_crystals(crystals, "P1211").get_statistics().total.crystal_count == 30
+    with pytest.raises(CellMismatchError, match="with unique axis b"):
+        merge_crystals(crystals, "P1121").get_statistics()
+
+
+def test_crystals_without_reflections_are_reported():
+    statistics = merge_crystals([Crystal(0, []), Crystal(1, [(1, 2, 3, 1.0)]), Crystal(2, [])]).get_statistics()
+    assert [warning.partition(";")[0] for warning in statistics.warnings] == [
+        "2 of 3 crystals have no integrated reflection"
+    ]
+
+
+def test_groups_are_in_the_order_of_their_values():
+    groups = {"100": [0], "20": [1], "-5": [2]}
+    statistics = merge_crystals(create_random_crystals(range(3)), groups=groups).get_statistics()
+    assert list(statistics.groups) == ["-5", "20", "100"]
