@@ -23,7 +23,7 @@ from benchmarks.scale.long_run import FRAME_SIZE, measure_milliseconds
 from benchmarks.scale.nodes import get_leader, measure_longest_pause, measure_resources, measure_takeovers
 from wedgeline.protocol import control, data
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.records import RecordSet, Series, pack_rows
+from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.receiver.registry_link import MINIMUM_SYNC_INTERVAL, SYNC_INTERVAL
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.etcd import EtcdStore
@@ -173,7 +173,7 @@ def measure_many_runs(settings, run_count=1000, receiver_count=6):
             assert client.get_run(f"copy-{offsets[-1]}").get_status().completed_wedge_count == 13_200
             assert client.get_status().run_count == run_count
             assert not client.get_status().lost_record_count
-            create_ready_wedges(client, "held")
+            create_ready_wedges(client, run, "held")
             figures |= measure_takeovers(cluster, client, "held")
             wait_for_two_copies(client)
             lost_receiver.kill()
@@ -185,9 +185,8 @@ def measure_many_runs(settings, run_count=1000, receiver_count=6):
     return figures
 
 
-def create_ready_wedges(client, processor):
-    """Report two frames that no receiver holds. They suffice for claims."""
-    run = client.create_run(processor, processor, wedge_size=1)
-    session = client.registry.call_any(control.OpenSession(processor, run.info.run_id, wedgeline.Partition()))
-    table = pack_rows([(0, 1, 0), (1, 1, 0)])
-    client.registry.call(control.ReportFrames(session.session_id, table, is_final=True), control.ReportReceipt)
+def create_ready_wedges(client, source, processor):
+    """Create a run over the frames of `source`. It has no descriptor, because the modelled receivers store nothing."""
+    run_id = client.registry.call(control.ReserveRun(processor, 0), control.RunReservation).run_id
+    request = control.CreateRun(run_id, processor, processor, source.wedge_size, b"{}", {}, None, source.info.run_id)
+    client.registry.call(request, control.RunInfo)

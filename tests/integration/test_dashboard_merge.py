@@ -96,8 +96,8 @@ def test_page_joins_the_groups_of_a_run_and_its_stage_and_plots_the_growing_merg
     expect(page.locator("#merge-panel")).to_be_hidden()
 
     commit_crystals(client, stage, 9)
-    expect_row(page, "groups", 1, ["False", "40", "24", "60.0%", "4", "4", "66.7%"])
-    expect_row(page, "groups", 2, ["True", "40", "24", "60.0%", "5", "5", "83.3%"])
+    expect_row(page, "groups", 1, ["False", "40", "24", "60.0%", "4", "4", "66.7% of 6"])
+    expect_row(page, "groups", 2, ["True", "40", "24", "60.0%", "5", "5", "83.3% of 6"])
     expect(page.locator("#merge-groups [data-column=Crystals]")).to_have_text(["9", "4", "5"])
     expect(page.locator("#merge-note")).to_have_text(re.compile(f"^1 result of {stage.name} in P 4 2 2, .*following$"))
 
@@ -123,7 +123,7 @@ def test_page_joins_the_groups_of_a_run_and_its_stage_and_plots_the_growing_merg
 
     page.locator("#related-runs").get_by_role("link", name=stage.name).click()
     expect(page.locator("#related-runs")).to_have_text(f"Stage of {run.name}")
-    expect_row(page, "groups", 0, ["All frames", "48", "48", "100.0%", "45", "45", "93.8%"])
+    expect_row(page, "groups", 0, ["All frames", "48", "48", "100.0%", "45", "45", "93.8% of 48"])
     expect(page.locator("#merge-groups [data-column=Crystals]")).to_have_text(["45", "22", "23"])
     page.locator("#related-runs a").click()
     expect(page.locator("#run-name")).to_have_text(run.name)
@@ -149,7 +149,7 @@ def test_page_reports_the_overflow_and_keeps_the_totals(page, url, client):
     commit_crystals(client, client.get_run(f"{run.name}.index"), 4)
     page.goto(f"{url}?run={run.name}")
     expect(page.locator("#groups-note")).to_contain_text("more than 64 values")
-    expect_row(page, "groups", 0, ["All frames", "80", "20", "25.0%", "4", "4", "80.0%"])
+    expect_row(page, "groups", 0, ["All frames", "80", "20", "25.0%", "4", "4", "80.0% of 5"])
     expect_row(page, "groups", 65, ["(other values)", "16", "1", "6.2%", "-", "-", "-"])
 
 

@@ -96,7 +96,7 @@ def test_lease_reads_the_frames_that_its_caller_did_not(pool):
     first_lease.commit(b"", hit_frames=[1, 2], crystal_counts={1: 2}, indexed_frames=[2])
     next(second_lease.iter_frames())
     second_lease.commit(b"")
-    assert_groups(run, GroupStatus(4), GroupStatus(2, 1, 1, 2), GroupStatus(2, 1, 1, 0))
+    assert_groups(run, GroupStatus(4, 0, 0, 0, 2), GroupStatus(2, 1, 1, 2, 1), GroupStatus(2, 1, 1, 0, 1))
 
 
 def create_ungrouped_run(pool):
@@ -133,7 +133,7 @@ def test_reprocessed_run_counts_only_its_own_frames(pool):
     claim_wedge(pool).commit(b"", hit_frames=[0, 1])
     hits = run.reprocess(f"{run.name}-hits", hits_only=True)
     claim_wedge(pool).commit(b"")
-    assert hits.get_status().groups == {"True": GroupStatus(1), "False": GroupStatus(1)}
+    assert hits.get_status().groups == dict.fromkeys(["True", "False"], GroupStatus(1, unmarked_frame_count=1))
 
 
 def test_existing_run_with_another_key_is_refused(pool):
@@ -187,7 +187,7 @@ def test_values_past_the_limits_are_summed_and_reported(pool, tmp_path):
     assert frame_counts == dict.fromkeys(map(str, range(64)), 1) | {"(other values)": 236, "(no value)": 1}
     assert run.get_result(0).groups["(other values)"] == list(range(256, 300))
     output = run_cli("status", run.name, cluster=pool.cluster, expected_status=None).stdout
-    assert "laser.on has more than 64 values" in output
+    assert "there are more than 64 values" in output
     assert ResultExporter(pool.client, run, tmp_path / "results", group="255").replace_file().chunk_count == 1
     with pytest.raises(PreconditionError, match="more than 256 values"):
         ResultExporter(pool.client, run, tmp_path / "results", group="256").replace_file()
@@ -214,7 +214,7 @@ def test_values_stay_text_in_the_terminal_and_the_metrics(pool):
     environment = os.environ | {"COLUMNS": "200"}
     output = run_cli("status", run.name, cluster=pool.cluster, expected_status=None, env=environment).stdout
     (line,) = (line for line in output.splitlines() if "[bold red]markup[/x] \\x1b[2J" in line and "50.0%" in line)
-    assert line.split()[-6:] == ["4", "2", "50.0%", "1", "50.0%", "3"] and "\x1b" not in output
+    assert line.split()[-8:] == ["4", "2", "50.0%", "1", "3", "50.0%", "of", "2"] and "\x1b" not in output
 
 
 def test_stage_inherits_the_key_and_counts_only_the_hits(pool):
@@ -225,7 +225,7 @@ def test_stage_inherits_the_key_and_counts_only_the_hits(pool):
     groups = pool.client.get_run(lease.run_name).get_status().groups
     assert groups == {"True": GroupStatus(1, 1, 1, 1), "False": GroupStatus(1, 1)}
     parent_lines = run_cli("status", pool.name, cluster=pool.cluster).stdout.splitlines()
-    assert ["True", "2", "1", "50.0%", "-", "-", "-"] in map(str.split, parent_lines), "the parent indexes no frame"
+    assert ["True", "2", "1", "50.0%", "1", "1", "100.0%", "of", "1"] in map(str.split, parent_lines)
 
 
 def test_simulate_creates_a_run_with_groups(pool):

@@ -25,6 +25,7 @@ from wedgeline.errors import (
 from wedgeline.health import indicators
 from wedgeline.health.findings import shorten_reason
 from wedgeline.health.run_rules import has_unreadable_data, select_current_run
+from wedgeline.health.stage_rules import is_drained_with_stages
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FAULT_PAGE_SIZE
@@ -44,6 +45,7 @@ class Report(msgspec.Struct, frozen=True):
 
 def get_exit_status(run: RunStatus) -> int:
     lacks_data = indicators.count_failed_frames(run) or run.lost_frame_count or has_unreadable_data(run)
+    lacks_data = lacks_data or any(map(has_unreadable_data, run.stage_statuses))
     return EXIT_GAPS if run.is_finished and lacks_data else 0
 
 
@@ -57,7 +59,7 @@ def _fetch_report(client: Client, run_name: str | None, gap_limit: int | None, t
 def _iter_reports(
     client: Client, run_name: str | None, needs_map: bool, timeout: float
 ) -> Iterator[tuple[Report | None, str | None]]:
-    """Yield the latest report and, while it is stale, a warning. End when the named run is drained."""
+    """Yield the latest report and, while it is stale, a warning. End when the named run and its stages are drained."""
     report, report_time = None, 0.0
     while True:
         try:
@@ -74,7 +76,7 @@ def _iter_reports(
         else:
             report, report_time = latest, time.time()
             yield report, None
-            if run_name is not None and report.run and report.run.is_drained:
+            if run_name is not None and report.run and is_drained_with_stages(report.run):
                 return
         time.sleep(WATCH_INTERVAL)
 
@@ -108,8 +110,8 @@ def _watch_status(client: Client, run_name: str | None, json: bool, timeout: flo
 
 def _list_problems(report: Report, includes_warnings: bool) -> list[str]:
     """The cluster's findings can omit those of an older run, so those of the reported run are taken from its status."""
-    name = report.run.name if report.run else ""
-    findings = [finding for finding in report.cluster.findings if finding.run_name != name]
+    name, stage_names = (report.run.name, report.run.stages) if report.run else ("", [])
+    findings = [finding for finding in report.cluster.findings if finding.run_name not in (name, *stage_names)]
     details = {finding.detail for finding in findings}
     findings += [
         msgspec.structs.replace(finding, detail=f"run {name}: {finding.detail}")
@@ -152,7 +154,7 @@ def show_status(
     run
         The name of a run. Default: the cluster, with its current run.
     watch
-        Update every second, until interrupted or until the named run is drained.
+        Update every second, until interrupted or until the named run and its stages are drained.
     check
         Exit with status 1 if the health is critical, or a warning needs a person.
     strict

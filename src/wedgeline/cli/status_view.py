@@ -10,10 +10,10 @@ from rich.text import Text
 from wedgeline.cli.terminal import escape_text
 from wedgeline.health import indicators
 from wedgeline.health.findings import LIST_LIMIT, shorten_reason
+from wedgeline.health.group_table import GroupTable, create_group_table
 from wedgeline.health.indicators import Indicator, Level
 from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol.control import NON_HIT_REASON
-from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP
 from wedgeline.protocol.status import ClusterStatus, RunStatus, WedgeState
 from wedgeline.units import format_count
 
@@ -84,29 +84,15 @@ def _iter_run_faults(run: RunStatus) -> Iterator[Indicator]:
         )
 
 
-def _render_groups(run: RunStatus) -> Iterator[RenderableType]:
+def _render_groups(groups: GroupTable) -> Iterator[RenderableType]:
     table = Table(box=None, padding=(0, 1), pad_edge=False)
-    table.add_column(render_text(run.group_by or ""), overflow="fold")
-    for header in ("Frames", "Hits", "Hit rate", "Indexed", "Of hits", "Crystals"):
+    table.add_column(groups.columns[0], overflow="fold")
+    for header in groups.columns[1:]:
         table.add_column(header, justify="right", no_wrap=True)
-    is_indexed_by_stage = bool(run.stages) and not any(group.indexed_count for group in run.groups.values())
-    for name, group in run.groups.items():
-        indexing_rate = indicators.NO_VALUE if group.indexing_rate is None else f"{group.indexing_rate:.1%}"
-        indexing_cells = f"{group.indexed_count:,}", indexing_rate, f"{group.crystal_count:,}"
-        table.add_row(
-            render_text(name),
-            f"{group.frame_count:,}",
-            f"{group.hit_count:,}",
-            indicators.format_group_hit_rate(run, group),
-            *((indicators.NO_VALUE,) * len(indexing_cells) if is_indexed_by_stage else indexing_cells),
-        )
+    for row in groups.rows:
+        table.add_row(*map(render_text, row))
     yield table
-    if run.omitted_non_hit_count:
-        yield render_text(indicators.describe_omitted_non_hits(run))
-    if OVERFLOW_GROUP in run.groups:
-        yield render_text(
-            f"{run.group_by} has more than {MAX_GROUP_COUNT} values; {OVERFLOW_GROUP} sums the later ones"
-        )
+    yield render_text(groups.note)
 
 
 def _render_finding(prefix: str, finding: Indicator) -> Text:
@@ -130,8 +116,8 @@ def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: byte
             ),
             render_text(indicators.describe_run_details(run)),
         ]
-    if run and run.groups:
-        parts += ["", *_render_groups(run)]
+    if run and run.groups and (groups := create_group_table(run)):
+        parts += ["", *_render_groups(groups)]
     if wedge_map:
         parts += ["", *_render_wedge_map(wedge_map, width)]
     parts += ["", _render_indicators(indicators.list_node_indicators(cluster))]

@@ -1,6 +1,5 @@
 """One poll of the registry that every viewer shares. The last answer outlives an outage, marked as stale."""
 
-import contextlib
 import functools
 import logging
 import threading
@@ -206,11 +205,7 @@ class StatusMonitor:
         except (RunNotFoundError, InvalidRequestError) as error:
             return PolledRun(error=str(error))
         samples = self._samples.get((run_name, status.creation_time), ())
-        stages = []
-        for stage_name in status.stages:
-            with contextlib.suppress(RunNotFoundError):  # It was deleted after `status` was read.
-                stages.append(self._fetch_run_status(stage_name))
-        return PolledRun(status, views.create_run_view(status, stages, wedge_map, samples))
+        return PolledRun(status, views.create_run_view(status, wedge_map, samples))
 
     def _fetch_run_status(self, run_name: str) -> RunStatus:
         return self._client.get_run(run_name, self._timeout).get_status(0, self._timeout)

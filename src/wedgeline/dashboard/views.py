@@ -7,15 +7,14 @@ import numpy as np
 
 from wedgeline.health import indicators
 from wedgeline.health.findings import shorten_reason
+from wedgeline.health.group_table import GroupTable, create_group_table, has_crystals, select_indexing_run
 from wedgeline.health.history import RECENT_SECONDS
 from wedgeline.health.indicators import Indicator
 from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol import control
-from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP, GroupStatus
 from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
 
 FAULT_PAGE_SIZE = 20
-GROUP_COLUMNS = ["Group", "Frames", "Hits", "Hit rate", "Indexed", "Crystals", "Indexing rate"]
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -48,12 +47,6 @@ class RunRow(msgspec.Struct, frozen=True):
 class RunPage(msgspec.Struct, frozen=True):
     runs: list[RunRow]
     match_count: int
-
-
-class GroupTable(msgspec.Struct, frozen=True):
-    note: str
-    columns: list[str]
-    rows: list[list[str]]
 
 
 class PlotPoint(msgspec.Struct, frozen=True):
@@ -174,67 +167,8 @@ def create_fault_page(faults: control.FaultList, wedge_size: int) -> FaultPage:
     return FaultPage([fault for first_frame, fault in entries if first_frame < next_frame], next_frame)
 
 
-def _has_crystals(run: RunStatus) -> bool:
-    return run.counters.get("indexed", 0) > 0 or any(group.indexed_count for group in run.groups.values())
-
-
-def _format_share(count: int, total_count: int) -> str:
-    return f"{count / total_count:.1%}" if total_count else indicators.NO_VALUE
-
-
-def _format_group_row(label: str, own: GroupStatus, hit_rate: str, indexing: GroupStatus | None) -> list[str]:
-    row = [label, f"{own.frame_count:,}", f"{own.hit_count:,}", hit_rate]
-    if indexing is None:
-        return row + [indicators.NO_VALUE] * 3
-    rate = _format_share(indexing.indexed_count, indexing.hit_count)
-    return [*row, f"{indexing.indexed_count:,}", f"{indexing.crystal_count:,}", rate]
-
-
-def _count_stage_hits(parent: RunStatus, name: str, group: GroupStatus) -> int:
-    """Each frame of a stage is a hit, whatever its own program decides, unless the parent passed on a whole wedge."""
-    if not parent.unmarked_wedge_count:
-        return group.frame_count
-    return max(group.hit_count, min(group.frame_count, parent.groups.get(name, GroupStatus()).hit_count))
-
-
-def create_group_table(run: RunStatus, indexing_run: RunStatus | None) -> GroupTable | None:
-    """Join the frames and hits of `run` with the crystals of `indexing_run`, which is `run` or one of its stages."""
-    if run.group_by is None:
-        return None
-    notes = [f"By {run.group_by}, over the processed frames"]
-    indexing_groups = indexing_run.groups if indexing_run else {}
-    is_joinable = indexing_run is not None
-    if indexing_run is not None and indexing_run is not run:
-        notes.append(f"indexing by {indexing_run.name}, as a share of the hits that it has processed")
-        indexing_groups = {
-            name: msgspec.structs.replace(group, hit_count=_count_stage_hits(run, name, group))
-            for name, group in indexing_groups.items()
-        }
-        # After an overflow, the two runs can name different values. Only their totals are then comparable.
-        is_joinable = OVERFLOW_GROUP not in {*run.groups, *indexing_groups}
-    if OVERFLOW_GROUP in run.groups:
-        notes.append(f"there are more than {MAX_GROUP_COUNT} values, and {OVERFLOW_GROUP} sums the later ones")
-    if run.omitted_non_hit_count:
-        notes.append(indicators.describe_omitted_non_hits(run))
-    rows = [
-        _format_group_row(
-            name,
-            group,
-            indicators.format_group_hit_rate(run, group),
-            indexing_groups.get(name, GroupStatus()) if is_joinable else None,
-        )
-        for name, group in run.groups.items()
-    ]
-    indexing_total = sum(indexing_groups.values(), GroupStatus()) if indexing_run else None
-    total = sum(run.groups.values(), GroupStatus(run.omitted_non_hit_count))
-    total_row = _format_group_row(
-        "All frames", total, _format_share(total.hit_count, total.frame_count), indexing_total
-    )
-    return GroupTable("; ".join(notes), GROUP_COLUMNS, [total_row, *rows])
-
-
-def create_run_view(run: RunStatus, stages: list[RunStatus], wedge_map: bytes, samples: Iterable[Sample]) -> RunView:
-    indexing_run = next((status for status in (run, *stages) if _has_crystals(status)), None)
+def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample]) -> RunView:
+    indexing_run = select_indexing_run(run)
     states = np.frombuffer(wedge_map, np.int8)
     starts = np.flatnonzero(np.diff(states, prepend=np.int8(-1)))
     return RunView(
@@ -249,9 +183,9 @@ def create_run_view(run: RunStatus, stages: list[RunStatus], wedge_map: bytes, s
         fault_counts=indicators.describe_fault_counts(run),
         samples=list(samples),
         parent=run.parent,
-        stages=[stage.name for stage in stages],
-        groups=create_group_table(run, indexing_run),
-        merged_run=indexing_run.name if indexing_run else None,
+        stages=run.stages,
+        groups=create_group_table(run),
+        merged_run=indexing_run.name if indexing_run and has_crystals(indexing_run) else None,
     )
 
 

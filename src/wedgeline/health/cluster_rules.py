@@ -123,9 +123,13 @@ def check_runs(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:
     `cluster.findings` holds the findings of the cluster itself, which a run may repeat.
     """
     current_run, known_details = select_current_run(cluster.runs), {finding.detail for finding in cluster.findings}
+    listed_names = {run.name for run in cluster.runs}
     for run in sorted(cluster.runs, key=lambda run: (run is not current_run, -run.creation_time)):
+        is_current = current_run is not None and current_run.name in (run.name, run.parent)
         for finding in run.findings:
-            is_historical = run.is_drained and run is not current_run and not finding.is_problem
+            is_historical = run.is_drained and not is_current and not finding.is_problem
+            if finding.stage_name in listed_names:
+                continue
             if finding.health != Health.OK and not is_historical and finding.detail not in known_details:
                 yield replace(finding, detail=f"run {run.name}: {finding.detail}", run_name=run.name)
 

@@ -11,10 +11,16 @@ from wedgeline.protocol.status import RunStatus, Trend
 WORKER_HEADROOM = 1.1
 BACKLOG_CLEARING_SECONDS = 120.0
 READ_BOUND_SHARE = 0.5
+CLAIM_INTERVAL_SECONDS = 2.0  # Between two claims, a worker is not counted.
 
 
 def is_read_bound(run: RunStatus) -> bool:
     return run.read_share is not None and run.read_share >= READ_BOUND_SHARE
+
+
+def has_no_worker(run: RunStatus) -> bool:
+    is_between_claims = run.completed_wedge_count > 0 and run.seconds_since_result < CLAIM_INTERVAL_SECONDS
+    return not run.worker_count and not is_between_claims
 
 
 class Load(NamedTuple):
@@ -62,6 +68,12 @@ def estimate_demand(run: RunStatus, history: RunHistory, shared_load: SharedLoad
     if history.wedge_cost is not None:
         run.needed_worker_count = math.ceil(load)
     run.is_at_capacity = load * OVERLOAD_FACTOR > run.worker_count and history.has_recent_queue()
+    if has_no_worker(run) and run.backlog_wedge_count > run.unreachable_wedge_count and not run.is_paused:
+        # Without a measured cost, the first worker's results will show how many more are needed.
+        run.additional_worker_count = max(
+            math.ceil(load * WORKER_HEADROOM + min(clearing_load, run.backlog_wedge_count)), 1
+        )
+        return
     if run.backlog_trend != Trend.GROWING:
         return
     # A growing queue proves that the workers of that time were too few, whatever the estimate of the load is.

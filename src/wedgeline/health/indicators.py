@@ -9,8 +9,8 @@ from wedgeline.health import space
 from wedgeline.health.demand import is_read_bound
 from wedgeline.health.findings import SEVERITIES, shorten_reason
 from wedgeline.health.history import RECENT_SECONDS
+from wedgeline.health.result_rules import count_offered_hits
 from wedgeline.health.run_rules import UNCONFIRMED_TITLES, is_ingesting
-from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.limits import MAX_COUNTER_COUNT
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import (
@@ -25,7 +25,7 @@ from wedgeline.protocol.status import (
 )
 from wedgeline.units import format_count, format_duration, format_size
 
-NEUTRAL_TITLES = ("Waiting for frames", "Recovering", *UNCONFIRMED_TITLES)
+NEUTRAL_TITLES = ("Waiting for frames", "Waiting for parent", "Recovering", *UNCONFIRMED_TITLES)
 NO_VALUE = "-"
 
 
@@ -64,7 +64,8 @@ def select_headline(cluster: ClusterStatus, run: RunStatus | None) -> Indicator:
 
 def list_notices(cluster: ClusterStatus, run: RunStatus | None) -> list[Indicator]:
     """Return the warnings and critical findings that the headline omits: of the run, the cluster, then other runs."""
-    findings = [finding for finding in cluster.findings if run is None or finding.run_name != run.name]
+    own_names = (run.name, *run.stages) if run else ()
+    findings = [finding for finding in cluster.findings if finding.run_name not in own_names]
     cluster_titles = {finding.title for finding in findings if not finding.run_name}
     run_findings = [finding for finding in (run.findings if run else ()) if finding.title not in cluster_titles]
     findings = [*run_findings, *sorted(findings, key=lambda finding: bool(finding.run_name))]
@@ -142,15 +143,6 @@ def _count_rated_frames(run: RunStatus, name: str) -> int:
     return run.completed_frame_count + (run.omitted_non_hit_count if name == "hits" else 0)
 
 
-def format_group_hit_rate(run: RunStatus, group: GroupStatus) -> str:
-    is_known = group.frame_count and not run.omitted_non_hit_count
-    return f"{group.hit_count / group.frame_count:.1%}" if is_known else NO_VALUE
-
-
-def describe_omitted_non_hits(run: RunStatus) -> str:
-    return f"{format_count(run.omitted_non_hit_count, 'discarded non-hit')} in no group, so the groups have no hit rate"
-
-
 def format_mean_rate(run: RunStatus, name: str) -> str:
     if name not in run.counters or not run.completed_frame_count:
         return NO_VALUE
@@ -162,6 +154,8 @@ def _describe_counter(run: RunStatus, name: str) -> Indicator:
     if mean == NO_VALUE:
         return Indicator(label, NO_VALUE, f"no {name} counter so far")
     total = f"{run.counters[name]:,} in {format_count(_count_rated_frames(run, name), 'frame')}"
+    if name == "indexed" and not run.parent and (hit_count := count_offered_hits(run)):
+        total += f", which is {run.counters[name] / hit_count:.1%} of {format_count(hit_count, 'hit')}"
     if run.is_finished or (rate := compute_recent_rate(run, name)) is None:
         return Indicator(label, mean, f"mean, {total}")
     period = f"last {RECENT_SECONDS:g} s" if run.seconds_since_result < RECENT_SECONDS else "last results"
@@ -172,6 +166,9 @@ def _describe_progress(run: RunStatus) -> Indicator:
     detail = f"of {format_count(count_planned_wedges(run) - run.skipped_wedge_count, 'wedge')}"
     if run.eta_seconds and (run.is_finished or (run.expected_frame_count and is_ingesting(run))):
         detail += f", {format_duration(run.eta_seconds)} left"
+    for stage in run.stage_statuses:
+        planned_count = count_planned_wedges(stage) - stage.skipped_wedge_count
+        detail += f"; {stage.name}: {stage.completed_wedge_count:,} of {planned_count:,}"
     return Indicator("Done", f"{run.completed_wedge_count:,}", detail)
 
 

@@ -29,7 +29,8 @@ def compute_group_metrics(cluster: ClusterStatus) -> dict[str, LabeledSamples]:
         for name, group in run.groups.items():
             labels = (("run", run.name), ("group", name))
             metrics["group_frames"][labels] = group.frame_count
-            metrics["group_hits"][labels] = group.hit_count
+            if not group.unmarked_frame_count:
+                metrics["group_hits"][labels] = group.hit_count
             metrics["group_indexed_frames"][labels] = group.indexed_count
             metrics["group_crystals"][labels] = group.crystal_count
             if group.indexing_rate is not None:

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 
 from wedgeline.health.archive_rules import check_archived_objects
-from wedgeline.health.demand import is_read_bound
+from wedgeline.health.demand import has_no_worker, is_read_bound
 from wedgeline.health.findings import (
     StorageStatus,
     apply_rules,
@@ -13,6 +13,7 @@ from wedgeline.health.findings import (
     shorten_reason,
     sort_findings,
 )
+from wedgeline.health.result_rules import check_groups, check_indexing, check_integration
 from wedgeline.health.retention_rules import check_archive_access, check_hits
 from wedgeline.health.space import (
     describe_storage_remedy,
@@ -27,7 +28,6 @@ from wedgeline.units import format_count, format_duration
 NO_FRAMES_SECONDS = 10.0
 UNSERVED_WARNING_SECONDS = 5.0
 UNSERVED_CRITICAL_SECONDS = 30.0
-CLAIM_INTERVAL_SECONDS = 2.0  # Between two claims, a worker is not counted.
 FAILURE_BACKOFF_SECONDS = 10.0  # A slot claims nothing for up to 5 s after a failure.
 MIN_STALL_SECONDS = 10.0
 # While the duration of a wedge is unknown, a slow processor cannot be told from one that hangs.
@@ -39,7 +39,6 @@ STALL_FACTOR = 3
 SLOW_WEDGE_FACTOR = 10
 MANY_LEASES_COUNT = 4  # So many wedges are not all late by chance.
 PERSISTENT_FAILURE_COUNT = 3
-MIN_FAILED_CRYSTAL_COUNT = 5  # Fewer can all fail by chance.
 # Nothing is known to be wrong with a run that has work, but nothing shows that it keeps up either.
 UNCONFIRMED_TITLES = ("Starting", "Waiting for results", "At capacity", "Measuring", "Archive lagging")
 
@@ -208,17 +207,6 @@ def check_failures(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "Retrying", detail, needs_action=is_persistent)
 
 
-def check_integration(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
-    """The counters are those of `worker --format dials`, which judges one wedge at a time."""
-    failed_count, indexed_count = run.counters.get("failed", 0), run.counters.get("indexed", 0)
-    if run.counters.get("integrated") == 0 and failed_count >= max(MIN_FAILED_CRYSTAL_COUNT, indexed_count):
-        detail = (
-            f"{format_count(failed_count, 'frame')} failed in refinement or integration, and none was integrated; "
-            f"check the parameters and the workers' memory, then use `wedgeline run reprocess {run.name} NEW`"
-        )
-        yield Finding(Health.WARNING, "Nothing integrated", detail, needs_action=True)
-
-
 def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     error_count = run.failing_wedge_count - sum(not wedge.is_processor_error for wedge in run.failing_wedges)
     if run.is_paused or storage.is_registry_full or run.leased_wedge_count or not run.backlog_wedge_count:
@@ -236,7 +224,7 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
         if not run.worker_count:
             yield _create_blocker(Health.WARNING, "Recovering", "no worker has connected since the registry's outage")
     elif not run.worker_count:
-        if not run.completed_wedge_count or run.seconds_since_result >= CLAIM_INTERVAL_SECONDS:
+        if has_no_worker(run):
             detail = f"{backlog}; {remedy}, or check that those running can reach the registry"
             yield _create_blocker(health, "No workers", detail)
     elif run.idle_seconds >= UNSERVED_WARNING_SECONDS and not run.unreadable_wedge_count:
@@ -374,7 +362,11 @@ def check_backlog(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.is_paused and not run.is_drained:
         detail = f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')}"
         yield _create_blocker(Health.WARNING, "Paused", f"{detail}; use `wedgeline run resume {run.name}`")
-    elif run.backlog_trend == Trend.GROWING and (run.additional_worker_count or run.leased_wedge_count):
+    elif (
+        run.backlog_trend == Trend.GROWING
+        and run.worker_count
+        and (run.additional_worker_count or run.leased_wedge_count)
+    ):
         details = [f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')} and grows"]
         if run.additional_worker_count:
             details.append(f"add {format_count(run.additional_worker_count, 'worker')} to keep up and clear it")
@@ -414,6 +406,8 @@ RULES = (
     check_receivers,
     check_copies,
     check_archive,
+    check_indexing,
+    check_groups,
     check_hits,
 )
 

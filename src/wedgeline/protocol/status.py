@@ -32,6 +32,7 @@ class Finding(msgspec.Struct, frozen=True):
     needs_action: bool = False  # A warning that does not end without a person.
     prevents_completion: bool = False
     run_name: str | None = None  # Set in the cluster's findings, for one that a run contributed.
+    stage_name: str | None = None  # Set in a run's findings, for one that a stage contributed.
 
     @property
     def is_problem(self) -> bool:
@@ -128,7 +129,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     backlog_wedges_per_second: float  # The trend: positive when the backlog grows.
     mean_wedge_seconds: float | None
     needed_worker_count: int | None = None  # Slots for the present ingest rate of all runs with this processor.
-    additional_worker_count: int = 0  # While the backlog grows: slots to add, with a margin that clears it.
+    additional_worker_count: int = 0  # Slots to add, while the backlog grows or has no worker.
     busy_worker_count: int = 0  # Those of `worker_count` that hold a lease or back off, of any run.
     read_share: float | None = None  # Of the time of recent wedges, in which their processor waited for frames.
     backlog_trend: Trend = Trend.STEADY
@@ -183,14 +184,13 @@ class RunStatus(msgspec.Struct, kw_only=True):
     unverified_result_count: int = 0  # Results that are not known to account for every frame of their wedge.
     unmarked_wedge_count: int = 0  # Results that mark no frames or may be incomplete. They permit no discard.
     unreadable_wedge_count: int = 0  # Released wedges without a result, while no worker can read the archive.
-    unreachable_wedge_count: int = (
-        0  # Wedges that are not granted, because no copy of one of their frames is reachable.
-    )
+    unreachable_wedge_count: int = 0  # Wedges that are not granted, because one of their frames is unreachable.
     group_by: str | None = None
     groups: dict[str, GroupStatus] = {}  # By name, over the accepted results. See groups.py.
     parent: str | None = None  # The name of the run of which this is a stage, while that run exists.
     owner: str | None = None  # The name of the oldest run over the same frames, if that is another. It finishes both.
     stages: list[str] = []  # The run names of its stages that exist.
+    stage_statuses: list["RunStatus"] = []  # Their statuses. `findings`, `health` and `summary` cover them too.
     awaiting_parent_wedge_count: int = 0  # All frames are saved, but the parent has no result. Not in the backlog.
 
 

@@ -145,3 +145,14 @@ def test_backlog_of_failing_wedges_does_not_shrink(beamline):
     beamline.finish_run()
     beamline.add_workers(3)
     assert {status.backlog_trend for status in beamline.advance_time(15)} == {"steady"}
+
+
+def test_backlog_without_a_worker_asks_for_workers(beamline):
+    beamline.start_run(wedge_rate=3)
+    assert beamline.advance_time(3)[-1].additional_worker_count == 1  # The cost of a wedge is not known yet.
+    beamline.add_workers(1)
+    beamline.advance_time(10)
+    beamline.kill_workers(1)
+    assert beamline.advance_time(20)[-1].additional_worker_count == 5  # 3.3 for the arrivals, and the backlog.
+    beamline.finish_run()
+    assert beamline.advance_time(15)[-1].additional_worker_count == 1

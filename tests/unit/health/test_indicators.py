@@ -88,7 +88,7 @@ def test_long_failure_keeps_its_last_line():
 
 @pytest.mark.parametrize("wedge_map", [b"", b"\0", bytes([3, 3, 3, 2, 1, 1, 5, 0]), bytes([3, 5] * 1000)])
 def test_encoded_map_decodes_to_the_map(wedge_map):
-    view = views.create_run_view(create_run_status(), [], wedge_map, [])
+    view = views.create_run_view(create_run_status(), wedge_map, [])
     runs = zip(view.map_states, view.map_lengths, strict=True)
     assert b"".join(bytes([state]) * length for state, length in runs) == wedge_map
 

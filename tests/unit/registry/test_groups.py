@@ -5,8 +5,8 @@ import pytest
 from pyroaring import BitMap
 
 from tests.unit.registry.harness import PACK_DELAY
-from wedgeline.dashboard.views import create_group_table
 from wedgeline.errors import InvalidRequestError, StaleTokenError
+from wedgeline.health.group_table import create_group_table
 from wedgeline.health.indicators import NO_VALUE, format_mean_rate
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import MISSING_GROUP, OVERFLOW_GROUP, FrameGroup, GroupStatus
@@ -102,7 +102,7 @@ def test_discarded_non_hits_count_in_the_hit_rate_of_the_run_and_of_no_group(adm
     admin.wait_for_reply(msgspec.structs.replace(request, counters={"hits": 2}))
     status = admin.get_status(run)
     assert format_mean_rate(status, "hits") == "10.0%"
-    assert [row[:4] for row in create_group_table(status, None).rows] == [
+    assert [row[:4] for row in create_group_table(status).rows] == [
         ["All frames", "20", "2", "10.0%"],
         ["a", "2", "2", NO_VALUE],
     ]

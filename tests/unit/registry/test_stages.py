@@ -9,9 +9,8 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
 from tests.unit.registry.test_archiving import get_counts, list_held_frames
 from tests.unit.registry.test_retention import delete_run, release_frames
-from wedgeline.dashboard.views import create_group_table
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
-from wedgeline.health.indicators import NO_VALUE
+from wedgeline.health.group_table import create_group_table
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.groups import FrameGroup, GroupStatus
 from wedgeline.protocol.records import decode_bitmap
@@ -353,12 +352,13 @@ def test_parent_is_archived_only_with_the_results_of_its_stage(harness, admin, p
     complete_all_jobs(harness, archiver)
     status = admin.get_status(parent)
     assert status.is_complete and not status.is_archived
-    assert status.findings[-1].detail.endswith("not archived yet, counting run.index")
+    assert status.findings[0].stage_name == "run.index"
     if is_stage_deleted:
         delete_run(admin, stage)
     else:
         complete_stage(admin)
         assert not admin.get_status(parent).is_archived, "the result of the stage is only on the receivers"
+        assert admin.get_status(parent).summary.endswith("not archived yet, counting run.index")
         complete_all_jobs(harness, archiver)
         assert admin.get_status(stage).is_archived
     assert admin.get_status(parent).is_archived
@@ -395,12 +395,11 @@ def test_blanks_of_a_wedge_that_the_parent_passes_on_whole_are_not_hits(admin, p
     frames = BitMap(range(10)).serialize()
     admin.wait_for_reply(replace(format_hit_commit(admin, parent_hits, False), groups={"a": FrameGroup(frames)}))
     admin.wait_for_reply(replace(admin.format_commit(claim_stage_wedge(admin)), groups={"a": FrameGroup(frames, 2, 2)}))
-    assert admin.get_status(stage).groups == {"a": GroupStatus(10, hit_count, 2, 2)}
-    total_row = create_group_table(admin.get_status(parent), admin.get_status(stage)).rows[0]
-    assert total_row[-1] == ("100.0%" if parent_hits else NO_VALUE)
+    assert admin.get_status(stage).groups == {"a": GroupStatus(10, hit_count, 2, 2, 0 if parent_hits else 10)}
+    assert create_group_table(admin.get_status(parent)).rows[0][-1] == "20.0% of 10"
 
 
-def test_unmarked_wedge_does_not_change_the_indexing_rate_of_the_others(admin):
+def test_stage_has_one_indexing_rate_in_its_own_table_and_in_that_of_its_parent(admin):
     parent = admin.call(admin.format_staged_run(group_by="key"))
     admin.save_frames(parent, range(20))
     for first_frame, parent_hits, own_hits in ((0, [1, 2, 3, 4], [1, 2]), (10, None, [])):
@@ -411,5 +410,5 @@ def test_unmarked_wedge_does_not_change_the_indexing_rate_of_the_others(admin):
         admin.wait_for_reply(
             replace(admin.format_commit(grant), groups=groups, hit_frames=BitMap(own_hits).serialize())
         )
-    table = create_group_table(admin.get_status(parent), admin.get_status(admin.call(control.GetRun("run.index"))))
-    assert [row[-1] for row in table.rows] == ["50.0%", "50.0%"]
+    for run in (parent, admin.call(control.GetRun("run.index"))):
+        assert [row[-1] for row in create_group_table(admin.get_status(run)).rows] == ["14.3% of 14"] * 2

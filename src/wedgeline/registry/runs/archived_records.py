@@ -77,7 +77,7 @@ def find_unreachable_wedges(state: State, run: Run) -> BitMap:
     No attempt at them can succeed, and each would occupy a worker's slot until its read times out.
     """
     locations, copies = state.locations, state.copies.get_frame_copies(run.info.frame_set_id)
-    if not locations.lost:
+    if not (locations.lost and locations.receivers):  # Without a receiver, no inventory shows that a frame is absent.
         return BitMap()
     frames = locations.find_lost_frames(run.info.frame_set_id) - run.excluded
     if frames:

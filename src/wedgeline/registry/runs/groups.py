@@ -28,25 +28,29 @@ def count_groups(run: Run, request: control.CommitResult) -> StoredGroups | None
         if name not in groups.RESERVED_GROUPS and len(named_values) < groups.MAX_GROUP_COUNT:
             named_values.add(name)
         group = request.groups[name]
-        status = groups.GroupStatus(len(frames), len(frames & hit_frames), group.indexed_count, group.crystal_count)
+        hit_count, unmarked_count = (0, len(frames)) if hit_frames is None else (len(frames & hit_frames), 0)
+        status = groups.GroupStatus(len(frames), hit_count, group.indexed_count, group.crystal_count, unmarked_count)
         is_named = name in named_values or name == groups.MISSING_GROUP
         groups.add_group_counts(counts, {name if is_named else groups.OVERFLOW_GROUP: status})
     return StoredGroups({name: bitmaps.serialize_bitmap(frames) for name, frames in frames_by_name.items()}, counts)
 
 
-def _get_hit_frames(run: Run, request: control.CommitResult) -> BitMap:
-    """A stage's result without `hit_frames` keeps the hits that the parent has marked. May raise `PartMissError`."""
+def _get_hit_frames(run: Run, request: control.CommitResult) -> BitMap | None:
+    """Return None if the hits are unknown. May raise `PartMissError`.
+
+    A stage's result without `hit_frames` keeps the hits that the parent has marked.
+    """
     if request.hit_frames is not None:
         return decode_bitmap(request.hit_frames)
     if run.info.parent_run_id is None:
-        return BitMap()
+        return None
     if run.get_wedge_numbers(request.wedge_index).intersect(run.exclusions[control.NON_HIT_REASON]):
         return run.get_wedge_frames(request.wedge_index)
     with contextlib.suppress(UnavailableError):  # The record of the parent's result is lost.
         wedge = run.parent.get_wedge(request.wedge_index) if run.parent else None
         if wedge and wedge.result and wedge.result.hit_frames is not None:
             return decode_bitmap(wedge.result.hit_frames)
-    return BitMap()
+    return None
 
 
 def _decode_groups(run: Run, request: control.CommitResult) -> dict[str, BitMap]:

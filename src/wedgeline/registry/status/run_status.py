@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from wedgeline.health.findings import StorageStatus
 from wedgeline.health.run_rules import assess_run, has_unreadable_data
+from wedgeline.health.stage_rules import add_stages
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, Finding, RunStatus
@@ -70,9 +71,16 @@ class RunReporter:
         """The figures that depend on other runs are computed once for all of `runs`."""
         defects = list(self._observer.defects)
         storage = self._observer.describe_storage(defects)
-        processors = dict.fromkeys(run.info.processor for run in runs)
+        all_runs = dict.fromkeys(member for run in runs for member in (run, *run.stages))
+        processors = dict.fromkeys(run.info.processor for run in all_runs)
         pools = {processor: self._observer.measure_pool(processor) for processor in processors}
-        return [self.describe_run(run, gap_limit, pools[run.info.processor], storage, defects) for run in runs]
+        statuses = {
+            run: self.describe_run(run, gap_limit, pools[run.info.processor], storage, defects) for run in all_runs
+        }
+        for run in runs:
+            if run.stages:
+                add_stages(statuses[run], [statuses[stage] for stage in run.stages])
+        return [statuses[run] for run in runs]
 
     def describe_run(
         self, run: Run, gap_limit: int, pool: WorkerPool, storage: StorageStatus, defects: list[Finding]

@@ -1,0 +1,85 @@
+"""The status of a run covers its stages, and is not ok while nothing is indexed. Wedges have 10 frames."""
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from tests.unit.registry.test_stages import claim_stage_wedge, format_hit_commit
+from wedgeline.health import indicators
+from wedgeline.health.group_table import create_group_table
+from wedgeline.protocol import control
+from wedgeline.protocol.groups import MISSING_GROUP, FrameGroup
+
+HITS = [1, 2, 3, 4]
+
+
+def create_groups(frames, name="a", indexed_count=0):
+    return {name: FrameGroup(BitMap(frames).serialize(), indexed_count, indexed_count)}
+
+
+def create_finished_run(admin, request):
+    run = admin.call(replace(request, group_by="key"))
+    admin.save_frames(run, range(10))
+    admin.finish_run(run, 10)
+    return run
+
+
+@pytest.fixture
+def parent(admin):
+    """A complete run, whose stage has one wedge of `HITS` to process."""
+    parent = create_finished_run(admin, admin.format_staged_run())
+    admin.wait_for_reply(replace(format_hit_commit(admin, HITS), groups=create_groups(range(10))))
+    return parent
+
+
+def commit_stage_wedge(admin, grant, indexed_count):
+    commit = admin.format_commit(grant, counters={"hits": 3, "indexed": indexed_count})
+    admin.wait_for_reply(replace(commit, groups=create_groups(HITS, indexed_count=indexed_count)))
+
+
+def test_run_is_not_shown_as_complete_before_its_stage(harness, admin, parent):
+    harness.advance_time(6)
+    status, cluster = admin.get_status(parent), admin.get_cluster_status()
+    assert (status.is_complete, status.health) == (True, "warning")
+    assert status.summary.startswith("No workers: stage run.index: ")
+    assert [finding.run_name for finding in cluster.findings] == ["run.index"]
+    assert indicators.list_notices(cluster, status) == []
+    assert indicators.list_run_indicators(status)["progress"].detail.endswith("run.index: 0 of 1")
+    grant = claim_stage_wedge(admin)
+    assert admin.get_status(parent).summary.startswith("Starting: stage run.index: ")
+    commit_stage_wedge(admin, grant, 1)
+    assert admin.get_status(parent).summary.startswith("Complete: ")
+
+
+def test_stage_that_indexes_nothing_is_a_warning_of_the_run_and_the_cluster(harness, admin, parent):
+    commit_stage_wedge(admin, claim_stage_wedge(admin), 0)
+    harness.advance_time(6)
+    status = admin.get_status(parent)
+    assert status.summary.startswith("Nothing indexed: stage run.index: none of 4 hits")
+    assert "`wedgeline run reprocess run NEW`" in status.summary
+    assert admin.get_cluster_status().summary.startswith("Nothing indexed: run run.index: ")
+    assert create_group_table(status).rows[1] == ["a", "10", "4", "40.0%", "0", "0", "0.0% of 4"]
+
+
+def test_counters_without_frame_numbers_give_the_groups_no_figures(admin):
+    run = create_finished_run(admin, admin.format_staged_run(stage_names=()))
+    commit = admin.format_commit(admin.claim_wedge(), counters={"hits": 4, "indexed": 2})
+    admin.wait_for_reply(replace(commit, groups=create_groups(range(10))))
+    status = admin.get_status(run)
+    assert create_group_table(status).rows == [[name, "10", *[indicators.NO_VALUE] * 5] for name in ("All frames", "a")]
+    assert status.groups["a"].hit_rate is None
+    assert indicators.list_run_indicators(status)["counter-indexed"].detail.endswith("50.0% of 4 hits")
+
+
+@pytest.mark.parametrize(("group_name", "title"), [(MISSING_GROUP, "No groups"), ("a", "Complete")])
+def test_key_that_no_image_has_is_a_warning(harness, admin, group_name, title):
+    run = create_finished_run(admin, admin.format_staged_run(stage_names=()))
+    admin.wait_for_reply(replace(format_hit_commit(admin, HITS), groups=create_groups(range(10), group_name)))
+    harness.advance_time(6)
+    assert admin.get_status(run).findings[0].title == title
+
+
+def test_deleted_stage_leaves_no_finding(harness, admin, parent):
+    admin.wait_for_reply(control.DeleteRun(admin.call(control.GetRun("run.index")).run_id, force=True))
+    harness.advance_time(6)
+    assert admin.get_status(parent).summary.startswith("Complete: ")
