@@ -3,7 +3,6 @@
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -101,7 +100,7 @@ def test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_f
             run.wait_until_complete(60)
 
 
-def test_run_of_a_killed_sender_is_complete_without_a_confirmation(cluster):
+def test_run_of_a_killed_sender_is_complete_only_after_a_confirmation(cluster):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", None)
         command = [sys.executable, "-c", SENDER_SOURCE, cluster.config_path]
@@ -111,11 +110,14 @@ def test_run_of_a_killed_sender_is_complete_without_a_confirmation(cluster):
             finally:
                 sender.kill()
         run.finish(timeout=120)
+        with pytest.raises(wedgeline.IncompleteRunError, match="--frame-count 100"):
+            run.wait_until_complete(60)
+        run.finish(100)
         assert run.wait_until_complete(60).frame_count == 100
 
 
-def test_finish_waits_for_the_buffer_of_a_paused_sender(cluster):
-    with wedgeline.connect(cluster.config_path) as client, ThreadPoolExecutor() as executor:
+def test_finish_refuses_no_frame_in_the_buffer_of_a_paused_sender(cluster):
+    with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", "processor")
         command = [sys.executable, "-c", SENDER_SOURCE, cluster.config_path]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sender:
@@ -123,11 +125,9 @@ def test_finish_waits_for_the_buffer_of_a_paused_sender(cluster):
                 assert sender.stdout.readline() == "saved\n"
                 print(file=sender.stdin, flush=True)
                 wait_until(lambda: run.get_status().silent_sender_count, 60)
-                finish = executor.submit(run.finish, timeout=120)
-                with pytest.raises(wedgeline.UnavailableError, match="is not finished after"):
-                    run.finish(timeout=2)
+                run.finish()
+                assert run.get_status().is_frame_count_uncertain
                 sender.send_signal(signal.SIGCONT)
-                finish.result()
                 assert sender.wait(60) == 0
             finally:
                 sender.kill()

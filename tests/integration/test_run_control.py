@@ -147,7 +147,6 @@ def test_wedge_with_a_reported_gap_is_processed_while_the_sender_is_open(client,
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, reason="a sender that opens after the finish may have a successor")
 def test_close_of_the_first_sender_excludes_its_unsent_frames_if_it_opened_after_the_finish(client, name):
     run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
     run.finish(4)
@@ -156,15 +155,19 @@ def test_close_of_the_first_sender_excludes_its_unsent_frames_if_it_opened_after
     assert client.claim_wedge(name, timeout=60).excluded_frames == [2]
 
 
-@pytest.mark.parametrize("first_frame_count", [0, 2])
-def test_sender_that_opens_after_the_finish_excludes_no_frame_of_its_successor(client, name, first_frame_count):
+def has_declared_count(run):
+    status = run.get_status()
+    return status.is_finished and not status.is_frame_count_uncertain
+
+
+def test_optional_frames_of_a_sender_that_opened_after_the_finish_are_processed_from_its_successor(client, name):
     run = client.create_run(name, name, wedge_size=4, on_gap="exclude")
     run.finish(4)
-    send_frames(run, range(first_frame_count))
-    send_frames(run, [2])
-    assert run.get_status().excluded_frame_count == 0
-    run.finish()
-    assert client.claim_wedge(name, timeout=60).excluded_frames == [0, 1, 3][first_frame_count:]
+    send_frames(run, range(2))
+    with run.open_sender() as sender:
+        assert client.claim_wedge(name, timeout=0) is None
+        sender.send_frame(2, b"frame")
+    assert client.claim_wedge(name, timeout=60).excluded_frames == [3]
 
 
 @pytest.mark.parametrize("has_reopened_session", [False, True])
@@ -208,7 +211,7 @@ def test_partition_sender_that_closes_after_the_finish_excludes_its_unsent_frame
 
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("has_retry", [True, False])
-def test_stored_finish_derives_no_frame_count_from_a_failed_partition(client, name, has_retry):
+def test_stored_finish_declares_no_frame_count_from_a_failed_partition(client, name, has_retry):
     run = client.create_run(name, None, wedge_size=4)
     send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
     with pytest.raises(FileNotFoundError), run.open_sender(partition=wedgeline.Partition(1, 2, 4)) as sender:
@@ -216,21 +219,21 @@ def test_stored_finish_derives_no_frame_count_from_a_failed_partition(client, na
         run.finish()
         raise FileNotFoundError
     run.finish()
-    assert not run.get_status().is_finished
+    assert not has_declared_count(run)
     if has_retry:
         send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
     else:
         run.finish(stopped_early=True)
-    wait_until(lambda: run.get_status().is_finished)
+    wait_until(lambda: has_declared_count(run))
     assert run.get_status().frame_count == (8 if has_retry else 5)
 
 
 @pytest.mark.timeout(300)
-def test_finish_after_layout_changes_awaits_only_unsent_frames(client, name):
+def test_finish_after_layout_changes_refuses_no_frame(client, name):
     run = client.create_run(name, None)
     for count, numbers, indexes in [(2, range(8), (0, 1)), (4, range(8, 16), (0, 2, 1, 3))]:
         for index in indexes:
-            assert not run.get_status().is_finished
+            assert not has_declared_count(run)
             send_frames(run, numbers[index::count], partition=wedgeline.Partition(index, count))
             if count == 4:
                 run.finish()
@@ -263,21 +266,21 @@ def test_later_finish_excludes_no_frame_of_a_failed_partition(client, name, is_f
 
 
 @pytest.mark.timeout(300)
-def test_later_finish_derives_no_frame_count_from_a_failed_partition(client, name):
+def test_later_finish_declares_no_frame_count_from_a_failed_partition(client, name):
     run = client.create_run(name, None, wedge_size=4)
     fail_partition(run, wedgeline.Partition(1, 2, 4), 4)
     send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
     run.finish()
-    assert not run.get_status().is_finished
+    assert not has_declared_count(run)
     send_frames(run, range(5, 8), partition=wedgeline.Partition(1, 2, 4))
-    wait_until(lambda: run.get_status().is_finished)
+    wait_until(lambda: has_declared_count(run))
     assert run.get_status().frame_count == 8
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize(("expected_frame_count", "is_finished"), [(2, False), (3, True), (4, False)])
-def test_finish_awaits_no_retry_if_exactly_the_expected_frames_are_saved(
-    client, name, expected_frame_count, is_finished
+@pytest.mark.parametrize(("expected_frame_count", "is_declared"), [(2, False), (3, True), (4, True)])
+def test_count_of_a_failed_partition_is_declared_unless_it_exceeds_the_expected_one(
+    client, name, expected_frame_count, is_declared
 ):
     run = client.create_run(name, None, wedge_size=4, expected_frame_count=expected_frame_count)
     send_frames(run, [0, 2], partition=wedgeline.Partition(0, 2))
@@ -285,11 +288,11 @@ def test_finish_awaits_no_retry_if_exactly_the_expected_frames_are_saved(
         sender.send_frame(1, b"frame")
         raise SystemExit(0)
     run.finish()
-    assert run.get_status().is_finished == is_finished
+    assert has_declared_count(run) == is_declared
 
 
 @pytest.mark.timeout(300)
-def test_finish_awaits_the_retry_of_an_interrupted_open_sender(client, name, monkeypatch):
+def test_finish_declares_no_count_after_an_interrupted_open_sender(client, name, monkeypatch):
     wait_for_streams = SenderDriver._wait_for_streams
 
     def raise_interrupt(driver, is_added):
@@ -303,29 +306,28 @@ def test_finish_awaits_the_retry_of_an_interrupted_open_sender(client, name, mon
         run.open_sender(partition=wedgeline.Partition(1, 2, 4))
     wait_until(lambda: not run.get_status().sender_count)
     run.finish()
-    assert not run.get_status().is_finished
+    assert not has_declared_count(run)
 
 
 @pytest.mark.timeout(300)
-def test_finish_awaits_a_failed_partition_after_a_failed_retry_of_the_whole_run(client, name):
+def test_finish_declares_no_count_after_a_failed_retry_of_the_whole_run(client, name):
     run = client.create_run(name, None, wedge_size=4)
     send_frames(run, range(4), partition=wedgeline.Partition(0, 2, 4))
     run.finish()
     fail_partition(run, wedgeline.Partition(1, 2, 4), 4)
     fail_partition(run, wedgeline.Partition(), 5)
     run.finish()
-    assert not run.get_status().is_finished
+    assert not has_declared_count(run)
     fail_partition(run, wedgeline.Partition(), 6)
     run.finish()
-    status = run.get_status()
-    assert not status.is_finished and status.has_partitions
+    assert not has_declared_count(run)
     send_frames(run, [7])
-    wait_until(lambda: run.get_status().is_finished)
+    wait_until(lambda: has_declared_count(run))
     assert run.get_status().frame_count == 8
 
 
 @pytest.mark.timeout(300)
-def test_finish_awaits_a_failed_partition_after_a_crashed_retry_of_the_whole_run(client, shared_cluster, name):
+def test_finish_declares_no_count_after_a_crashed_retry_of_the_whole_run(client, shared_cluster, name):
     run = client.create_run(name, None, wedge_size=4)
     fail_partition(run, wedgeline.Partition(0, 2), 0)
     run.finish()
@@ -334,7 +336,7 @@ def test_finish_awaits_a_failed_partition_after_a_crashed_retry_of_the_whole_run
     subprocess.run([sys.executable, "-c", script + "os._exit(0)", shared_cluster.config_path, name], check=True)
     wait_until(lambda: (status := run.get_status()).lost_sender_count or status.is_finished, timeout=120)
     run.finish()
-    assert not run.get_status().is_finished
+    assert not has_declared_count(run)
     with run.open_sender() as sender:
         sender.send_frame(2, b"frame")
         run.finish()  # A live sender of the whole run is not awaited.
@@ -390,7 +392,6 @@ def test_finish_that_timed_out_takes_no_effect_later(client, name):
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-report-gaps-after-close.md")
 def test_report_gaps_of_a_closed_sender_is_refused(client, name):
     with client.create_run(name, None).open_sender() as sender:
         sender.send_frame(1, b"frame")

@@ -27,7 +27,11 @@ MUTATIONS = {
     "pass-all-frames-to-stage": Mutation(
         "stages",
         "promise 3: .*other frames than the hits of the parent's result",
-        [Replacement("registry/runs/stages.py", "if frames := non_hits - stage.excluded:", "if frames := BitMap():")],
+        [
+            Replacement(
+                "registry/runs/stages.py", "(state.batches, non_hits, BitMap(),", "(state.batches, BitMap(), BitMap(),"
+            )
+        ],
     ),
     "acknowledge-one-copy": Mutation(
         "lost-disk",

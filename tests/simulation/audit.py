@@ -56,10 +56,7 @@ class Auditor(Reader):
                         self._check_blocking_frames(run, status)
                         self.record_event("user: finish forced", status.summary)
                         frame_count = status.frame_count or self.world.planned_frame_counts.get(run.frame_set_id)
-                        if run.on_gap == "exclude":  # As for any finish.
-                            self.history.record_excludable_gaps(run, range(frame_count or self.world.frame_count_limit))
-                        request = control.FinishRun(run.run_id, frame_count, force=True)
-                        yield from self.registry.call_until_answered(request)
+                        yield from self.request_finish(run, frame_count, force=True)
             yield 5.0
 
     def _check_blocking_frames(self, run, status):
@@ -114,6 +111,7 @@ class Auditor(Reader):
             for start in range(0, status.frame_count, run.wedge_size)
         ]
         excluded = collect_numbers(status.excluded_frames)
+        self.history.finishing.check_late_frames(run, status, saved)
         expected = [
             index for index, numbers in enumerate(wedges) if set() < set(numbers) - excluded <= saved and run.processor
         ]

@@ -1,8 +1,12 @@
-"""The rules for the end of a run.
+"""The rules for the end of a run, as its user sees them.
 
-1. A frame count covers every frame that a sender has accepted and reported before it was fixed.
+1. A derived frame count covers every frame that a sender had accepted and reported before.
 2. While a connected sender holds a frame, that frame is no final gap, and its run is not drained.
-3. A complete run has no lost frame or result. A takeover does not make a known loss unknown.
+3. A complete run has a declared count, and no lost frame or result. A takeover does not make a known loss unknown.
+4. A count is declared only if it was given or expected, or if no sender has stopped without a word or a successor.
+5. Only a declared count refuses a frame. It never changes, except that a request can withdraw expected frames.
+6. A grant takes every frame that was saved before its claim, unless a request, a result or a discard excludes it.
+7. In the end, each saved frame is in a result, is excluded for one of those reasons, or is listed as late.
 """
 
 import re
@@ -11,6 +15,7 @@ from collections import defaultdict
 from wedgeline.protocol.gaps import get_gap_frames
 
 FINISH_SEEDS = range(500_000_000, 600_000_000)  # These have the races of finishing_races.py.
+OPERATOR_SEEDS = range(700_000_000, 800_000_000)  # These have a disorderly operator, as do those 10**9 higher.
 # After one of these, the registry may rightly take a sender for dead.
 CONNECTION_FAULT = re.compile("fault: .*(coordinator|partition|cut|connection|store|power|transaction)")
 
@@ -20,6 +25,8 @@ class FinishLedger:
         self._scheduler, self._history = scheduler, history
         self._accepted_extents = defaultdict(int)  # By frame set id.
         self._sender_extents = {}  # Of the latest confirmed report, by sender.
+        self._requests = defaultdict(list)  # Each `FinishRun` that may have taken effect, by frame set id.
+        self._silent_senders = {}  # By frame set id: the senders that had died without a close before any request.
         self._lost_results = defaultdict(set)  # Contents without a copy that status has listed, by run id.
 
     def record_report(self, sender, frame_extent, frame_count):
@@ -29,9 +36,41 @@ class FinishLedger:
             frame_set_id = sender.run.frame_set_id
             self._accepted_extents[frame_set_id] = max(self._accepted_extents[frame_set_id], frame_extent)
 
-    def check_frame_count(self, run, frame_count):
-        extent = self._accepted_extents[run.frame_set_id]
-        assert frame_count >= extent, f"finish: the frame count {frame_count} omits the accepted frame {extent - 1}"
+    def record_request(self, run, request, senders):
+        self._requests[run.frame_set_id].append(request)
+        if request.may_lack_last_frames:  # A session can withdraw this count within the transaction that stores it.
+            self._history.frame_sets[run.frame_set_id].stored_counts.add(request.frame_count or 0)
+        if run.frame_set_id not in self._silent_senders:
+            self._silent_senders[run.frame_set_id] = [
+                sender
+                for sender in senders
+                if sender.run.frame_set_id == run.frame_set_id and sender.has_opened
+                if not sender.is_alive and not sender.is_closing
+            ]
+
+    def is_requested(self, run):
+        return bool(self._requests[run.frame_set_id])
+
+    def may_be_withdrawn(self, run, frame_count):
+        """Return whether a request may have withdrawn expected frames from a count of `frame_count`."""
+        return frame_count == self._history.frame_sets[run.frame_set_id].expected_count and any(
+            request.stopped_early or request.frame_count is not None for request in self._requests[run.frame_set_id]
+        )
+
+    def _is_given(self, run, frame_count):
+        requests = (request for request in self._requests[run.frame_set_id] if not request.may_lack_last_frames)
+        return any(request.frame_count is not None and request.frame_count <= frame_count for request in requests)
+
+    def check_declared_count(self, run, frame_count):
+        """Call when status shows `frame_count` as final, and when it refuses a frame."""
+        assert self.is_requested(run), f"finish: {run.name} has the count {frame_count} without a request"
+        if self._is_given(run, frame_count) or frame_count == self._history.frame_sets[run.frame_set_id].expected_count:
+            return
+        has_doubt = all(request.may_lack_last_frames for request in self._requests[run.frame_set_id])
+        assert not has_doubt, f"finish: the count {frame_count} is declared, although each request has doubted it"
+        for sender in self._silent_senders[run.frame_set_id]:
+            is_replaced = self._has_other_writer(sender)
+            assert is_replaced, f"finish: the count {frame_count} is declared, although {sender.name} never closed"
 
     def get_known_state(self, run):
         buffered = {
@@ -39,10 +78,16 @@ class FinishLedger:
             for sender, extent in self._sender_extents.items()
             if sender.is_alive and sender.run.frame_set_id == run.frame_set_id
         }
-        return buffered, frozenset(self._lost_results[run.run_id])
+        return buffered, frozenset(self._lost_results[run.run_id]), self._accepted_extents[run.frame_set_id]
 
     def check_status(self, run, known, status):
         self._check_buffered_frames(run, known, status)
+        if status.is_finished and not self._is_given(run, status.frame_count):
+            is_covered = status.frame_count >= known.accepted_extent
+            assert is_covered, f"finish: the frame count {status.frame_count} omits frame {known.accepted_extent - 1}"
+        if status.is_frame_count_provisional:
+            assert status.is_frame_count_uncertain, f"finish: the provisional count of {run.name} is shown as certain"
+            self._scheduler.coverage["check: provisional count"] += 1
         lost_contents = self._history.copies.list_lost_contents(run.run_id)
         lost_results = {
             content
@@ -52,6 +97,7 @@ class FinishLedger:
         }
         self._lost_results[run.run_id] |= lost_results
         if status.is_complete:
+            assert not status.is_frame_count_uncertain, f"complete: the count of {run.name} is uncertain"
             lost_frames = list(get_gap_frames(status.lost_frames) - get_gap_frames(status.excluded_frames))
             assert not lost_frames, f"complete: {run.name} has the lost frames {lost_frames}"
             is_archived = status.is_archived or self._history.released_objects
@@ -67,9 +113,30 @@ class FinishLedger:
 
     def _may_seem_dead(self, sender):
         """A sender whose partition another has taken is not awaited either."""
-        coverage = self._scheduler.coverage
+        return any(map(CONNECTION_FAULT.match, self._scheduler.coverage)) or self._has_other_writer(sender)
+
+    @staticmethod
+    def _has_other_writer(sender):
         others = (other for other in sender.world.senders if other is not sender)
-        return any(map(CONNECTION_FAULT.match, coverage)) or any(
+        return any(
             other.run.frame_set_id == sender.run.frame_set_id and other.partition.overlaps(sender.partition)
             for other in others
         )
+
+    def _find_rejected_frames(self, run):
+        """Return the frames that `run` may go without although they are saved in time."""
+        history, parent = self._history, self._history.stages.get_parent(run)
+        frames = history.runs[run.run_id].named_frames | history.frame_sets[run.frame_set_id].discarded
+        return frames | parent.named_frames | parent.non_hits if parent else frames
+
+    def check_grant(self, run, omitted_frames, saved_frames):
+        """`saved_frames` were known to be saved before the claim. A stage gets the frames of its parent's result."""
+        if run.parent_run_id is None:
+            frames = sorted(set(omitted_frames) & saved_frames - self._find_rejected_frames(run))
+            assert not frames, f"grant: {run.name} goes without the saved frames {frames}"
+
+    def check_late_frames(self, run, status, saved_frames):
+        frames = saved_frames & set(get_gap_frames(status.excluded_frames)) - self._find_rejected_frames(run)
+        unlisted = sorted(frames - set(get_gap_frames(status.late_frames)))
+        assert not unlisted, f"late: the saved frames {unlisted} of {run.name} are neither processed nor listed"
+        self._scheduler.coverage["check: late frame"] += bool(frames)

@@ -4,13 +4,13 @@ from pyroaring import BitMap
 
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
-from wedgeline.registry.runs import finishing
+from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.status import run_status
 from wedgeline.registry.status.observer import Observer
 
 
 def ignore_buffered_frames(monkeypatch):
-    monkeypatch.setattr(finishing, "get_sender_extent", lambda _: 0)
+    monkeypatch.setattr(FrameSet, "compute_accepted_extent", FrameSet._compute_reported_extent)
 
 
 def end_read_errors_by_timeout(monkeypatch):

@@ -37,7 +37,9 @@ class FrameSetHistory:
     repeat_session_ids: dict = field(default_factory=dict)  # By number: the session that stored it after a release.
     has_archive_loss: bool = False
     excludes_gaps: bool = False  # Its runs have on_gap="exclude", which a placeholder for them does not show.
-    frame_count: int | None = None
+    frame_count: int | None = None  # The declared count.
+    expected_count: int | None = None
+    stored_counts: set = field(default_factory=set)  # Each count that was ever in effect, declared or provisional.
 
 
 @dataclass
@@ -48,7 +50,9 @@ class RunHistory:
     commit_order: list = field(default_factory=list)
     latest_tokens: dict = field(default_factory=dict)  # By wedge index.
     excludable: set = field(default_factory=set)  # Frames whose exclusion may have been requested.
-    excluded: set = field(default_factory=set)  # The registry has said so.
+    named_frames: set = field(default_factory=set)  # Those of `excludable` that a request has named by number.
+    excluded: set = field(default_factory=set)  # For good, as the registry has said. An optional frame is not.
+    skipped: set = field(default_factory=set)  # Wedges that the watermark has passed without any frame.
     selected_frames: dict = field(default_factory=dict)  # By wedge index: what its durable result passes to a stage.
     non_hits: set = field(default_factory=set)  # The other frames of those results.
 
@@ -68,9 +72,10 @@ class KnownState(NamedTuple):
     saved: frozenset
     failed: frozenset
     excluded: frozenset
-    is_finished: bool
+    frame_count: int | None
     buffered: dict  # The frames that senders have announced and still hold, by sender.
     lost_results: frozenset
+    accepted_extent: int
 
 
 def collect_numbers(gaps):
@@ -102,6 +107,7 @@ class History:
         if run.run_id not in self.runs:
             assert run.run_id not in self.deleted_ids, f"promise 1: {run.name} is created after its reservation expired"
             self.runs[run.run_id] = RunHistory(run)
+            self.frame_sets[run.frame_set_id].expected_count = run.expected_frame_count
             self.reserved_ids.discard(run.run_id)
             for pointer in run.attachments.values():
                 self.copies.check_acknowledgment(pointer.series, pointer.row)
@@ -137,7 +143,8 @@ class History:
         frame_set = self.frame_sets[run.frame_set_id]
         pinned_row = frame_set.rows.setdefault(row[0], row)
         assert pinned_row == row, f"promise 1: frame {pinned_row} was replaced by {row}"
-        is_counted = frame_set.frame_count is None or row[0] < frame_set.frame_count
+        frame_count = self._get_final_count(run)
+        is_counted = frame_count is None or row[0] < frame_count
         assert is_counted, f"promise 1: frame {row[0]} is past the frame count {frame_set.frame_count}"
 
     def record_acknowledgment(self, run, row, session_id=None):
@@ -217,19 +224,34 @@ class History:
             return self.stages.get_excludable_frames(history)
         return history.excludable | self.frame_sets[history.info.frame_set_id].excludable_gaps
 
+    def _find_last_wedge_frames(self, run):
+        """Return the frames after each count that was in effect, up to the end of the wedge of any run."""
+        sizes = {other.info.wedge_size for other in self.runs.values() if other.info.frame_set_id == run.frame_set_id}
+        counts = self.frame_sets[run.frame_set_id].stored_counts
+        return {number for count in counts for size in sizes for number in range(count, -(-count // size) * size)}
+
+    def check_omission(self, run, numbers):
+        allowed = self.get_excludable_frames(run.run_id) | self.frame_sets[run.frame_set_id].discarded
+        unrequested = sorted(set(numbers) - allowed - self._find_last_wedge_frames(run))
+        assert not unrequested, f"promise 4: the frames {unrequested} are excluded without a request"
+
     def record_exclusion(self, run, numbers):
         history = self.runs[run.run_id]
         history.excluded.update(numbers)
-        allowed = self.get_excludable_frames(run.run_id) | self.frame_sets[run.frame_set_id].discarded
-        unrequested = sorted(history.excluded - allowed)
-        assert not unrequested, f"promise 4: the frames {unrequested} are excluded without a request"
+        self.check_omission(run, history.excluded)
         for wedge_index in history.results:
             self._check_winner(run.run_id, wedge_index)
 
     # Leases
 
-    def record_grant(self, run, grant, token_floor):
-        """`token_floor` is the highest token that any worker had when the claim was sent."""
+    def copy_saved_frames(self):
+        return {frame_set_id: set(frame_set.saved) for frame_set_id, frame_set in self.frame_sets.items()}
+
+    def record_grant(self, run, grant, token_floor, saved_frames):
+        """`token_floor` is the highest token that any worker had when the claim was sent.
+
+        `saved_frames` is the result of `copy_saved_frames` at that time.
+        """
         self.record_run(run)
         token, wedge = grant.token, (run.run_id, grant.wedge_index)
         assert token > token_floor, f"promise 2: token {token} is granted after token {token_floor}"
@@ -239,14 +261,16 @@ class History:
         self.record_saved_rows(run, rows)
         first_frame = grant.wedge_index * run.wedge_size
         excluded = list(decode_bitmap(grant.excluded_frames)) if grant.excluded_frames else []
-        self.record_exclusion(run, excluded)
+        self.check_omission(run, excluded)
         self._granted_frames[token] = {row[0] for row in rows}
         self.stages.check_grant(run, grant.wedge_index, self._granted_frames[token])
         numbers = sorted([row[0] for row in rows] + excluded)
         is_consecutive = numbers == list(range(first_frame, first_frame + len(numbers)))
         assert rows and is_consecutive, f"promise 4: wedge {grant.wedge_index} is granted with the frames {rows}"
-        if len(numbers) != run.wedge_size:
-            self._record_frame_count(run, first_frame + len(numbers))
+        is_whole = len(numbers) == run.wedge_size
+        assert is_whole or self.finishing.is_requested(run), f"promise 4: wedge {grant.wedge_index} is short"
+        omitted_frames = set(range(first_frame, first_frame + run.wedge_size)) - self._granted_frames[token]
+        self.finishing.check_grant(run, omitted_frames, saved_frames.get(run.frame_set_id, set()))
         latest_tokens = self.runs[run.run_id].latest_tokens
         latest_tokens[grant.wedge_index] = max(latest_tokens.get(grant.wedge_index, 0), token)
         self._check_winner(*wedge)
@@ -297,16 +321,21 @@ class History:
         sets = map(
             frozenset, (history.results, frame_set.acknowledged, frame_set.saved, frame_set.failed, history.excluded)
         )
-        is_finished = frame_set.frame_count is not None
-        return KnownState(history.watermark, *sets, is_finished, *self.finishing.get_known_state(run))
+        return KnownState(history.watermark, *sets, frame_set.frame_count, *self.finishing.get_known_state(run))
 
-    def _record_frame_count(self, run, frame_count):
+    def _get_final_count(self, run):
+        frame_count = self.frame_sets[run.frame_set_id].frame_count
+        return None if frame_count is None or self.finishing.may_be_withdrawn(run, frame_count) else frame_count
+
+    def record_declared_count(self, run, frame_count):
         frame_set = self.frame_sets[run.frame_set_id]
-        assert frame_set.frame_count in (None, frame_count), f"promise 4: the frame count changed to {frame_count}"
+        self.finishing.check_declared_count(run, frame_count)
+        if self.finishing.may_be_withdrawn(run, frame_count):
+            return
+        assert self._get_final_count(run) in (None, frame_count), f"promise 4: the frame count changed to {frame_count}"
         frame_set.frame_count = frame_count
         excluded = sorted(number for number in frame_set.rows if number >= frame_count)
         assert not excluded, f"promise 1: the frame count {frame_count} excludes the saved frames {excluded}"
-        self.finishing.check_frame_count(run, frame_count)
 
     def check_status(self, run, known, status):
         history, frame_set = self.runs[run.run_id], self.frame_sets[run.frame_set_id]
@@ -318,7 +347,8 @@ class History:
         history.watermark = max(history.watermark, watermark)
         submitted = {self._grants[token] for token in self._submissions}
         excluded = collect_numbers(status.excluded_frames)
-        self.record_exclusion(run, excluded)
+        self.check_omission(run, excluded)
+        self.record_exclusion(run, {number for number in excluded if number < watermark * run.wedge_size})
         unlisted = [
             number for number in known.excluded - excluded if not status.is_finished or number < status.frame_count
         ]
@@ -326,16 +356,18 @@ class History:
         if run.on_gap == "exclude":
             blocking = sorted(known.failed & collect_numbers(status.gaps) - excluded)
             assert not blocking, f"promise 3: the reported gaps {blocking} are not excluded, although on_gap says so"
-        is_covered = all(
-            (run.run_id, index) in submitted or history.get_wedge_numbers(index, status.frame_count) <= excluded
-            for index in range(watermark)
-        )
-        assert watermark <= status.wedge_count, f"promise 4: the watermark {watermark} is past the last wedge"
+        history.skipped |= {
+            index for index in range(watermark) if history.get_wedge_numbers(index, status.frame_count) <= excluded
+        }
+        is_covered = all((run.run_id, index) in submitted or index in history.skipped for index in range(watermark))
+        wedge_count = max([status.wedge_count, *(-(-count // run.wedge_size) for count in frame_set.stored_counts)])
+        assert watermark <= wedge_count, f"promise 4: the watermark {watermark} is past the last wedge"
         assert is_covered, f"promise 4: the watermark {watermark} is past a wedge without a commit"
         assert status.completed_wedge_count >= len(known.completed_wedges), "promise 2: status omits a result"
-        assert status.is_finished or not known.is_finished, "promise 4: a finished run is open again"
-        if status.is_finished:
-            self._record_frame_count(run, status.frame_count)
+        if status.is_finished and not status.is_frame_count_provisional:
+            self.record_declared_count(run, status.frame_count)
+        elif known.frame_count is not None:
+            assert self.finishing.may_be_withdrawn(run, known.frame_count), "promise 4: a declared count is withdrawn"
         gaps = collect_numbers(status.gaps)
         denied = sorted(known.acknowledged & collect_numbers(gap for gap in status.gaps if not gap.is_pending))
         assert not denied, f"promise 1: the acknowledged frames {denied} are listed as final gaps"
@@ -355,7 +387,8 @@ class History:
         frame_set.saved |= saved
 
     def check_results(self, run, known, results):
-        history, frame_count = self.runs[run.run_id], self.frame_sets[run.frame_set_id].frame_count
+        history = self.runs[run.run_id]
+        frame_count = known.frame_count if known.frame_count == self._get_final_count(run) else None
         for result in results:
             self.record_result(result.wedge_index, result.pointer)
             excluded = set(decode_bitmap(result.excluded_frames)) if result.excluded_frames else set()
@@ -365,18 +398,14 @@ class History:
                 - excluded
                 - self._granted_frames[result.pointer.object_id]
             )
-            if frame_count is None:  # It may have been fixed below the last excluded frames, and nobody has been told.
+            if frame_count is None:  # The result then ends at a count that nobody may have been told.
                 highest_number = max(excluded | self._granted_frames[result.pointer.object_id])
-                unlisted -= {number for number in history.excluded if number > highest_number}
+                unlisted -= {number for number in unlisted - known.saved if number > highest_number}
             assert not unlisted, f"promise 5: the frames {sorted(unlisted)} are neither in their result nor listed"
         indexes, commit_order = [result.wedge_index for result in results], self.runs[run.run_id].commit_order
         assert len(set(indexes)) == len(indexes), f"promise 2: a wedge is listed twice in {indexes}"
         assert [result.cursor for result in results] == list(range(1, len(results) + 1)), "promise 2: a cursor skips"
-        passed = {
-            index
-            for index in range(known.watermark)
-            if history.get_wedge_numbers(index, frame_count) - history.excluded
-        }
+        passed = set(range(known.watermark)) - history.skipped
         missing = (known.completed_wedges | passed) - set(indexes)
         assert not missing, f"promise 2: the accepted results of the wedges {sorted(missing)} are not listed"
         commit_order += indexes[len(commit_order) :]

@@ -44,6 +44,8 @@ class Sender(Process):
         world.senders.append(self)
         self.run, self.partition, self.rows = run, partition, rows
         self.sent_count = 0
+        self.has_opened = self.is_closing = False
+        self.is_interrupted = False  # As by Ctrl-C: it sends no further row, and closes.
         self.acknowledged_rows = []
         self._start_time = self.scheduler.now
         self._registry = RegistryClient(self)
@@ -61,6 +63,7 @@ class Sender(Process):
         if isinstance(opened, Failure):
             self.crash()
             return
+        self.has_opened = True
         settings = SenderSettings(
             self.run,
             self.partition,
@@ -77,6 +80,9 @@ class Sender(Process):
         interval = self.random.choice([0.02, 0.1, 0.3])
         yield 0.05
         for row in self.rows:
+            if self.is_interrupted:
+                self._core.may_have_successor = True
+                break
             self.sent_count += 1
             self._futures.append(future := self._intake.add_frame(row[0], _payloads[row]))
             if future.done():
@@ -92,6 +98,7 @@ class Sender(Process):
             while self._core.has_work or (archive.has_stored_frames([self]) and not frame_set.has_archive_loss):
                 yield IDLE_TICK_INTERVAL
             self.record_event("check: frames of an open sender released without a worker")
+        self.is_closing = True
         self._intake.post_event(events.FlushRequested(None, is_final=True))
 
     def list_buffered_frames(self):
@@ -157,6 +164,8 @@ class Sender(Process):
         elif isinstance(error, errors.FrameConflictError):
             self.record_event("sender: conflicting frame refused", row)
         elif isinstance(error, errors.FrameRefusedError):
+            if "finished" in str(error):
+                self.history.record_declared_count(self.run, self._core.ledger.frame_count)
             self.record_event(
                 f"sender: frame {'refused by a finished run' if 'finished' in str(error) else 'shed'}", row
             )

@@ -2,10 +2,12 @@
 
 from msgspec.structs import replace
 
+from wedgeline.protocol.control import NON_HIT_REASON
+from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.runs import scheduler, stages
-from wedgeline.registry.runs.exclusion import Excluder
-from wedgeline.registry.schema import StoredResult
+from wedgeline.registry.schema import ExclusionRecord, StoredResult
+from wedgeline.registry.state import State
 
 
 def grant_before_parent_result(monkeypatch):
@@ -24,15 +26,26 @@ def trust_incomplete_results(monkeypatch):
 
 
 def skip_persisting_non_hits(monkeypatch):
-    monkeypatch.setattr(stages, "_save_non_hits", lambda *_: None)
+    put_record = BatchQueue.put_record
+
+    def put_other_record(self, record):
+        if not (isinstance(record, ExclusionRecord) and record.reason == NON_HIT_REASON):
+            put_record(self, record)
+
+    monkeypatch.setattr(BatchQueue, "put_record", put_other_record)
 
 
 def skip_attaching_after_takeover(monkeypatch):
-    monkeypatch.setattr(Excluder, "attach_stages", lambda *_: None)
+    monkeypatch.setattr(State, "attach_stages", lambda *_: None)
 
 
 def ignore_exclusions_of_parent(monkeypatch):
-    monkeypatch.setattr(Excluder, "_copy_exclusion", lambda *_: None)
+    def pass_non_hits(state, parent, wedge_index, hit_frames):
+        with monkeypatch.context() as patch:
+            patch.setattr(parent.exclusions, "by_reason", {})
+            stages.pass_result_to_stages(state, parent, wedge_index, hit_frames)
+
+    monkeypatch.setattr(scheduler, "pass_result_to_stages", pass_non_hits)
 
 
 def never_pass_results(monkeypatch):

@@ -115,6 +115,9 @@ class Store(Process):
         match record:
             case schema.EpochRecord():
                 self.record_event("registry: takeover", record)
+            case schema.FrameSetRecord():
+                counts = {record.frame_count, record.provisional_frame_count} - {None}
+                self.history.frame_sets[record.frame_set_id].stored_counts |= counts
             case schema.SessionRecord():
                 if self._session_states.get(record.session_id) != record.state:
                     self._session_states[record.session_id] = record.state

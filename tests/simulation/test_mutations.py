@@ -9,16 +9,21 @@ from tests.simulation import (
     coordinator,
     finishing_mutations,
     mutations,
+    operator_mutations,
     replica_mutations,
     stage_mutations,
 )
-from tests.simulation.finishing import FINISH_SEEDS
+from tests.simulation.finishing import FINISH_SEEDS, OPERATOR_SEEDS
 from tests.simulation.sealing_races import SEALING_SEEDS
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
 
 SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
-FIRST_SEEDS = {stage_mutations.__name__: FIRST_STAGE_SEED, finishing_mutations.__name__: FINISH_SEEDS.start}
+FIRST_SEEDS = {
+    stage_mutations.__name__: FIRST_STAGE_SEED,
+    finishing_mutations.__name__: FINISH_SEEDS.start,
+    operator_mutations.__name__: OPERATOR_SEEDS.start,
+}
 
 
 @pytest.mark.parametrize(
@@ -57,6 +62,15 @@ FIRST_SEEDS = {stage_mutations.__name__: FIRST_STAGE_SEED, finishing_mutations._
         (finishing_mutations.ignore_sealed_senders, "drain: "),
         (finishing_mutations.ignore_lost_frames, "complete: .* lost frames"),
         (finishing_mutations.trust_uncounted_copies, "complete: .* no copy"),
+        (operator_mutations.declare_every_count, "finish: the count .* is declared, although .* never closed"),
+        (operator_mutations.ignore_doubt_of_caller, "finish: .* each request has doubted it"),
+        (operator_mutations.show_provisional_count_as_certain, "finish: .* is shown as certain"),
+        (operator_mutations.refuse_frames_past_provisional_count, "finish: .* is declared|promise [14]: .* count"),
+        (operator_mutations.copy_optional_frames, "grant: .* goes without the saved frames"),
+        (operator_mutations.forget_omitted_frames_at_commit, "promise 5: .* neither in their result nor listed"),
+        (operator_mutations.hide_late_frames, "late: "),
+        (operator_mutations.forget_watermark_of_withdrawn_count, "promise 4: the watermark fell"),
+        (operator_mutations.ignore_corrections, "advice: .* keeps the count"),
         (mutations.omit_last_gap, "promise [15]"),
         (replica_mutations.keep_one_copy, "drop: "),
         (replica_mutations.confirm_unreadable_copies, "drop: "),

@@ -31,6 +31,7 @@ class Worker(Process):
             if archive.get_file_system(self.name) is archive.files:
                 self._unreadable_run_ids = ()
             request_key, token_floor = f"key-{next(self.scheduler.identifiers)}", self.history.highest_token
+            saved_frames = self.history.copy_saved_frames()
             grant = yield from self._registry.call_until_answered(
                 control.ClaimWedge(
                     request_key,
@@ -46,7 +47,7 @@ class Worker(Process):
                 continue
             try:
                 run = yield from self._registry.call_until_answered(control.GetRun(grant.run_id))
-                self.history.record_grant(run, grant, token_floor)
+                self.history.record_grant(run, grant, token_floor, saved_frames)
                 self.record_event("worker: granted", (grant.run_id, grant.wedge_index, grant.token))
                 yield from self._run_attempt(run, grant)
             except RunNotFoundError:
@@ -163,6 +164,13 @@ class Reader(Process):
         if reply.status.is_archived:
             self.world.archive.check_archived_status(run, reply.status, start_time)
         return reply.status
+
+    def request_finish(self, run, frame_count=None, **options):
+        request = control.FinishRun(run.run_id, frame_count, **options)
+        self.history.finishing.record_request(run, request, self.world.senders)
+        if run.on_gap == "exclude":
+            self.history.record_excludable_gaps(run, range(self.world.number_limit))
+        yield from self.registry.call_until_answered(request)
 
     def read_frames(self, run):
         known = self.history.get_known_state(run)

@@ -19,7 +19,6 @@ class User(Reader):
     def __init__(self, world, name):
         super().__init__(world, name)
         self.is_done = False
-        self._partition_count = 1
         self._gap_policy = self.random.choice(["wait", "wait", "exclude"])
         self._controlled_run_count = 0
         self._frame_count = self.random.randint(5, world.frame_count_limit)
@@ -27,14 +26,9 @@ class User(Reader):
 
     def _run_script(self):
         draw_chance = self.scheduler.draw_chance
-        runs = [run := (yield from self._create_run(None))]
-        self.world.planned_frame_counts[run.frame_set_id] = self._frame_count
-        for name in run.stage_names:
-            stage = yield from self.registry.call_until_answered(control.GetRun(f"{run.name}.{name}"))
-            self._record_creation(stage)
-            runs.append(stage)
+        runs = yield from self._create_first_runs()
+        run = runs[0]
         count, block_size = self.random.choice([1, 1, 2, 3]), self.random.choice([1, 4])
-        self._partition_count = count
         for index in range(count):
             self._start_sender(run, Partition(index, count, block_size))
         if draw_chance(0.1):
@@ -52,6 +46,19 @@ class User(Reader):
             yield POLL_INTERVAL
         self.is_done = True
 
+    def _choose_expected_count(self):
+        return None
+
+    def _create_first_runs(self):
+        """Return a new run, and its stages."""
+        runs = [run := (yield from self._create_run(None))]
+        self.world.planned_frame_counts[run.frame_set_id] = self._frame_count
+        for name in run.stage_names:
+            stage = yield from self.registry.call_until_answered(control.GetRun(f"{run.name}.{name}"))
+            self._record_creation(stage)
+            runs.append(stage)
+        return runs
+
     def _finish_run(self, run):
         if self.scheduler.draw_chance(0.7 if self.world.seed in FINISH_SEEDS else 0.35):
             yield self.random.uniform(0, 3)
@@ -60,16 +67,13 @@ class User(Reader):
             while self._has_sender(run):
                 yield POLL_INTERVAL
         frame_count = self.random.choice([None, self._frame_count])
-        if run.on_gap == "exclude":
-            self.history.record_excludable_gaps(run, range(self._frame_count))
-        yield from self.registry.call_until_answered(control.FinishRun(run.run_id, frame_count))
+        yield from self.request_finish(run, frame_count)
         while not (status := (yield from self.read_status(run))).is_finished:
-            assert status.is_finish_pending and self._partition_count > 1, "promise 4: the run is open after FinishRun"
+            assert status.is_finish_pending, "promise 4: the run is open after FinishRun"
             self.record_event("user: finish pending")
             yield POLL_INTERVAL
             if not self._has_sender(run):  # One may have crashed.
-                request = control.FinishRun(run.run_id, None, stopped_early=True)
-                yield from self.registry.call_until_answered(request)
+                yield from self.request_finish(run, stopped_early=True)
         if self.scheduler.draw_chance(0.2):
             yield from self._exclude_frames(run, None)
 
@@ -78,7 +82,8 @@ class User(Reader):
 
     def _exclude_frames(self, run, numbers):
         """`numbers` None excludes the gaps."""
-        self.history.record_exclusion_request(run, numbers or range(self.world.frame_count_limit))
+        self.history.record_exclusion_request(run, numbers or range(self.world.number_limit))
+        self.history.runs[run.run_id].named_frames.update(numbers or ())
         request = control.ExcludeFrames(run.run_id, numbers and BitMap(numbers).serialize(), self.random.choice("ab"))
         try:
             reply = yield from self.registry.call_until_answered(request)
@@ -86,7 +91,9 @@ class User(Reader):
             self.record_event("user: exclusion refused", error)
         else:
             self.record_event("user: frames excluded", list(decode_bitmap(reply.frames)))
-            self.history.record_exclusion(run, decode_bitmap(reply.frames))
+            (self.history.record_exclusion if numbers else self.history.check_omission)(
+                run, decode_bitmap(reply.frames)
+            )
 
     def _control_run(self, run):
         for _ in range(self.random.randint(1, 3)):
@@ -148,13 +155,21 @@ class User(Reader):
     def _create_run(self, source):
         name, run = f"run-{next(self.scheduler.identifiers)}", None
         has_stages = self.world.has_stages and source is None
+        expected_count = source.expected_frame_count if source else self._choose_expected_count()
         while run is None:
             pointer, frame_set_id = yield from self._store_attachment(name, has_stages)
             stages = (yield from self._reserve_stages(name)) if has_stages else []
             if self.scheduler.draw_fault(0.05):
                 self.record_event("fault: reservation abandoned", pointer)
                 continue
-            fields = PROCESSOR, self.random.randint(2, 5), b"{}", {"geometry": pointer}, None, source and source.run_id
+            fields = (
+                PROCESSOR,
+                self.random.randint(2, 5),
+                b"{}",
+                {"geometry": pointer},
+                expected_count,
+                source and source.run_id,
+            )
             request = control.CreateRun(pointer.collection_id, name, *fields, on_gap=self._gap_policy)
             try:
                 run = yield from self.registry.call_until_answered(

@@ -3,6 +3,7 @@
 from tests.simulation.archive import Archive
 from tests.simulation.audit import Auditor
 from tests.simulation.coordinator import Coordinator
+from tests.simulation.disorderly_operator import Operator, has_operator
 from tests.simulation.finishing import FINISH_SEEDS
 from tests.simulation.finishing_races import FinishRaceInjector
 from tests.simulation.history import History
@@ -58,6 +59,7 @@ class World:
         self.has_rollback = self.scheduler.draw_chance(0.35 if self.has_archive else 0.1)
         self.has_stages = seed >= FIRST_STAGE_SEED
         self.frame_count_limit = 18
+        self.number_limit = 40  # No wedge of any run, however many frames it expects, reaches this frame number.
         self.store = Store(self)
         self.archive = Archive(self)
         for name in self.coordinator_names:
@@ -68,7 +70,8 @@ class World:
             Worker(self, f"worker-{index}")
         reader = Reader(self, "reader")
         reader.start_task(reader.poll_runs())
-        self.users = [User(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
+        user_type = Operator if has_operator(seed) else User
+        self.users = [user_type(self, f"user-{index}") for index in range(choose([1, 1, 1, 2]))]
         self.archive.start_archivers()
         if seed in SEALING_SEEDS:
             SealingRaceInjector(self)

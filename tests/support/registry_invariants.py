@@ -8,6 +8,7 @@ from pyroaring import BitMap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.model.optional_frames import classify_omissions
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.schema import SessionState
@@ -60,10 +61,17 @@ def _check_frame_set(machine: StateMachine, frame_set: FrameSet) -> None:
 
 def _check_run(machine: StateMachine, run: Run) -> None:
     frame_set = run.frame_set
-    empty = frame_set.find_covered_wedges(run.excluded, run.info.wedge_size)
-    full = frame_set.find_covered_wedges(frame_set.saved | run.excluded, run.info.wedge_size) - empty
-    assert run.full == full, "exactly the wedges whose frames are all saved are released"
-    assert run.skipped <= empty, "only wedges whose frames are all excluded are skipped"
+    omitted, size = run.find_omitted_frames(), run.info.wedge_size
+    numbers = bitmaps.create_range(0, run.wedge_count * size)
+    omitted |= bitmaps.compute_union(classify_omissions(run, numbers).values())
+    empty = frame_set.find_covered_wedges(omitted, size)
+    full = frame_set.find_covered_wedges(frame_set.saved | omitted, size) - empty
+    assert run.full == full, "exactly the wedges that have frames and wait for none are released"
+    assert run.skipped <= frame_set.find_covered_wedges(run.excluded, size), (
+        "the frames of a skipped wedge are excluded"
+    )
+    for index in run.completed:
+        assert run.get_wedge_range(index) - run.excluded <= frame_set.saved, "a result covers each frame or excludes it"
     wedge_indexes = sorted([*run.awaiting_parent, *run.ready, *run.waiting, *run.leased, *run.completed])
     assert wedge_indexes == (list(full) if run.info.processor else []), "each released wedge is in exactly one state"
     if run.parent:
@@ -72,7 +80,15 @@ def _check_run(machine: StateMachine, run: Run) -> None:
     else:
         assert not run.awaiting_parent, "only a stage with a parent waits for one"
     passed = run.completed | run.skipped
-    assert bitmaps.create_range(0, run.watermark) <= passed, "each wedge below the watermark has a result"
+    known_count = (
+        run.wedge_count if frame_set.is_finished else frame_set.saved.max() // size + 1 if frame_set.saved else 0
+    )
+    assert run.watermark <= max(known_count, run.record.lowest_watermark), (
+        "the watermark passes only wedges that have existed"
+    )
+    assert bitmaps.create_range(0, min(run.watermark, known_count)) <= passed, (
+        "each wedge below the watermark has a result"
+    )
     assert run.watermark not in passed, "the watermark stops only at a hole"
     packed_count = run.parts.entry_offsets[-1]
     cursors = [wedge.result.cursor for wedge in run.committed if wedge.result]
@@ -131,9 +147,10 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
                 run.wedges,
                 run.parts.entries,
                 run.counters,
-                run.exclusions,
-                run.excluded_gaps,
-                run.overdue_frames,
+                run.exclusions.by_reason,
+                run.exclusions.gaps,
+                run.optional_gaps.by_reason,
+                run.skipped,
                 run.full,
                 run.awaiting_parent,
                 run.completed,

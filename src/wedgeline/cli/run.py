@@ -91,7 +91,10 @@ def finish_run(
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
 ) -> int:
-    """Close a run, which releases its short last wedge. The exit status is 3 if it has gaps or lost data.
+    """End a run, which releases its short last wedge. The exit status is 3 for gaps, lost data or an uncertain count.
+
+    Without --frame-count, the count is final only if it is the expected one, or if every sender has closed or answers.
+    Otherwise it is uncertain, and later frames are still accepted.
 
     Parameters
     ----------
@@ -100,6 +103,7 @@ def finish_run(
         Default: one more than the highest frame that was sent, or the expected frame count if that is higher.
     stopped_early
         The expected frames after the highest one that was sent were never taken, so they are not gaps.
+        It also corrects an earlier finish that had neither option.
     force
         Stop waiting for a silent sender, and for frames that lack two readable copies. Those frames become gaps.
     reason
@@ -121,13 +125,15 @@ def _describe_finish(status: RunStatus) -> str:
     if status.frame_count is None:
         return (
             f"run {status.name} will be finished when the sender of each partition has closed "
-            f"({status.sender_count} open); if one will not return, repeat this with --frame-count or --stopped-early"
+            f"({status.sender_count} open); if one will not start, repeat this with --frame-count or --stopped-early"
         )
     text = f"run {status.name} is finished with {format_count(status.frame_count, 'frame')}"
     if status.saved_frame_count < (status.expected_frame_count or 0):
         text += f"; {status.saved_frame_count:,} of the {status.expected_frame_count:,} expected are saved"
     if status.gap_count:
         text += f"; {status.missing_frame_count:,} missing, see `wedgeline gaps {status.name}`"
+    if status.untaken_frame_count:
+        text += f"; if the last {status.untaken_frame_count:,} were never taken, repeat this with --stopped-early"
     if status.lost_frame_count or has_unreadable_data(status):
         text += f"; {escape_text(status.summary)}"
     return text
@@ -144,14 +150,15 @@ def exclude_frames(
     timeout: Timeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
 ) -> None:
-    """Process wedges without some of their frames. This is permanent, and applies only to wedges without a result.
+    """Process wedges without some of their frames. This applies only to wedges without a result.
 
     Parameters
     ----------
     gaps
-        Exclude every missing frame, except those of an open sender or of a partition whose sender has not closed.
+        Stop waiting for every missing frame, except those of an open sender or of a partition whose sender has not
+        closed. A frame that arrives before its wedge is granted is still processed.
     frames
-        Exclude these frame numbers and inclusive ranges, such as 3,50-52.
+        Exclude these frame numbers and inclusive ranges, such as 3,50-52. This is permanent.
     reason
         Why the frames are excluded.
     """
@@ -175,7 +182,8 @@ def exclude_frames(
     if gaps and status.blocking_frame_count:
         print(
             f"the sender of a partition with {format_count(status.blocking_frame_count, 'missing frame')} has not "
-            f"closed; if it will not, use `wedgeline run finish {run} --stopped-early`, and repeat this command"
+            f"closed; if it will not, use `wedgeline run finish {status.owner or run} --stopped-early`, "
+            "and repeat this command"
         )
 
 

@@ -66,11 +66,15 @@ class Run(RunReader):
         may_lack_last_frames: bool = False,
         force: bool = False,
     ) -> None:
-        """Fix the frame count. If senders of partitions have yet to close, that happens after the last of them.
+        """End the acquisition. If senders of partitions have yet to close, that happens after the last of them.
 
         The default `frame_count` covers every frame that is saved, has failed or is in the buffer of a sender. It is
         at least `expected_frame_count`, unless `stopped_early` states that the remaining frames were never taken.
-        With `may_lack_last_frames`, the count is uncertain, unless it is derived and reaches `expected_frame_count`.
+
+        The count is final if it is given, if it is the expected one, or if every sender has closed or answers this
+        call. Otherwise it is uncertain: the short last wedge is processed, and no later frame is refused. With
+        `may_lack_last_frames`, only a derived count that is the expected one is final.
+
         `force` ends the wait for a silent sender, and for frames that lack two readable copies. They become gaps.
         """
         if frame_count is not None:
@@ -106,9 +110,10 @@ class Run(RunReader):
         self._request_exclusion(encode_frame_numbers("frame_numbers", frame_numbers), reason, timeout)
 
     def exclude_gaps(self, reason: str, timeout: float | None = DEFAULT_TIMEOUT) -> int:
-        """Exclude every gap that no sender is expected to save, and return the number of their frames.
+        """Make each gap optional that no sender is expected to save, and return the number of their frames.
 
         That omits pending gaps, and the unreported gaps of a partition whose sender has not started or not closed.
+        No wedge waits for an optional frame. It is processed if it is saved before its wedge is granted.
         """
         return len(decode_bitmap(self._request_exclusion(None, reason, timeout).frames))
 

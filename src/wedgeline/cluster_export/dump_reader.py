@@ -49,13 +49,13 @@ class DumpReader:
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
         return RunKnowledge(
             frame_set.extent,
-            frame_set.record.frame_count is not None and not frame_set.record.is_frame_count_uncertain,
+            frame_set.is_finished and not frame_set.is_frame_count_uncertain,
             frame_set.record.finish_reason,
             frame_set.saved,
             copies.discarded.numbers,
             frame_set.failures,
             {RELEASED_REASON: copies.released.numbers},
-            run.exclusions,
+            {each.reason: each.frames for each in run.classify_exclusions()},
             run.completed,
         )
 

@@ -6,6 +6,7 @@ from functools import partial
 from wedgeline.health.archive_rules import check_archived_objects
 from wedgeline.health.demand import has_no_worker, is_read_bound
 from wedgeline.health.findings import (
+    LIST_LIMIT,
     StorageStatus,
     apply_rules,
     describe_disk_remedy,
@@ -152,12 +153,13 @@ def check_receivers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
 
 
 def _format_finish_command(run: RunStatus) -> str:
-    """Without one of the two options, a finish would wait for the partitions that have not closed."""
-    command, expected_count = f"wedgeline run finish {run.owner or run.name}", run.expected_frame_count or 0
-    if run.is_finished or not run.has_partitions:
-        return command
-    is_short = run.saved_frame_count + run.missing_frame_count < expected_count
-    return f"{command} --frame-count {expected_count}" if is_short else f"{command} --stopped-early"
+    """Return the command that ends `run` at its last frame.
+
+    Without `--stopped-early`, the other expected frames would be gaps, or the finish would wait for a partition.
+    """
+    is_short = run.saved_frame_count + run.missing_frame_count < (run.expected_frame_count or 0)
+    needs_option = not run.is_finished and (is_short or run.has_partitions)
+    return f"wedgeline run finish {run.owner or run.name}{' --stopped-early' if needs_option else ''}"
 
 
 def check_sealing(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
@@ -287,7 +289,7 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "Partition missing", detail, needs_action=True)
     if run.is_finished:
         return
-    remedy = f"start it again, or use `{_format_finish_command(run)}`"
+    remedy = f"start it again, or if the acquisition has ended, use `{_format_finish_command(run)}`"
     frame_count, expected_count = run.saved_frame_count + run.missing_frame_count, run.expected_frame_count or 0
     is_partial = 0 < frame_count < expected_count
     has_short_wedge = 0 < expected_count <= frame_count and frame_count % run.wedge_size > 0
@@ -297,12 +299,12 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.lost_sender_count:
         detail = f"a sender was killed or cut off with {_format_saved_frames(run)} saved; {remedy}"
         yield _create_blocker(Health.WARNING, "Sender lost", detail, needs_action=True)
-    elif awaits_partition and run.seconds_since_frame >= NO_FRAMES_SECONDS:
+    elif awaits_partition and (run.seconds_since_frame >= NO_FRAMES_SECONDS or not run.saved_frame_count):
         detail = (
             f"the {'finish' if run.is_finish_pending else 'run'} waits "
             "for a partition whose sender has not started or has failed, "
             f"with {_format_saved_frames(run)} saved; "
-            f"start that sender, or use `{_format_finish_command(run)}`"
+            f"start that sender, or if the acquisition has ended, use `{_format_finish_command(run)}`"
         )
         yield _create_blocker(Health.WARNING, "Partition missing", detail, needs_action=True)
     elif is_silent and run.sender_count:
@@ -316,16 +318,31 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "No frames", detail, needs_action=True)
 
 
+def _describe_gap_remedy(run: RunStatus) -> str:
+    """Name only commands that have an effect now. Status names the next one after that."""
+    finish_command = f"`wedgeline run finish {run.owner or run.name} --stopped-early`"
+    if run.untaken_frame_count:
+        frames = format_count(run.untaken_frame_count, "expected frame")
+        remedy = f"no sender has had the last {frames}, so if the acquisition stopped early, use {finish_command}"
+        remedy += "; otherwise send the frames again"
+    else:
+        remedy = "send the frames again"
+    if run.excludable_frame_count:
+        remedy += f", or process the rest with `wedgeline run exclude {run.parent or run.name} --gaps`"
+    awaits_close = run.excludable_frame_count < run.blocking_frame_count
+    if awaits_close or run.is_partition_missing:
+        remedy += "; the sender of a partition has failed or has not closed, so start it"
+    if awaits_close and not run.sender_count and not run.untaken_frame_count:
+        remedy += f", or give it up with {finish_command}"
+    return remedy
+
+
 def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.blocking_frame_count:
         reason = f": {shorten_reason(run.blocking_frames[0].reason)}" if run.blocking_frames else ""
-        detail = (
-            f"{_format_frames(run.blocking_frame_count, run.blocking_frames)} not saved{reason}; "
-            f"send the frames again, or process the rest with `wedgeline run exclude {run.parent or run.name} --gaps`"
-        )
-        if awaits_partition := run.is_finished and run.is_partition_missing:
-            command = f"{_format_finish_command(run)} --stopped-early"
-            detail += f"; the sender of a partition has failed or has not closed, so start it, or first use `{command}`"
+        frames = _format_frames(run.blocking_frame_count, run.blocking_frames)
+        detail = f"{frames} not saved{reason}; {_describe_gap_remedy(run)}"
+        awaits_partition = run.is_finished and run.is_partition_missing
         if run.is_losing_frames:
             yield _create_blocker(Health.CRITICAL, "Losing frames", detail)
         else:
@@ -337,19 +354,19 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield Finding(Health.CRITICAL, "Losing frames", detail)
     if run.late_frame_count:
         detail = (
-            f"{format_count(run.late_frame_count, 'frame')} arrived after being excluded as missing; "
-            f"`wedgeline run reprocess {run.name} NEW` processes every saved frame"
+            f"{_format_frames(run.late_frame_count, run.late_frames[:LIST_LIMIT])} arrived after being excluded as "
+            f"missing; `wedgeline run reprocess {run.parent or run.name} NEW` processes every saved frame"
         )
         yield Finding(Health.WARNING, "Frames not processed", detail)
     if run.is_frame_count_uncertain and run.frame_count is not None:
+        cause = (
+            "may exist, because no sender has stated where it ends; send any further frames, or if"
+            if run.is_frame_count_provisional
+            else "may exist, and are refused, because its count is final; send them to a new run. If"
+        )
         detail = (
-            f"frames after the {run.frame_count:,} of this run may exist: the gateway lost a connection to the "
-            "detector, a sender died while it waited for the registry or "
-            "while two failure domains restarted or lost records, a sender vanished without "
-            "closing its connection and may be paused or cut off, or a sender has returned with such frames, which "
-            "were refused; "
-            "if the detector took no more, confirm that with "
-            f"`wedgeline run finish {run.name} --frame-count {run.frame_count}`"
+            f"frames after the {run.frame_count:,} of this run {cause} the run has no more, confirm that with "
+            f"`wedgeline run finish {run.owner or run.name} --frame-count {run.frame_count}`"
         )
         yield Finding(Health.WARNING, "Last frames may be lost", detail)
     if run.overdue_frame_count:

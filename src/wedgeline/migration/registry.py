@@ -14,6 +14,10 @@ from collections.abc import Callable
 from typing import Any
 
 import msgspec
+from pyroaring import BitMap
+
+SESSION_ENDED = 3  # The stored values of `SessionState.ENDED` and `SenderState.CLOSED`.
+SENDER_CLOSED = 3
 
 Fields = dict[str, Any]  # The values of a record by field name, in stored order.
 
@@ -48,6 +52,24 @@ FORMAT_3_FIELDS: dict[str, Fields] = {
         "confirmed_epoch": 0,
         "expects_retries": False,
     },
+    "session": dict.fromkeys(["frame_set_id", "session_id", "client_id", "request_key", "partition"])
+    | {
+        "state": 0,
+        "disk_loss_domains": [],
+        "has_final_report": False,
+        "uncertain_extent": None,
+        "has_unconfirmed_repeats": False,
+        "frame_extent": 0,
+        "sender_state": 0,
+        "is_abandoned": False,
+        "is_presumed_dead": False,
+        "is_exclusion_pending": False,
+        "may_end_when_idle": False,
+        "may_have_successor": False,
+        "is_failed_partition": False,
+        "buffered_frame_count": None,
+    },
+    "exclusion": dict.fromkeys(["run_id", "index", "reason", "frames", "gaps", "overdue_frames"]),
     "destination": {
         "archive_id": None,
         "marker_id": "",
@@ -104,10 +126,38 @@ def _convert_run(fields: Fields) -> list[Any]:
 
 
 def _convert_frame_set(fields: Fields) -> list[Any]:
-    if fields["pending_finish"] is not None:
+    """A fixed count stays final, also an uncertain one, because the result of its last wedge ends there."""
+    if fields["frame_count"] is not None:
+        # The request is not stored. Without a given count, one that was taken from the expected count can be corrected.
+        fields["pending_finish"] = [None, False, False, not (fields["expects_partitions"] or fields["expects_retries"])]
+    elif fields["pending_finish"] is not None:
         finish = _name_fields("pending-finish", fields["pending_finish"])
         fields["pending_finish"] = _omit_fields(finish, "client_ids", "recovery_epoch")
-    return _omit_fields(fields, "abandoned_epoch", "confirmed_epoch")
+    return _omit_fields(fields, "expects_partitions", "abandoned_epoch", "confirmed_epoch", "expects_retries")
+
+
+def _convert_session(fields: Fields) -> list[Any]:
+    """A final report used to imply a close, unless the session had been reopened after the finish."""
+    has_final_report = fields["state"] == SESSION_ENDED or fields["has_final_report"]
+    if has_final_report and not fields["may_end_when_idle"]:
+        fields["sender_state"] = SENDER_CLOSED
+    fields["may_have_successor"] = fields["may_have_successor"] or fields["is_failed_partition"]
+    return _omit_fields(
+        fields,
+        "uncertain_extent",
+        "is_presumed_dead",
+        "is_exclusion_pending",
+        "may_end_when_idle",
+        "is_failed_partition",
+        "buffered_frame_count",
+    )
+
+
+def _convert_exclusion(fields: Fields) -> list[Any]:
+    """Both bitmaps hold frames that are late if they are saved."""
+    if encoded_gaps := [data for data in (fields["gaps"], fields["overdue_frames"]) if data]:
+        fields["gaps"] = BitMap.union(BitMap(), *map(BitMap.deserialize, encoded_gaps)).serialize()
+    return _omit_fields(fields, "overdue_frames")
 
 
 def _convert_archive(fields: Fields) -> list[Any]:
@@ -126,6 +176,8 @@ CONVERSIONS: dict[str, Callable[[Fields], list[Any]]] = {
     "membership": _convert_membership,
     "run": _convert_run,
     "frame-set": _convert_frame_set,
+    "session": _convert_session,
+    "exclusion": _convert_exclusion,
     "destination": _convert_archive,
     "directory": _convert_directory,
 }
@@ -137,6 +189,6 @@ def convert_value(body: memoryview, kind: str | None) -> memoryview:
         return body
     try:
         values = CONVERSIONS[kind](_name_fields(kind, msgspec.msgpack.decode(body, type=list)))
-    except (TypeError, KeyError) as error:
+    except (TypeError, KeyError, ValueError) as error:
         raise msgspec.DecodeError(f"the fields of the {kind} record have other types than expected") from error
     return memoryview(msgspec.msgpack.encode(values))

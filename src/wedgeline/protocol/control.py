@@ -246,20 +246,20 @@ class RunList(Message, frozen=True):
 
 
 class FinishRun(Message, frozen=True):
-    """Reply: `Done`, after every session has ended or been sealed and the frame count is fixed.
+    """Reply: `Done`, after every session has ended or been sealed, and the count is declared or provisional.
 
-    If senders of partitions have yet to close, the reply comes at once, and the count is fixed after the last of them.
+    If senders of partitions have yet to close, the reply comes at once, and the request takes effect after the last.
 
     `frame_count` None covers each frame that is saved, failed or buffered, and the expected ones unless
-    `stopped_early`. A count that excludes a saved or buffered frame, or that differs from an earlier one, is an
-    `InvalidRequestError`.
+    `stopped_early`. A count that excludes a saved or buffered frame, or that differs from a declared one, is an
+    `InvalidRequestError`, unless it only withdraws expected frames that no sender has had.
     """
 
     run_id: Identifier
     frame_count: Count | None
     reason: Text | None = None
     stopped_early: bool = False
-    may_lack_last_frames: bool = False  # The count is uncertain, unless it is derived and reaches the expected one.
+    may_lack_last_frames: bool = False  # The count is provisional, unless it is derived and is the expected one.
     force: bool = False  # Stop waiting for frames that are unreachable, and for senders that are silent.
 
 
@@ -267,7 +267,7 @@ class ExcludeFrames(Message, frozen=True):
     """Reply: `ExcludedFrames`, or `PreconditionError` if a frame is in a wedge that has a result."""
 
     run_id: Identifier
-    frames: bytes | None  # Roaring bitmap. None: every gap that no sender is expected to save.
+    frames: bytes | None  # Roaring bitmap. None: make every gap optional that no sender is expected to save.
     reason: Text
 
 
@@ -594,7 +594,7 @@ class OpenSession(Message, frozen=True):
 
 class SessionOpened(Message, frozen=True):
     session_id: int
-    frame_count: int | None  # Set if the run is finished: frame numbers must be below it.
+    frame_count: int | None  # The declared count, if any: frame numbers must be below it.
     saved_frames: bytes  # Roaring bitmap of the whole run. `GetFrameTable` has the checksums.
     stripe_size: StripeSize | None = None
     failed_frames: bytes | None = None  # Roaring bitmap of the gaps that senders have reported.
@@ -623,9 +623,8 @@ class ReportFrames(Message, frozen=True):
     receipt_position: Position = Position()  # From the latest `ReportReceipt` received before this report was built.
     frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
     retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
-    has_sent_all: bool = False  # With `is_final`: its sender has closed, and expects no successor.
-    has_caller_failed: bool = False  # With `is_final`: an exception has left the sender's `with` block.
-    buffered_frame_count: Count | None = None  # Frames that await their acknowledgment.
+    is_idle: bool = False  # With `is_final`: its sender has not closed, and may open another session.
+    may_have_successor: bool = False  # With a close: another sender may send the rest, as after an exception.
 
 
 class CloseSender(Message, frozen=True):
@@ -642,8 +641,7 @@ class CloseSender(Message, frozen=True):
     failures: list[FailedFrames] = []
     unreported_frames: bytes | None = None
     unreported_table: bytes = b""
-    has_sent_all: bool = False
-    has_caller_failed: bool = False
+    may_have_successor: bool = False
 
 
 class ReportReceipt(Message, frozen=True):

@@ -99,7 +99,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     is_complete: bool  # Drained, with no gap that is not excluded, and every frame and result is known to be readable.
     is_packed: bool
     finish_reason: str | None
-    frame_count: int | None  # None until the run is finished.
+    frame_count: int | None  # None unless the run is finished. It is final unless `is_frame_count_uncertain`.
     expected_frame_count: int | None
     saved_frame_count: int
     saved_bytes: int
@@ -164,12 +164,16 @@ class RunStatus(msgspec.Struct, kw_only=True):
     is_exported: bool  # Every saved frame is in a verified file, which a current master file lists.
     uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
     is_paused: bool = False
-    is_finish_pending: bool = False  # `finish` was called, and takes effect when the sender of each partition closes.
+    is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
     excluded_frame_count: int = 0
-    excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. An excluded frame that is missing is also a gap.
+    excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. It includes the optional gaps.
     blocking_frame_count: int = 0  # Frames in gaps that are neither pending nor excluded. Each blocks its wedge.
     late_frame_count: int = 0  # Excluded as gaps, and saved afterwards. Only a reprocessed run processes them.
-    is_frame_count_uncertain: bool = False  # Acknowledged frames past `frame_count` may be lost or only archived.
+    late_frames: list[Gap] = []  # The first `gap_limit` ranges.
+    is_frame_count_uncertain: bool = False  # Nobody has declared `frame_count`, or a sender has contradicted it.
+    is_frame_count_provisional: bool = False  # It is uncertain and not final: a further sender opens the run again.
+    untaken_frame_count: int = 0  # Expected frames after the last one that a sender had. `stopped_early` removes them.
+    excludable_frame_count: int = 0  # Those of `blocking_frame_count` that `exclude_gaps` would make optional.
     skipped_wedge_count: int = 0  # Wedges whose frames are all excluded. They get no result.
     lost_result_count: int = 0
     lost_result_wedges: list[int] = []  # The first `gap_limit` wedges whose accepted result has no reachable copy.

@@ -64,7 +64,6 @@ class ClientConnection(asyncio.Protocol):
         self._is_turn_scheduled = False
         self._is_new = True
         self.is_worker = False
-        self.is_close_received = False  # The peer has sent a FIN or RST.
         self.closed = asyncio.Event()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -72,12 +71,10 @@ class ClientConnection(asyncio.Protocol):
         self._transport.set_write_buffer_limits(PAUSE_SIZE)
 
     def connection_lost(self, error: Exception | None) -> None:
-        self.is_close_received |= isinstance(error, ConnectionResetError | BrokenPipeError)
         self._transport = None
         self.closed.set()
 
     def eof_received(self) -> None:
-        self.is_close_received = True
         self._process_calls(math.inf)  # A client may close right after a call whose answer it does not need.
         self.abort()
 

@@ -197,7 +197,7 @@ class Coordinator:
             del self._connections[connection_id]
             if relay_task := self._relay_tasks.pop(connection_id, None):
                 relay_task.cancel()
-            self._deliver_event(self._core.close_connection, connection_id, True, not connection.is_close_received)
+            self._deliver_event(self._core.close_connection, connection_id)
 
     def _start_relay(self, relay: StartRelay) -> None:
         connection = self._connections.get(relay.connection_id)

@@ -57,7 +57,6 @@ TIMER_INTERVAL = 0.04
 HEARTBEAT_INTERVAL = 0.1
 OVERDUE_SECONDS = 0.25  # Service time stops when a batch or a tick is this late.
 OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
-REPORT_STALL_SECONDS = 0.5  # While a batch is this late, the last report of a sender is outdated.
 MIN_SUSPENSION_TIMEOUT = 3.0
 MAX_SUSPENSION_TIMEOUT = 10.0
 RELAY_REPORT_DELAY = 1.0  # A relay that lasts this long was not caused by a merely slow handshake.
@@ -184,8 +183,6 @@ class CoordinatorCore:
             return
         if elapsed >= OUTAGE_SECONDS:
             machine.restart_timers()
-        if elapsed >= OUTAGE_SECONDS or (in_flight and in_flight.age >= REPORT_STALL_SECONDS):
-            machine.sessions.record_outage()
         if in_flight and in_flight.age >= self._suspension_timeout and not self._is_suspended:
             self._is_suspended = True
             self._close_connections()
@@ -291,19 +288,16 @@ class CoordinatorCore:
         if hello.route_number > route_number:
             self._drop_connection(previous_id)
 
-    def close_connection(self, connection_id: int, is_closed_by_peer: bool = True, has_failed: bool = False) -> None:
-        """`has_failed`: the connection ended without a FIN or RST from the peer, for example by a TCP timeout."""
+    def close_connection(self, connection_id: int, is_closed_by_peer: bool = True) -> None:
         client_id = self._client_ids.pop(connection_id, None)
         if client_id is None:
             return
-        is_direct = self._relay_times.pop(connection_id, None) is None
+        self._relay_times.pop(connection_id, None)
         self.worker_connection_ids.discard(connection_id)
         if client_id in self._routes and self._routes[client_id][1] == connection_id:
             del self._routes[client_id]
         if machine := self._active_machine:
-            machine.close_connection(
-                connection_id, is_closed_by_peer, is_closed_by_peer and is_direct and not has_failed
-            )
+            machine.close_connection(connection_id, is_closed_by_peer)
 
     def _drop_connection(self, connection_id: int) -> None:
         self.close_connection(connection_id, is_closed_by_peer=False)

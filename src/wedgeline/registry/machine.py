@@ -13,6 +13,7 @@ import itertools
 import logging
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
@@ -27,12 +28,16 @@ from wedgeline.registry import schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
 from wedgeline.registry.clock import MAX_RESTART_COUNT
+from wedgeline.registry.frame_sets.liveness import SenderMonitor
+from wedgeline.registry.frame_sets.opening import SessionOpener
+from wedgeline.registry.frame_sets.reports import ReportHandler
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.replica_policy import group_objects
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
-from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind, get_sender_session_id
+from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.quota import handle_call_when_full
 from wedgeline.registry.replicas.absent_disks import AbsentDisks
 from wedgeline.registry.replicas.orphans import OrphanCollector
@@ -99,13 +104,16 @@ class StateMachine:
         self._quota = store_status.quota
         self.scheduler = scheduler = Scheduler(state)
         self.sessions = sessions = Sessions(state)
+        self._session_opener = SessionOpener(state, sessions)
+        self._report_handler = ReportHandler(state, sessions)
+        self._sender_monitor = SenderMonitor(state, sessions)
         self._sealer = Sealer(state, sessions)
         self._packer = Packer(state)
         self._descriptors = DescriptorWriter(state)
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
         self._receivers = Receivers(state, sessions, self._sealer, self.reconciler, store_status.timer_failures)
-        self.excluder = Excluder(state, scheduler, sessions)
-        self._finisher = Finisher(state, sessions, self._sealer, self.excluder)
+        self.excluder = Excluder(state, scheduler)
+        self._finisher = Finisher(state, sessions, self._sealer)
         self._epochs: dict[int, schema.EpochRecord] = {}
         self._old_records: list[schema.Record] = []  # Of the types that only earlier formats have.
         self._converted_records: list[schema.Record] = []  # Stored in an earlier format, with other fields.
@@ -133,12 +141,12 @@ class StateMachine:
             "the expiry of clients": self._expire_clients,
             "the expiry of leases": scheduler.expire_leases,
             "the expiry of archivers": archive.expire_slots,
-            "the sealing of silent senders": sessions.seal_silent_sessions,
+            "the sealing of silent senders": self._sender_monitor.seal_silent_sessions,
             "the expiry of receivers": self._receivers.expire_receivers,
             "the reconciliation of copies": self.reconciler.advance_reconciliation,
             "the retirement of receivers": self._receivers.retire_drained_receivers,
             "the abandonment of absent disks": AbsentDisks(state, sessions).abandon_unneeded_disks,
-            "the finishing of runs": self._finisher.apply_pending_finishes,
+            "the finishing of runs": self._finisher.apply_waiting_finishes,
             "packing": self._packer.start_jobs,
             "the storing of run descriptors": self._descriptors.start_writes,
             "the search for lost results": state.lost_results.advance_searches,
@@ -172,9 +180,9 @@ class StateMachine:
             control.WithdrawResultExport: deleter.withdraw_result_export,
             control.DeleteRun: deleter.delete_run,
             control.FinishRun: self._finisher.finish_run,
-            control.OpenSession: sessions.open_session,
-            control.ReportFrames: self._report_frames,
-            control.CloseSender: self._close_sender,
+            control.OpenSession: self._session_opener.open_session,
+            control.ReportFrames: self._report_handler.report_frames,
+            control.CloseSender: self._session_opener.close_sender,
             control.ClaimWedge: scheduler.claim_wedge,
             control.CancelClaim: self._cancel_claim,
             control.RenewLease: scheduler.renew_lease,
@@ -240,7 +248,7 @@ class StateMachine:
             case schema.TombstoneRecord():
                 state.tombstones.add(record.collection_id)
             case schema.FrameSetRecord():
-                self._finisher.restore_frame_set(state.add_frame_set(record))
+                state.add_frame_set(record)
             case _ if isinstance(record, schema.COPY_RECORD_TYPES):
                 state.copies.restore_record(record)
             case _ if isinstance(record, registry_state.OLD_RECORD_TYPES):
@@ -251,12 +259,13 @@ class StateMachine:
                 state.restore_frames(record)
             case schema.SessionRecord():
                 self.sessions.add_session(record)
-                self._finisher.restore_session(record)
             case schema.RunRecord():
                 state.damaged_records.add_run(record)
                 state.add_run(record)
+            case schema.OptionalGapsRecord():
+                state.runs[record.run_id].optional_gaps.restore_record(record)
             case schema.ExclusionRecord():
-                self.excluder.restore_exclusion(record)
+                state.runs[record.run_id].exclusions.restore_record(record)
 
     def finish_restore(self) -> None:
         state, damaged_records = self.state, self.state.damaged_records
@@ -270,13 +279,14 @@ class StateMachine:
         self._receivers.finish_load()
         for frame_set in state.frame_sets.values():
             with damaged_records.record_errors(frame_set.record):
-                self.excluder.attach_stages(frame_set)
-                self.excluder.exclude_reported_gaps(frame_set)
+                state.attach_stages(frame_set)
+                state.update_all_wedges(frame_set)
         damaged_records.validate_load(state.frame_sets)
         for epoch in sorted(self._epochs)[:-MAX_EPOCH_COUNT]:
             state.batches.delete_key(self._epochs.pop(epoch).key)
             state.batches.end_group()
         self.sessions.finish_load()
+        self._derive_states()
         # Each holder has lost its connection, which only the previous coordinator could have seen.
         holder_ids = (lease.terms.client_id for lease in self.scheduler.leases.values())
         self._grace_periods = dict.fromkeys(holder_ids, GracePeriod(state.clock.service))
@@ -318,14 +328,11 @@ class StateMachine:
         self._client_ids[connection_id] = client_id
         self.state.connection_counts[client_id] += 1
         self._grace_periods.pop(client_id, None)
-        self.sessions.record_connection(client_id)
 
-    def close_connection(self, connection_id: int, is_closed_by_peer: bool, is_close_received: bool) -> None:
-        """`is_close_received`: the client's own host has sent a FIN or RST, as it does when the process exits."""
+    def close_connection(self, connection_id: int, is_closed_by_peer: bool) -> None:
         state = self.state
         client_id = self._client_ids.pop(connection_id)
-        parked_calls = list(state.parked.by_client.get(client_id, ()))
-        for call in parked_calls:
+        for call in list(state.parked.by_client.get(client_id, ())):
             if call.connection_id == connection_id:
                 state.parked.remove_call(call)
         if is_closed_by_peer:
@@ -334,8 +341,6 @@ class StateMachine:
         if not state.connection_counts[client_id]:
             del state.connection_counts[client_id]
             self._grace_periods[client_id] = GracePeriod(state.clock.service + RECONNECT_GRACE)
-            if is_close_received and not any(get_sender_session_id(call.request) for call in parked_calls):
-                self.sessions.record_peer_close(client_id)
 
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
         state, client_id = self.state, self._client_ids[connection_id]
@@ -368,7 +373,7 @@ class StateMachine:
                 self._grace_periods[client_id] = GracePeriod(deadline, period.restart_count + 1)
         self.scheduler.restart_timers()
         self._archive.restart_timers()
-        self.sessions.restart_timers()
+        self._sender_monitor.restart_timers()
         self._receivers.restart_timers()
         self._observer.start_recovery()
 
@@ -377,6 +382,7 @@ class StateMachine:
         self._served_topics.clear()
         for name, task in self._timer_tasks.items():
             self._timer_failures.run_task(name, task, state.clock.monotonic)
+            self._derive_states()
         if not self._quota.is_full:
             state.parked.notify_kinds(TopicKind.STORE_SPACE)
         # Backoffs end, partition holders reconnect, senders fall silent and rows are recovered without a notification.
@@ -392,25 +398,9 @@ class StateMachine:
             if period.deadline <= self.state.clock.service:
                 del self._grace_periods[client_id]
                 self.scheduler.revoke_client_leases(client_id)
-                self.sessions.record_disconnect(client_id)
+                self._sender_monitor.record_disconnect(client_id)
 
     # Calls
-
-    def _report_frames(self, call: PendingCall, request: control.ReportFrames) -> control.Reply | Topic:
-        reply = self.sessions.report_frames(call, request)
-        if request.failures and not isinstance(reply, Failure):
-            frame_set_id = self.sessions.records[request.session_id].frame_set_id
-            self.excluder.exclude_reported_gaps(self.state.frame_sets[frame_set_id])
-        if request.has_sent_all and isinstance(reply, control.ReportReceipt):
-            self._finisher.record_close(request.session_id)
-        return reply
-
-    def _close_sender(self, _: PendingCall, request: control.CloseSender) -> control.Reply:
-        if frame_set := self.sessions.close_sender(request):
-            self.excluder.exclude_reported_gaps(frame_set)
-            if request.has_sent_all:
-                self._finisher.record_close(request.session_id)
-        return control.Done()
 
     def _cancel_claim(self, call: PendingCall, request: control.CancelClaim) -> control.Reply:
         for other in list(self.state.parked.by_client.get(call.client_id, ())):
@@ -420,7 +410,7 @@ class StateMachine:
                 self.refuse_call(other.connection_id, other.call_id, error)
             elif format_call_key(other.call_id) == request.request_key:  # Its client awaits no answer.
                 self.state.parked.remove_call(other)
-        self.sessions.seal_unused_session(call.client_id, request.request_key)
+        self._session_opener.delete_unused_session(call.client_id, request.request_key)
         return self.scheduler.cancel_claim(call, request)
 
     def _withdraw_claim(self, client_id: str, request_key: str) -> None:
@@ -431,7 +421,7 @@ class StateMachine:
 
     def _run_notified_calls(self) -> None:
         parked = self.state.parked
-        self._record_final_gaps()
+        self._derive_states()
         while parked.notified_topics:
             topics, parked.notified_topics = sorted(parked.notified_topics), set()
             for topic in topics:
@@ -440,13 +430,22 @@ class StateMachine:
                 else:
                     for call in list(parked.by_topic.get(topic, ())):
                         self._run_parked_call(call)
-            self._record_final_gaps()
 
-    def _record_final_gaps(self) -> None:
-        """Not a timer task, because a call could then find a run drained with a gap that it is about to exclude."""
-        self._timer_failures.run_task(
-            "the recording of excluded gaps", self.excluder.record_final_gaps, self.state.clock.monotonic
-        )
+    def _derive_states(self) -> None:
+        """Follows each handler, so that no call finds a run drained although a change has just made a wedge full."""
+        state = self.state
+        state.skip_empty_wedges()
+        while state.changed_frame_set_ids:
+            frame_set_id = min(state.changed_frame_set_ids)
+            if frame_set := state.frame_sets.get(frame_set_id):
+                self._timer_failures.run_task(
+                    "the release of wedges", partial(self._derive_frame_set_state, frame_set), state.clock.monotonic
+                )
+            state.changed_frame_set_ids.discard(frame_set_id)
+
+    def _derive_frame_set_state(self, frame_set: FrameSet) -> None:
+        self._finisher.apply_stored_finish(frame_set)
+        self.state.update_all_wedges(frame_set)
 
     def _run_claims(self, topic: Topic) -> None:
         while calls := self.state.parked.by_topic.get(topic):
@@ -485,6 +484,7 @@ class StateMachine:
             if not isinstance(call.request, QueryRequest):
                 raise HandlerError(call, outcome) from error
             logger.exception("a query failed", extra={"request": type(call.request).__name__})
+        self._derive_states()
         if isinstance(outcome, Topic):
             if call.topic or len(parked.by_client.get(call.client_id, ())) < MAX_PARKED_CALL_COUNT:
                 parked.park_call(call, outcome)
@@ -501,7 +501,7 @@ class StateMachine:
         request, handler = call.request, self._handlers[type(call.request)]
         if self._quota.is_full:
             if isinstance(request, control.OpenSession | control.ReportFrames):
-                self.sessions.record_frame_extent(request)
+                self._report_handler.record_frame_extent(request)
             return handle_call_when_full(handler, call, self.state.clock.monotonic)
         is_run_status = type(request) is control.GetRunStatus and not request.wait_seconds
         is_status = is_run_status or type(request) is control.GetClusterStatus

@@ -122,13 +122,18 @@ class TombstoneRecord(Record):
     collection_id: int
 
 
-class PendingFinish(msgspec.Struct, frozen=True, array_like=True):
-    """A finish that waits for the senders of partitions to close."""
+class Finish(msgspec.Struct, frozen=True, array_like=True):
+    """What the requests to finish a frame set have stated."""
 
-    frame_count: int | None = None
+    frame_count: int | None = None  # With `may_lack_last_frames`, it is only the lowest possible count.
     stopped_early: bool = False
     may_lack_last_frames: bool = False
     abandons_partitions: bool = False  # A request has stated that no further partition will be sent.
+    writer_client_id: str | None = None  # The client whose sender of the whole run left the count provisional.
+
+    @property
+    def is_count_given(self) -> bool:
+        return self.frame_count is not None and not self.may_lack_last_frames
 
 
 class OrphanRecord(Record):
@@ -156,15 +161,14 @@ class FrameSetRecord(Record):
     KIND = "frame-set"
     frame_set_id: int
     primaries: list[str]
-    frame_count: int | None = None
+    frame_count: int | None = None  # The declared count. Frames past it are refused.
     finish_reason: str | None = None
-    pending_finish: PendingFinish | None = None
+    finish: Finish | None = None
     sender_extent: int = 0  # As `SessionRecord.frame_extent`, for senders of version 0.3.3 or earlier without one.
     stripe_size: int | None = None  # None: each frame is placed by its own size.
-    expects_partitions: bool = False  # The sender of one partition gave the frame count before the others had closed.
-    is_frame_count_uncertain: bool = False  # Acknowledged frames past it may have been lost before their report.
-    lost_session_ids: list[int] = []  # Their senders' buffers were unknown when `frame_count` was fixed.
-    expects_retries: bool = False  # As `expects_partitions`, for a partition that had failed. Only status uses it.
+    is_frame_count_contradicted: bool = False  # Frames past `frame_count` may exist, and no caller has confirmed it.
+    unconfirmed_session_ids: list[int] = []  # Their senders had stated no extent when `frame_count` was declared.
+    provisional_frame_count: int | None = None  # Set while a finish is in effect that has declared no count.
 
 
 class ArchiveRecord(Record):
@@ -291,10 +295,10 @@ class SessionState(enum.IntEnum):
 
 
 class SenderState(enum.IntEnum):
-    UNKNOWN = 0  # It has not reported yet, or has lost its connection.
+    UNKNOWN = 0  # It has not reported yet, has lost its connection, or a later session has its partition.
     ACTIVE = 1  # It has reported, and may have buffered frames.
-    IDLE = 2  # Its frames are delivered, or a later session has its partition.
-    CLOSED = 3  # It has sent `CloseSender`.
+    IDLE = 2  # Its frames are delivered, and it opens another session for its next frame.
+    CLOSED = 3  # It has sent its closing report, or `CloseSender`.
 
 
 class SessionRecord(Record):
@@ -309,17 +313,25 @@ class SessionRecord(Record):
     state: SessionState = SessionState.OPEN
     disk_loss_domains: list[str] = []  # Failure domains that may have lost frames which it has not reported.
     has_final_report: bool = False  # It is sealed only to adopt frames that had no acknowledgment.
-    uncertain_extent: int | None = None  # Frames from this number on may have lost both copies before their report.
     has_unconfirmed_repeats: bool = False  # It reported released frames whose copies may be repeats or stale.
     frame_extent: int = 0  # One more than the highest frame that its sender has accepted, buffered or not.
     sender_state: SenderState = SenderState.UNKNOWN
     is_abandoned: bool = False  # A forced finish has stopped the wait for its unreachable frames.
-    is_presumed_dead: bool = False  # `sender_state` became UNKNOWN by a timeout, without a close of its connection.
-    is_exclusion_pending: bool = False  # Its sender closed after the finish, and its unsent frames await exclusion.
-    may_end_when_idle: bool = False  # It was reopened after the finish, so a final report alone is not a close.
-    may_have_successor: bool = False  # Its partition failed, or it closed without `has_sent_all` in a pending finish.
-    is_failed_partition: bool = False  # Its sender, also one of the whole run, closed with `has_caller_failed`.
-    buffered_frame_count: int | None = None  # From its latest report.
+    may_have_successor: bool = False  # Its sender has closed, and another one may send the rest of its frames.
+
+    @property
+    def is_sender_closed(self) -> bool:
+        return self.sender_state == SenderState.CLOSED
+
+    @property
+    def may_have_lost_frames(self) -> bool:
+        """Whether its sender has not returned, and two failure domains may have lost its unreported frames."""
+        return self.sender_state == SenderState.UNKNOWN and len(self.disk_loss_domains) > 1
+
+    @property
+    def has_sent_all(self) -> bool:
+        """Whether its sender has closed, and has thereby stated that its partition has no further frame."""
+        return self.is_sender_closed and not self.may_have_successor
 
 
 class RunRecord(Record):
@@ -334,6 +346,7 @@ class RunRecord(Record):
     source_run_id: int | None = None  # The run that it reprocesses.
     descriptor: ObjectPointer | None = None
     needs_descriptor: bool = True  # Until the coordinator has stored one, for a run of version 0.3.3 or earlier.
+    lowest_watermark: int = 0  # Its watermark when a frame count was last withdrawn.
 
 
 class ExclusionRecord(Record):
@@ -345,7 +358,12 @@ class ExclusionRecord(Record):
     reason: str
     frames: bytes  # Roaring bitmap.
     gaps: bytes | None = None  # Roaring bitmap of the `frames` that were excluded because they were missing.
-    overdue_frames: bytes | None = None  # Roaring bitmap. See `Run.overdue_frames`.
+
+
+class OptionalGapsRecord(ExclusionRecord):
+    """Gaps that an operator has made optional. It has no `gaps`."""
+
+    KIND = "optional-gaps"
 
 
 class RunSummaryRecord(Record):
@@ -377,6 +395,7 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     duration: float
     fingerprint: str | None = None  # Stored only if the run was not pinned at the grant.
     result: ObjectPointer | None = None  # The only one that may be written and committed, once it has a permit.
+    omitted_frames: bytes | None = None  # Roaring bitmap of the unsaved frames that the commit will exclude.
 
 
 class StoredGroups(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -437,6 +456,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     SessionRecord,
     RunRecord,
     ExclusionRecord,
+    OptionalGapsRecord,
     RunSummaryRecord,
     WedgeRecord,
     ReleasedObjectsRecord,

@@ -9,13 +9,20 @@ from pyroaring import BitMap
 from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.control import FailedFrames, RunInfo
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series
+from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.damaged_records import DamagedRecords
 from wedgeline.registry.model.copies import FileCopies
-from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
+from wedgeline.registry.model.frame_set import (
+    UNREPORTED_REASON,
+    FrameSet,
+    Rows,
+    parse_rows,
+    select_rows,
+    sort_unique_rows,
+)
 from wedgeline.registry.model.inventory import Locations
 from wedgeline.registry.model.lost_results import LostResults
 from wedgeline.registry.model.packed_parts import PartCache
@@ -80,6 +87,8 @@ class State:
         self.locations = Locations()
         self.copies = FileCopies()
         self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
+        self.changed_frame_set_ids: set[int] = set()  # Since the states of all their wedges were last derived.
+        self._skipping_runs: dict[int, Run] = {}  # By id. They have an empty wedge that is not skipped yet.
         self.part_cache = PartCache(clock, self.locations)
         self.row_recovery = RowRecovery(self.locations)
         self.lost_results = LostResults(clock, self.locations, self.runs)
@@ -113,7 +122,9 @@ class State:
 
     def add_run(self, record: RunRecord) -> Run:
         frame_set = self.frame_sets[record.info.frame_set_id]
-        run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(record, frame_set, self.part_cache)
+        run = self.runs[record.run_id] = self.runs_by_name[record.info.name] = Run(
+            record, frame_set, self.part_cache, self.runs
+        )
         frame_set.run_ids.append(run.run_id)
         run.idle_start_time = self.clock.service
         self.locations.require_metadata(run.info.attachments.values(), self.batches.position)
@@ -121,8 +132,7 @@ class State:
             self.locations.require_metadata([record.descriptor], self.batches.position)
         if record.needs_descriptor:
             self.undescribed_run_ids.add(run.run_id)
-        if frame_set.saved:
-            run.discover_wedges(0, frame_set.saved.max())
+        self.changed_frame_set_ids.add(frame_set.frame_set_id)
         self.notify_run_waiters(run)
         return run
 
@@ -151,6 +161,7 @@ class State:
         self.undescribed_run_ids.discard(run.run_id)
         self.changed_run_ids.discard(run.run_id)
         self.changed_run_ids.update(run.frame_set.run_ids)
+        self.changed_frame_set_ids.add(run.frame_set.frame_set_id)
 
     def list_runs(self, frame_set: FrameSet) -> list[Run]:
         return [self.runs[run_id] for run_id in frame_set.run_ids]
@@ -175,8 +186,9 @@ class State:
             self.parked.notify_topic(TopicKind.DRAINED, run.run_id)
 
     def notify_frame_set_waiters(self, frame_set: FrameSet) -> None:
-        """Call after a change to the sessions or the frame count of `frame_set`."""
+        """Call after a change to the sessions, the frame count or the exclusions of `frame_set`."""
         frame_set.version += 1
+        self.changed_frame_set_ids.add(frame_set.frame_set_id)
         self.parked.notify_topic(TopicKind.FINISH, frame_set.frame_set_id)
         self.parked.notify_topic(TopicKind.SESSION, frame_set.frame_set_id)
         for run_id in frame_set.run_ids:
@@ -218,6 +230,7 @@ class State:
 
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
+        previous_extent = frame_set.extent
         frame_set.add_failures(failures)
         if failures:
             frame_set.failure_time = self.clock.service
@@ -230,7 +243,13 @@ class State:
             frame_set.last_frame_time = self.clock.service
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
-            self.discover_full_wedges(frame_set, int(rows["number"][0]), int(rows["number"][-1]))
+        if changed_frames := bitmaps.compute_union([numbers, *(decode_bitmap(each.frames) for each in failures)]):
+            # Earlier numbers become gaps when the extent rises, and an ancestor's exclusion may make them optional.
+            first_frame, last_frame = min(changed_frames.min(), previous_extent), changed_frames.max()
+            for run in self.list_runs(frame_set):
+                self.update_wedges(run, first_frame, last_frame)
+            if frame_set.is_finished:  # The frames can raise a provisional count, or outdate the close of a sender.
+                self.changed_frame_set_ids.add(frame_set.frame_set_id)
         self.retain_frames(frame_set, repeats)  # Last, so that the stored state requires what is not released.
 
     def retain_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
@@ -275,14 +294,51 @@ class State:
             self.batches.put_record(ReleasedObjectsRecord(*series, bitmaps.serialize_bitmap(released)))
             self.batches.end_group()
 
-    def discover_full_wedges(self, frame_set: FrameSet, first_frame: int, last_frame: int) -> None:
-        for run_id in frame_set.run_ids:
-            run = self.runs[run_id]
-            if not run.backlog_wedge_count:
-                run.idle_start_time = self.clock.service
-            if wedge_count := run.discover_wedges(first_frame, last_frame):
-                run.full_rate.add_amount(self.clock.monotonic, wedge_count)
-                self.notify_run_waiters(run)
+    def update_wedges(self, run: Run, first_frame: int, last_frame: int) -> None:
+        """Call after a change to this inclusive range of frames. It writes nothing."""
+        if not run.backlog_wedge_count:
+            run.idle_start_time = self.clock.service
+        if wedge_count := run.update_wedges(first_frame, last_frame):
+            run.full_rate.add_amount(self.clock.monotonic, wedge_count)
+            self.notify_run_waiters(run)
+        if len(run.empty) > len(run.skipped):
+            self._skipping_runs[run.run_id] = run
+
+    def update_all_wedges(self, frame_set: FrameSet) -> None:
+        """Derive the state of every wedge over `frame_set`. It ends the group of writes."""
+        for run in sorted(self.list_runs(frame_set), key=lambda run: run.run_id):
+            known_wedge_count = max(run.wedge_count, *(each.max() + 1 for each in (run.full, run.empty) if each), 0)
+            extents = (each.excluded.max() + 1 for each in (run, run.parent) if each and each.excluded)
+            self.update_wedges(run, 0, max(known_wedge_count * run.info.wedge_size, *extents, 1) - 1)
+            run.skip_empty_wedges(self.batches)
+            self.notify_run_waiters(run)
+
+    def skip_empty_wedges(self) -> None:
+        """Call between handlers, because it may end the group of writes."""
+        while self._skipping_runs:
+            run_id, run = self._skipping_runs.popitem()
+            if run_id in self.runs:
+                excluded_count, skipped_count = len(run.excluded), len(run.skipped)
+                run.skip_empty_wedges(self.batches)
+                if len(run.skipped) != skipped_count:
+                    self.notify_run_waiters(run)
+                if len(run.excluded) != excluded_count and len(run.frame_set.run_ids) > 1:
+                    self.changed_frame_set_ids.add(run.frame_set.frame_set_id)
+
+    def withdraw_frame_count(self, frame_set: FrameSet) -> None:
+        """Make `frame_set` open again, without a change to any result or watermark. The caller stores its record."""
+        frame_count, record = frame_set.frame_count, frame_set.record
+        for run in self.list_runs(frame_set) if frame_count else ():
+            last_index, size = run.wedge_count - 1, run.info.wedge_size
+            if record.frame_count and any(last_index in each for each in (run.granted, run.completed, run.skipped)):
+                frames = bitmaps.create_range(record.frame_count, (last_index + 1) * size)
+                run.exclusions.add_frames(self.batches, frames, frames, UNREPORTED_REASON, is_atomic=False)
+            if run.skipped and run.watermark > run.record.lowest_watermark:
+                run.record.lowest_watermark = run.watermark
+                self.batches.put_record(run.record)
+                self.batches.end_group()
+        record.frame_count = record.provisional_frame_count = None
+        record.is_frame_count_contradicted = False
 
     def list_active_receivers(self) -> list[str]:
         return [receiver.name for receiver in self.membership.receivers if receiver.state == ReceiverState.ACTIVE]

@@ -115,7 +115,6 @@ class Sender:
         if hasattr(self._thread_state, "has_closed"):  # This thread already has the outcome.
             return
         self._driver.core.may_have_successor |= exception is not None  # A retry may send the remaining frames.
-        self._driver.core.has_caller_failed |= exception is not None
         try:
             self._close(interrupt_count=int(isinstance(exception, KeyboardInterrupt)))
         except WedgelineError as error:
@@ -200,6 +199,7 @@ class Sender:
             raise InvalidRequestError(
                 f"this sender has reported {MAX_GAP_REASON_COUNT} distinct reasons, which is the limit; repeat one"
             )
+        self._intake.require_open()
         self._gap_reasons.add(reason)
         if numbers:
             with self._driver.core_lock:
@@ -226,7 +226,8 @@ class Sender:
         """For a caller with a buffer of its own, which decides what to drop: a send then blocks, and refuses nothing.
 
         Receivers slow background traffic as `get_occupancy` nears 1. Each frame is in one call of `on_outcome`, which
-        runs like the callback of a future. Such a caller may continue with another sender, so a close excludes nothing.
+        runs like the callback of a future. Such a caller may continue with another sender, so its close makes no unsent
+        frame optional.
         """
         self._driver.core.may_have_successor = True
         self._driver.get_caller_occupancy = get_occupancy

@@ -115,9 +115,7 @@ class SenderCore:
         self.failover = FailoverPolicy(settings.failover)
         self.queue = SendQueue(self._run.wedge_size, self._split_batch)
         self.delays = DelayTracker()
-        # Another sender may follow, so a close excludes no unsent frames. One of a finished run only fills gaps.
-        self.may_have_successor = opened.frame_count is not None
-        self.has_caller_failed = False  # An exception has left the sender's `with` block.
+        self.may_have_successor = False  # Its close does not state that its partition has no further frame.
         self.abort_request: control.CloseSender | None = None  # Frames that fail after the abort are not in it.
         self._now = now
         self._actions: list[events.Action] = []
@@ -569,8 +567,7 @@ class SenderCore:
     def _create_close_request(self) -> control.CloseSender:
         request_key = self._get_next_request_key()
         request = self.ledger.create_close_request(self._run.frame_set_id, self.session_id, request_key)
-        has_sent_all = self._is_closing and not self.may_have_successor
-        return replace(request, has_sent_all=has_sent_all, has_caller_failed=self.has_caller_failed)
+        return replace(request, may_have_successor=self.may_have_successor or not self._is_closing)
 
     def _advance_open_session(self) -> None:
         ledger, idle_seconds = self.ledger, self._now - self._report_time
@@ -604,9 +601,8 @@ class SenderCore:
             self._report_time = self._now
             self._is_report_urgent = False
             report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._find_buffered_frames())
-            if is_final and self._is_closing:
-                has_sent_all = not self.may_have_successor
-                report = replace(report, has_sent_all=has_sent_all, has_caller_failed=self.has_caller_failed)
+            if is_final:
+                report = replace(report, is_idle=not self._is_closing, may_have_successor=self.may_have_successor)
             self._call_registry(report)
 
     def _find_buffered_frames(self) -> BitMap:

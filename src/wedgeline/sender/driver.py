@@ -92,7 +92,7 @@ class SenderDriver:
         try:
             self._wait_for_streams(is_added)
         except KeyboardInterrupt:  # No caller could close this sender, so it would hold its partition for ever.
-            self.core.may_have_successor = self.core.has_caller_failed = True
+            self.core.may_have_successor = True
             self.intake.post_event(events.FlushRequested(is_added, is_final=True))
             raise
 

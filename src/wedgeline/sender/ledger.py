@@ -194,7 +194,6 @@ class FrameLedger:
             receipt_position=self._receipt_position,
             frame_extent=self.compute_extent_with_gaps() if is_partial else self.frame_extent,
             retried_frames=self._encode_retried_frames(buffered_frames),
-            buffered_frame_count=None if buffered_frames is None else len(buffered_frames),
         )
 
     def compute_extent_with_gaps(self) -> int:

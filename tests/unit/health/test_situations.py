@@ -209,7 +209,7 @@ SITUATIONS = [
     (start_failing, "critical", True, "Processor failing: .*OSError: scratch is full"),
     (fail_one_wedge, "warning", True, "Retrying: 1 failing wedge; wedge 7 .*ValueError: no peaks"),
     (preempt_every_worker, "warning", False, "No workers: .*start workers for processor 'processor'"),
-    (kill_sender, "warning", True, "Sender lost: .*600 of 60,000 frames.*`wedgeline run finish run`"),
+    (kill_sender, "warning", True, "Sender lost: .*600 of 60,000 frames.*`wedgeline run finish run --stopped-early`"),
     (cut_sender_off_from_receivers, "warning", True, "Stalled: the sender has frames, but none is being saved"),
     (cut_sender_off_from_registry, "critical", True, "Sender cut off: .*network"),
     (fill_registry, "critical", True, "Registry full: .*quota"),

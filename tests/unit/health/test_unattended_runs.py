@@ -1,5 +1,7 @@
 """A run that loses frames, or that cannot complete without a person, fails `status --check`."""
 
+import re
+
 import pytest
 from pyroaring import BitMap
 
@@ -61,7 +63,7 @@ def test_missing_partition_needs_action_while_another_sends(harness, other_sende
     if other_sender != "not started":
         other_id = client.open_session(run, Partition(1, 2))
     if other_sender == "failed":
-        client.report_frames(other_id, is_final=True, has_sent_all=True, has_caller_failed=True)
+        client.report_frames(other_id, is_final=True, may_have_successor=True)
     for number in range(0, 40, 2):
         harness.store_frames(run, session_id, [number])
         client.report_frames(session_id, [number])
@@ -79,7 +81,7 @@ def test_missing_partition_needs_action_after_the_other_sender_has_closed(harnes
     run = client.create_run(expected_frame_count=40)
     session_id, numbers = client.open_session(run, Partition(1, 2)), range(1, 40, 2)
     harness.store_frames(run, session_id, numbers)
-    client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
+    client.report_frames(session_id, numbers, is_final=True)
     if is_finish_pending:
         client.finish_run(run)
     harness.advance_time(15)
@@ -98,20 +100,21 @@ def test_missing_partition_needs_action_after_a_finish_with_a_frame_count(harnes
     if other_sender != "not started":
         other_session_id = other_client.open_session(run, Partition(0, 2))
     if other_sender == "failed":
-        other_client.report_frames(other_session_id, is_final=True, has_caller_failed=True)
+        other_client.report_frames(other_session_id, is_final=True, may_have_successor=True)
     harness.store_frames(run, session_id, numbers)
-    client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
+    client.report_frames(session_id, numbers, is_final=True)
     client.finish_run(run, 40)
     other_client.disconnect()
     harness.advance_time(20)
     finding = get_findings(client, run)["Finished with gaps"]
-    assert finding.needs_action and "`wedgeline run finish run --stopped-early`" in finding.detail
+    command = "exclude run --gaps" if other_sender == "failed" else "finish run --stopped-early"
+    assert finding.needs_action and re.findall("`wedgeline run (.*?)`", finding.detail) == [command]
     if remedy == "stopped early":
         client.finish_run(run, stopped_early=True)
     elif remedy == "exclusion":
         client.wait_for_reply(control.ExcludeFrames(run.run_id, BitMap(range(0, 40, 2)).serialize(), "missing"))
     else:
-        client.report_frames(client.open_session(run, Partition(0, 2)), is_final=True, has_sent_all=True)
+        client.report_frames(client.open_session(run, Partition(0, 2)), is_final=True)
     assert not any(finding.needs_action for finding in client.get_status(run).findings)
 
 
@@ -128,7 +131,7 @@ def test_refill_in_another_layout_needs_no_action_after_both_partitions_closed(h
     for index, (partition, numbers) in enumerate(senders, 1):
         session_id = client.open_session(run, partition)
         harness.store_frames(run, session_id, numbers)
-        client.report_frames(session_id, numbers, is_final=True, has_sent_all=True)
+        client.report_frames(session_id, numbers, is_final=True)
         if index == finish_index:
             client.finish_run(run, 40)
     harness.advance_time(20)
@@ -136,16 +139,16 @@ def test_refill_in_another_layout_needs_no_action_after_both_partitions_closed(h
     assert not finding.needs_action and "partition" not in finding.detail
 
 
-def send_frames(harness, client, run, partition, numbers, has_caller_failed=False):
+def send_frames(harness, client, run, partition, numbers, may_have_successor=False):
     session_id = client.open_session(run, partition)
     harness.store_frames(run, session_id, numbers)
-    client.report_frames(session_id, numbers, is_final=True, has_sent_all=True, has_caller_failed=has_caller_failed)
+    client.report_frames(session_id, numbers, is_final=True, may_have_successor=may_have_successor)
 
 
 def create_run_with_failed_partition(harness, client):
     """Return a run with a frame count of 40, which lacks the frames 13 and 17, and the even ones from 4 on."""
     run = client.create_run(processor=None)
-    send_frames(harness, client, run, Partition(0, 2), [0, 2], has_caller_failed=True)
+    send_frames(harness, client, run, Partition(0, 2), [0, 2], may_have_successor=True)
     send_frames(harness, client, run, Partition(1, 2), sorted({*range(1, 40, 2)} - {13, 17}))
     client.finish_run(run, 40)
     return run
@@ -171,7 +174,7 @@ def test_failed_partition_needs_action_until_its_retry_is_complete(harness, retr
     client = harness.create_client()
     run = create_run_with_failed_partition(harness, client)
     if retry == "failed whole run":
-        send_frames(harness, client, run, Partition(0, 1), [4], has_caller_failed=True)
+        send_frames(harness, client, run, Partition(0, 1), [4], may_have_successor=True)
     else:
         send_frames(harness, client, run, Partition(0, 4), range(4, 40, 4))
     assert needs_action(client.get_status(run))
@@ -240,7 +243,6 @@ def test_copies_are_not_green_while_a_released_frame_is_lost(harness):
     assert (indicator.level, indicator.detail) == ("critical", "100 records with no reachable copy")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-check-passes-with-missing-partition.md")
 @pytest.mark.timeout(60)
 def test_failed_refill_needs_no_action_after_both_partitions_closed(harness):
     client = harness.create_client()
@@ -250,5 +252,5 @@ def test_failed_refill_needs_no_action_after_both_partitions_closed(harness):
         client.finish_run(run, 40)
     if needs_action(client.get_status(run)):
         pytest.fail("the run needs action before the refill")
-    send_frames(harness, client, run, Partition(0, 1), [], has_caller_failed=True)
+    send_frames(harness, client, run, Partition(0, 1), [], may_have_successor=True)
     assert not needs_action(client.get_status(run))

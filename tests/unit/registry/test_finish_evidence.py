@@ -117,24 +117,24 @@ def test_close_covers_the_session_of_an_unanswered_request(harness, admin, run):
 
 
 @pytest.mark.parametrize("ending", ["resumes", "dies", "force"])
-def test_derived_frame_count_waits_for_a_paused_sender(harness, admin, run, ending):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    finish = admin.send(control.FinishRun(run.run_id, None))
+def test_derived_frame_count_fixes_nothing_while_the_sender_is_paused(harness, admin, run, ending):
+    sender, session_id = start_sender(harness, run, range(10), 12)
+    admin.finish_run(run)
     harness.advance_time(LONG_WAIT)
-    assert finish.reply is None
     assert "`wedgeline run finish run --force`" in " ".join(list_problems(admin.get_status(run)))
     if ending == "resumes":
-        sender.report_frames(sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25)).session_id)
+        opened = sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25))
+        assert (opened.frame_count, admin.get_status(run).is_finished) == (None, False)
+        sender.report_frames(opened.session_id, is_final=True)
     elif ending == "dies":
         sender.disconnect()
     else:
         admin.finish_run(run, force=True)
-    harness.wait_until(lambda: finish.reply)
-    status = admin.get_status(run)
-    assert (status.frame_count, status.is_frame_count_uncertain) == (
-        25 if ending == "resumes" else 10,
-        ending == "force",
+    harness.wait_until(
+        lambda: admin.get_status(run).backlog_wedge_count == 1 and not admin.get_status(run).pending_frame_count
     )
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == ((25, False) if ending == "resumes" else (12, True))
 
 
 def test_sender_that_was_presumed_dead_is_awaited_after_its_next_report(harness, admin, run):
@@ -148,14 +148,14 @@ def test_sender_that_was_presumed_dead_is_awaited_after_its_next_report(harness,
 
 
 @pytest.mark.parametrize("fields", [{}, {"stopped_early": True}, {"frame_count": 6}])
-def test_finish_waits_for_a_paused_partition_of_the_same_client(harness, admin, run, fields):
+def test_finish_refuses_no_frame_of_a_paused_partition_of_the_same_client(harness, admin, run, fields):
     partition = Partition(1, 2)
     sender, session_id = start_sender(harness, run, [1], 2, partition)
     sender.report_frames(sender.open_session(run, Partition(0, 2)), [0, 2, 4], is_final=True)
     harness.advance_time(15)
     sender.finish_run(run, **fields)
-    assert admin.get_status(run).is_finish_pending
-    session_id = sender.wait_for_reply(format_reopen(sender, run, session_id, partition, is_idle=True)).session_id
+    assert admin.get_status(run).is_frame_count_uncertain == ("frame_count" not in fields)
+    session_id = sender.wait_for_reply(format_reopen(sender, run, session_id, partition)).session_id
     harness.advance_time(1)
     sender.report_frames(session_id, [3, 5], is_final=True)
     harness.advance_time(1)
@@ -344,9 +344,9 @@ def test_close_after_the_finish_excludes_the_unsent_frames(harness, admin, endin
         session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
     assert admin.get_status(run).excluded_frame_count == 0
     if ending.endswith("report"):
-        sender.report_frames(session_id, is_final=True, has_sent_all=ending == "closing report")
+        sender.report_frames(session_id, is_final=True, is_idle=ending == "idle report")
     else:
-        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
     harness.advance_time(LONG_WAIT)
     assert admin.get_status(run).excluded_frame_count == (0 if ending == "idle report" else 2)
 
@@ -359,14 +359,14 @@ def test_stored_finish_excludes_no_frame_of_a_failed_partition(harness, admin, e
     other_sender, other_session_id = start_sender(harness, run, [1, 3], 4, Partition(1, 2))
     admin.finish_run(run, 6)
     if ending == "final report":
-        sender.report_frames(session_id, is_final=True)
+        sender.report_frames(session_id, is_final=True, may_have_successor=True)
     else:
-        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", may_have_successor=True))
     harness.restart_coordinator()
     if has_retry:
         sender, session_id = start_sender(harness, run, [2], 3, Partition(0, 2))
-        sender.report_frames(session_id, is_final=True, has_sent_all=True)
-    other_sender.call(control.CloseSender(run.frame_set_id, other_session_id, "next", has_sent_all=True))
+        sender.report_frames(session_id, is_final=True)
+    other_sender.call(control.CloseSender(run.frame_set_id, other_session_id, "next"))
     harness.wait_until(lambda: admin.get_status(run).is_finished)
     other_sender.finish_run(run, 6)
     assert admin.get_status(run).excluded_frame_count == (2 if has_retry else 1)
@@ -380,7 +380,7 @@ def test_exclusion_after_a_close_survives_a_takeover_during_sealing(harness, adm
     finish_during_send(harness, admin, run, sender, session_id)
     session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
     harness.store_frames(run, session_id, [2])
-    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
     assert harness.active_node.core.machine.sessions.active
     harness.restart_coordinator()
     harness.advance_time(15)
@@ -392,30 +392,24 @@ def test_repeated_finish_excludes_nothing_of_an_idle_sender(harness, admin):
     sender, session_id = start_sender(harness, run, range(5), 5)
     finish_during_send(harness, admin, run, sender, session_id)
     session_id = sender.wait_for_reply(format_reopen(sender, run, session_id)).session_id
-    sender.report_frames(session_id, is_final=True)
+    sender.report_frames(session_id, is_final=True, is_idle=True)
     harness.restart_coordinator()
     admin.finish_run(run)
     assert admin.get_status(run).excluded_frame_count == 0
-    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
     harness.wait_until(lambda: admin.get_status(run).excluded_frame_count == 15)
 
 
-@pytest.mark.parametrize("ending", ["resumes", "force"])
-def test_given_frame_count_waits_for_a_paused_sender(harness, admin, run, ending):
+def test_given_frame_count_becomes_uncertain_if_a_paused_sender_returns_with_higher_frames(harness, admin, run):
     sender, session_id = start_sender(harness, run, range(10), 10)
-    finish = admin.send(control.FinishRun(run.run_id, 10))
-    harness.advance_time(30)
-    assert finish.reply is None
-    if ending == "force":
-        admin.finish_run(run, 10, force=True)
-        harness.wait_until(lambda: finish.reply)
-    sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25))
-    harness.wait_until(lambda: finish.reply)
-    if ending == "force":
-        assert admin.get_status(run).is_frame_count_uncertain
-    else:
-        with pytest.raises(InvalidRequestError, match="frame 24 in its buffer"):
-            finish.get_reply()
+    admin.finish_run(run, 10)
+    assert not admin.get_status(run).is_frame_count_uncertain
+    harness.restart_coordinator()
+    assert sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25)).frame_count == 10
+    assert admin.get_status(run).is_frame_count_uncertain
+    admin.finish_run(run, 10)
+    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 25))
+    assert not admin.get_status(run).is_frame_count_uncertain
 
 
 def test_count_is_uncertain_if_a_sender_that_the_finish_did_not_ask_has_higher_frames(harness, admin, run):
@@ -430,7 +424,7 @@ def test_count_is_uncertain_if_a_sender_that_the_finish_did_not_ask_has_higher_f
 
 @pytest.mark.parametrize("cause", ["takeover", "pause", "exit"])
 @pytest.mark.parametrize("number", [5, 10])
-def test_replaced_sender_keeps_the_count_uncertain(harness, admin, run, cause, number):
+def test_replaced_sender_that_returns_with_higher_frames_makes_the_count_uncertain(harness, admin, run, cause, number):
     sender, session_id = start_sender(harness, run, [0, 9], 10)
     if cause != "pause":
         lose_sender_connection(harness, sender, cause)
@@ -438,7 +432,7 @@ def test_replaced_sender_keeps_the_count_uncertain(harness, admin, run, cause, n
     successor, successor_id = start_sender(harness, run, [number], number + 1)
     successor.report_frames(successor_id, is_final=True)
     admin.finish_run(run)
-    assert admin.get_status(run).is_frame_count_uncertain == (cause != "exit" and number == 5)
+    assert not admin.get_status(run).is_frame_count_uncertain
     sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25))
     assert admin.get_status(run).is_frame_count_uncertain
 
@@ -447,7 +441,7 @@ def lose_sender_connection(harness, sender, cause):
     if cause == "takeover":
         harness.restart_coordinator()
     elif cause == "TCP timeout":
-        sender.node.core.close_connection(sender.connection_id, has_failed=True)
+        sender.node.core.close_connection(sender.connection_id)
     elif cause == "relay closed":
         sender.node.core.close_connection(sender.connection_id)
         sender.call(control.Hello(sender.client_id, is_relayed=True))
@@ -461,7 +455,7 @@ def lose_sender_connection(harness, sender, cause):
 
 @pytest.mark.parametrize("cause", ["takeover", "TCP timeout", "relay closed", "takeover after sealing", "exit"])
 @pytest.mark.parametrize("expected_frame_count", [None, 15])
-def test_run_is_complete_only_if_no_timeout_has_given_up_its_sender(harness, admin, cause, expected_frame_count):
+def test_run_of_a_lost_sender_is_complete_only_with_a_declared_count(harness, admin, cause, expected_frame_count):
     run = admin.create_run(expected_frame_count=expected_frame_count)
     sender, _ = start_sender(harness, run, range(15), 15)
     lose_sender_connection(harness, sender, cause)
@@ -471,7 +465,7 @@ def test_run_is_complete_only_if_no_timeout_has_given_up_its_sender(harness, adm
     admin.complete_wedges()
     status = admin.get_status(run)
     assert (status.is_drained, status.completed_wedge_count) == (True, 2)
-    assert status.is_complete == (cause == "exit" or expected_frame_count is not None)
+    assert status.is_complete == (expected_frame_count is not None)
     admin.finish_run(run, 15)
     assert admin.get_status(run).is_complete
 
@@ -482,8 +476,6 @@ def test_count_is_uncertain_if_the_sender_is_paused_before_its_first_report(harn
     assert admin.get_status(run).is_frame_count_uncertain
 
 
-@pytest.mark.xfail(strict=True, reason="the coordinator receives the same events as for a crash")
-@pytest.mark.timeout(300)
 def test_run_is_not_complete_while_a_sender_is_cut_off_by_connection_resets(harness, admin, run):
     sender, _ = start_sender(harness, run, range(10), 10)
     sender.disconnect()  # A firewall has reset each connection of a sender that is still running.
@@ -492,26 +484,11 @@ def test_run_is_not_complete_while_a_sender_is_cut_off_by_connection_resets(harn
     assert not admin.get_status(run).is_complete
 
 
-@pytest.mark.parametrize(("is_presumed_dead", "frame_extent"), [(True, 25), (True, 10), (False, 25)])
-def test_count_is_uncertain_if_a_sender_presumed_dead_returns_with_higher_frames(
-    harness, admin, run, is_presumed_dead, frame_extent
-):
+def test_count_stays_declared_if_the_sender_that_stated_it_has_higher_frames_later(harness, admin, run):
     sender, session_id = start_sender(harness, run, range(10), 10)
-    if is_presumed_dead:
-        sender.disconnect()
-        harness.advance_time(15)
-        admin.finish_run(run)
-        sender.connect()
-    else:
-        finish_during_send(harness, admin, run, sender, session_id)
-    with pytest.raises(SessionSealedError):
-        sender.report_frames(session_id, frame_extent=10)
+    finish_during_send(harness, admin, run, sender, session_id)
     harness.restart_coordinator()
-    sender.connect()
-    sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=frame_extent))
-    assert admin.get_status(run).is_frame_count_uncertain == (is_presumed_dead and frame_extent > 10)
-    admin.finish_run(run, 10)
-    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", frame_extent))
+    assert sender.wait_for_reply(format_reopen(sender, run, session_id, frame_extent=25)).frame_count == 10
     assert not admin.get_status(run).is_frame_count_uncertain
 
 
@@ -588,21 +565,6 @@ def test_status_of_an_intact_run_is_complete_directly_after_a_takeover(harness, 
     complete_run(admin, run)
     harness.restart_coordinator()
     assert admin.get_status(run).is_complete
-
-
-@pytest.mark.parametrize("expected_frame_count", [None, 6])
-@pytest.mark.parametrize("has_crashed", [False, True])
-def test_status_names_the_command_that_ends_the_wait_for_a_partition(harness, admin, has_crashed, expected_frame_count):
-    run = admin.create_run(expected_frame_count=expected_frame_count)
-    if has_crashed:
-        start_sender(harness, run, [1], 2, Partition(1, 2))[0].disconnect()
-    admin.report_frames(start_sender(harness, run, [0, 2], 3, Partition(0, 2))[1], is_final=True)
-    admin.finish_run(run)
-    harness.advance_time(15)
-    option = "--frame-count 6" if expected_frame_count else "--stopped-early"
-    assert f"`wedgeline run finish run {option}`" in list_problems(admin.get_status(run))[0]
-    admin.finish_run(run, expected_frame_count, stopped_early=not expected_frame_count)
-    assert admin.get_status(run).frame_count == (expected_frame_count or 3)
 
 
 def test_crashed_sender_needs_a_person(harness, admin, run):

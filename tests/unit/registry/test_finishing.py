@@ -91,19 +91,19 @@ def test_derived_frame_count_waits_for_a_partition_that_has_not_started(harness,
 
 
 @pytest.mark.parametrize("ending", ["stopped early", "frame count", "its sender closes"])
-def test_derived_frame_count_waits_for_a_sealed_partition(harness, admin, run, ending):
+def test_derived_frame_count_is_uncertain_while_a_sealed_partition_has_not_closed(harness, admin, run, ending):
     sender = harness.create_client()
     session_id = sender.open_session(run, Partition(1, 2))
     save_partition(admin, run, Partition(0, 2), [0])
     admin.finish_run(run)
     harness.advance_time(15)
-    assert not admin.get_status(run).is_finished
+    assert admin.get_status(run).is_frame_count_uncertain
     if ending == "its sender closes":
         sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
-        harness.advance_time(0.1)
     else:
         admin.finish_run(run, 1 if ending == "frame count" else None, stopped_early=ending == "stopped early")
-    assert admin.get_status(run).frame_count == 1
+    status = admin.get_status(run)
+    assert (status.frame_count, status.is_frame_count_uncertain) == (1, ending == "stopped early")
 
 
 def test_open_partitions_do_not_delay_a_finish_whose_frames_are_all_saved(harness, admin, run):

@@ -9,7 +9,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.dump import update_digest
-from wedgeline.registry.runs.exclusion import BLOCK_SIZE
+from wedgeline.registry.model.exclusions import BLOCK_SIZE
 
 
 def report_gaps(client, session_id, numbers, reason="packets lost"):
@@ -86,12 +86,19 @@ def test_finish_excludes_nothing_of_a_sender_that_has_not_closed(harness, admin,
     assert list_excluded_frames(admin, excluding_run) == []
 
 
-def test_each_gap_writes_only_its_own_block(harness, admin, excluding_run):
+def test_each_result_with_a_gap_writes_only_its_own_block(harness, admin, excluding_run):
+    def list_exclusions():
+        return {(key, value) for key, value in harness.store.values.items() if b"/exclusion/" in key}
+
     session_id = admin.open_session(excluding_run)
     report_gaps(admin, session_id, range(0, 3 * BLOCK_SIZE, 1000))
-    before = dict(harness.store.values)
-    report_gaps(admin, session_id, [BLOCK_SIZE + 1])
-    assert sum(b"/exclusion/" in key and before.get(key) != value for key, value in harness.store.values.items()) == 1
+    assert list_exclusions() == set()
+    for first_frame in (0, 2000, 263_000):
+        previous_records = list_exclusions()
+        admin.report_frames(session_id, range(first_frame + 1, first_frame + 10))
+        admin.commit_result(admin.claim_wedge())
+        assert len(list_exclusions() - previous_records) == 1
+    assert len(list_exclusions()) == 2
     harness.restart_coordinator()
 
 
@@ -151,10 +158,10 @@ def test_reprocessed_run_inherits_the_exclusions_of_missing_frames(harness, admi
     harness.restart_coordinator()
     harness.wait_until(lambda: not admin.get_cluster_status().unconfirmed_nodes)
     admin.complete_wedges()
-    assert [list_excluded_frames(admin, other) for other in (early_run, later_run)] == [[5, 15, 25], [5, 15]]
+    assert [list_excluded_frames(admin, other) for other in (early_run, later_run)] == [[5, 15], [5, 15]]
     statuses = [admin.get_status(other) for other in (run, early_run, later_run)]
-    assert [(status.is_complete, status.late_frame_count) for status in statuses] == [(True, 1), (True, 1), (True, 0)]
-    assert [status.findings[0].title for status in statuses] == [*["Frames not processed"] * 2, "Complete"]
+    assert [(status.is_complete, status.late_frame_count) for status in statuses] == [(True, 0)] * 3
+    assert [status.completed_frame_count for status in statuses] == [27, 28, 28]
 
 
 def test_reprocessed_run_inherits_the_gap_policy(admin, excluding_run):
@@ -187,10 +194,10 @@ def kill_sender_and_restart_receivers(harness, run, receiver_count, partition=No
         (2, 20, {"stopped_early": True}, True),
         (2, 20, {}, False),
         (2, None, {"frame_count": 20}, False),
-        (1, None, {}, False),
+        (0, None, {}, True),
     ],
 )
-def test_frame_count_is_uncertain_if_the_last_frames_may_have_lost_both_copies(
+def test_frame_count_of_a_killed_sender_is_uncertain_unless_it_is_given_or_expected(
     receiver_count, expected_frame_count, fields, is_uncertain
 ):
     harness = Harness()
@@ -207,10 +214,8 @@ def test_frame_count_is_uncertain_if_the_last_frames_may_have_lost_both_copies(
     assert not admin.get_status(run).is_frame_count_uncertain
 
 
-@pytest.mark.parametrize(("index", "numbers", "is_uncertain"), [(0, [], True), (1, [11], True), (0, [12], False)])
-def test_only_a_higher_frame_of_the_same_partition_removes_the_uncertainty(
-    harness, admin, run, index, numbers, is_uncertain
-):
+@pytest.mark.parametrize(("index", "numbers", "is_uncertain"), [(0, [], False), (1, [11], True), (0, [12], False)])
+def test_only_a_close_of_the_same_partition_removes_the_uncertainty(harness, admin, run, index, numbers, is_uncertain):
     kill_sender_and_restart_receivers(harness, run, 2, Partition(0, 2))
     send_frames(admin, run, numbers, Partition(index, 2))
     admin.finish_run(run, stopped_early=True)
@@ -244,7 +249,7 @@ def test_closed_partitions_of_an_earlier_layout_hide_no_missing_sender(
         send_partition(harness, excluding_run, Partition(index, 3), range(10, 30)).finish_run(
             excluding_run, frame_count
         )
-    assert admin.get_status(excluding_run).frame_count == frame_count
+    assert admin.get_status(excluding_run).is_frame_count_uncertain == (frame_count is None)
     assert exclude_frames(admin, excluding_run, None) == []
     send_partition(harness, excluding_run, Partition(2, 3), range(10, 30))
     harness.wait_until(lambda: admin.get_status(excluding_run).is_finished)
@@ -257,11 +262,11 @@ def test_partitions_of_another_layout_replace_a_crashed_sender(harness, admin, r
     send_partition(harness, run, Partition(1, 2), range(10), has_crashed=True)
     send_partition(harness, run, Partition(0, 2), range(30)).finish_run(run)
     for fields in successors:
-        assert not admin.get_status(run).is_finished
+        assert admin.get_status(run).is_frame_count_uncertain
         send_partition(harness, run, Partition(*fields), range(30))
         harness.advance_time(1)
     status = admin.get_status(run)
-    assert (status.frame_count, status.saved_frame_count, status.lost_sender_count) == (30, 30, 0)
+    assert (status.frame_count, status.saved_frame_count, status.is_frame_count_uncertain) == (30, 30, False)
 
 
 def test_frame_count_covers_the_buffer_of_a_crashed_sender_that_is_partly_replaced(harness, admin, run):
@@ -319,13 +324,13 @@ def test_reprocessed_run_is_never_drained_before_it_inherits(harness, admin, run
 
 
 @pytest.mark.parametrize("is_pending", [False, True])
-def test_gap_that_was_excluded_by_number_is_late_when_it_is_filled(harness, admin, run, is_pending):
+def test_gap_that_was_excluded_with_a_saved_frame_is_late_unless_it_was_pending(harness, admin, run, is_pending):
     session_id = send_frames(admin, run, set(range(10)) - {5, 6}, is_final=not is_pending)
     exclude_frames(admin, run, [4, 5, 6])
     admin.report_frames(session_id, is_final=True)
     send_frames(admin, run, [5, 6])
     harness.restart_coordinator()
-    assert admin.get_status(run).late_frame_count == 2
+    assert admin.get_status(run).late_frame_count == (0 if is_pending else 2)
 
 
 def test_frames_that_are_excluded_in_advance_are_neither_late_nor_inherited(harness, admin, run):

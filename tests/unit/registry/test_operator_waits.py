@@ -1,7 +1,4 @@
-"""Three waits that end only with an operator's command, because ending them unasked could break another promise.
-
-Each has a test of the conflict or of the command that status names, and an expected failure for the wait itself.
-"""
+"""Which waits end only with an operator's command, because ending them unasked could break another promise."""
 
 import pytest
 
@@ -28,7 +25,6 @@ def test_restarted_partition_can_save_frames_past_all_earlier_ones(harness, admi
     harness.wait_until(lambda: admin.get_status(run).frame_count == 6)
 
 
-@pytest.mark.xfail(strict=True, reason="a crashed partition may be restarted with further frames")
 def test_short_last_wedge_of_a_crashed_partition_is_granted_without_an_operator(harness, admin, run):
     finish_with_crashed_partition(harness, admin, run)
     assert isinstance(admin.claim_wedge(), control.Grant)
@@ -55,10 +51,24 @@ def test_receiver_that_is_down_can_hold_the_last_copy_of_an_acknowledged_frame(h
     harness.wait_until(lambda: admin.get_status(run).frame_count == 6)
 
 
-@pytest.mark.xfail(strict=True, reason="a restart cannot be told from a disk that was rolled back")
-def test_run_finishes_without_an_operator_while_one_receiver_is_down_and_another_has_restarted(harness, admin, run):
+def test_finish_is_refused_while_one_receiver_is_down_and_another_has_restarted(harness, admin, run):
+    """A restart cannot be told from a disk that was rolled back, so `--force` leaves the count uncertain."""
     finish_with_two_uncertain_domains(harness, admin, run, is_rolled_back=False)
-    assert admin.get_status(run).is_finished
+    status = admin.get_status(run)
+    assert (status.is_finished, status.findings[0].title) == (False, "Cannot finish")
+    admin.finish_run(run, force=True)
+    admin.complete_wedges()
+    status = admin.get_status(run)
+    assert (status.completed_frame_count, status.is_frame_count_provisional, status.is_complete) == (5, True, False)
+
+
+def test_forced_finish_cuts_off_no_frame_of_a_receiver_that_returns(harness, admin, run):
+    finish_with_two_uncertain_domains(harness, admin, run, is_rolled_back=True)
+    admin.finish_run(run, force=True)
+    admin.complete_wedges()
+    harness.receivers[2].start()
+    harness.wait_until(lambda: admin.get_status(run).saved_frame_count == 6)
+    assert (admin.get_status(run).frame_count, admin.get_status(run).late_frame_count) == (6, 1)
 
 
 def lose_result(harness, admin, run):

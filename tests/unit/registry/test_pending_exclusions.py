@@ -1,11 +1,10 @@
-"""Exclusions of frames that an open sender may still save."""
+"""Exclusions of frames that a sender may still save, and what other runs over those frames look up."""
 
 import pytest
 
 from tests.unit.registry.test_finish_evidence import format_reopen, start_sender
 from tests.unit.registry.test_gap_exclusion import (
     list_excluded_frames,
-    report_gaps,
     reprocess_open_run,
     send_frames,
     send_partition,
@@ -16,7 +15,6 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT, Sessions
 
 pytestmark = pytest.mark.timeout(60)
-IDLE_SENDER_BUG = "journal/bug-idle-sender-exclusion-is-inherited.md"
 
 
 def finish_with_idle_sender(admin, run, sender, session_id, has_reopened):
@@ -27,70 +25,48 @@ def finish_with_idle_sender(admin, run, sender, session_id, has_reopened):
     reply = sender.call(format_reopen(sender, run, session_id, is_idle=not has_reopened))
     if has_reopened:
         session_id = reply.session_id
-        sender.report_frames(session_id, is_final=True)
+        sender.report_frames(session_id, is_final=True, is_idle=True)
     admin.harness.advance_time(5)
     return session_id
 
 
-@pytest.mark.parametrize("has_reopened", [False, True])
-@pytest.mark.parametrize("ending", ["close", "report", "repeated_exclusion"])
-def test_exclusion_is_not_inherited_while_the_sender_is_idle(harness, admin, run, has_reopened, ending):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    exclude_frames(admin, run, [20, 21])
-    second_run = reprocess_open_run(sender, run, session_id)
-    session_id = finish_with_idle_sender(admin, run, sender, session_id, has_reopened)
-    harness.restart_coordinator()
-    assert list_excluded_frames(admin, second_run) == []
-    if ending == "close":
-        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
-    elif ending == "report":
-        report_gaps(sender, sender.call(format_reopen(sender, run, session_id)).session_id, [20, 21])
-    else:
-        sender.disconnect()
-        exclude_frames(admin, run, [20, 21])
-    assert list_excluded_frames(admin, second_run) == [20, 21]
-
-
-@pytest.mark.parametrize("ending", ["exit", "reconnect", "takeover"])
-def test_exclusion_is_inherited_once_the_idle_sender_has_exited(harness, admin, run, ending):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    exclude_frames(admin, run, [20, 21])
-    second_run = reprocess_open_run(sender, run, session_id)
-    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
-    if ending == "takeover":
-        harness.restart_coordinator()
-    else:
-        sender.disconnect()
-    harness.advance_time(1)
-    assert list_excluded_frames(admin, second_run) == []
-    if ending == "reconnect":
-        sender.get_status(run)
-    harness.advance_time(SENDER_SILENCE_TIMEOUT)
-    assert list_excluded_frames(admin, second_run) == ([20, 21] if ending == "exit" else [])
-
-
-def test_run_that_is_reprocessed_while_the_sender_is_idle_inherits_no_exclusion(harness, admin, run):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    exclude_frames(admin, run, [20, 21])
-    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
-    assert list_excluded_frames(admin, admin.create_run("second", source=run)) == []
-
-
+@pytest.mark.parametrize("pause_seconds", [0, 1, 15])
 @pytest.mark.parametrize("is_reprocessed_first", [False, True])
-def test_exclusion_while_the_sender_is_idle_is_inherited_at_its_close(harness, admin, run, is_reprocessed_first):
+def test_reprocessed_run_processes_an_excluded_frame_that_an_idle_sender_saves_later(
+    harness, admin, run, is_reprocessed_first, pause_seconds
+):
     sender, session_id = start_sender(harness, run, range(10), 10)
     finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
     if is_reprocessed_first:
         second_run = admin.create_run("second", source=run)
+    harness.restart_coordinator()
+    harness.advance_time(pause_seconds)
     exclude_frames(admin, run, [20, 21])
     if not is_reprocessed_first:
         second_run = admin.create_run("second", source=run)
+    session_id = sender.call(format_reopen(sender, run, session_id)).session_id
     assert list_excluded_frames(admin, second_run) == []
+    harness.store_frames(run, session_id, numbers := sorted({*range(10, 30)} - {21}))
+    sender.report_frames(session_id, numbers, is_final=True)
+    admin.complete_wedges()
+    statuses = admin.get_status(run), admin.get_status(second_run)
+    assert [(each.is_complete, each.completed_frame_count, each.late_frame_count) for each in statuses] == [
+        (True, 28, 1),
+        (True, 29, 0),
+    ]
+
+
+def test_frame_that_an_idle_sender_saves_after_the_result_of_a_reprocessed_run_is_late(harness, admin, run):
+    sender, session_id = start_sender(harness, run, {*range(30)} - {20}, 30)
+    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
+    exclude_frames(admin, run, [20])
+    second_run = admin.create_run("second", source=run)
+    admin.complete_wedges()
     session_id = sender.call(format_reopen(sender, run, session_id)).session_id
     harness.store_frames(run, session_id, [20])
     sender.report_frames(session_id, [20], is_final=True)
-    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
-    assert list_excluded_frames(admin, second_run) == [21]
+    status = admin.get_status(second_run)
+    assert ([gap.first_frame for gap in status.late_frames], status.findings[0].title) == ([20], "Frames not processed")
 
 
 def test_exclusion_of_a_pending_frame_is_inherited_from_a_reprocessed_run(harness, admin, run):
@@ -140,7 +116,7 @@ def test_exclusion_is_inherited_when_a_reopened_sender_closes_by_an_exception(ha
     second_run = reprocess_open_run(sender, run, session_id)
     finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
     session_id = sender.call(format_reopen(sender, run, session_id)).session_id
-    sender.report_frames(session_id, is_final=True, has_caller_failed=True)
+    sender.report_frames(session_id, is_final=True, may_have_successor=True)
     harness.restart_coordinator()
     admin.finish_run(run, 30)  # A retry may send the other frames, so this excludes none.
     assert [list_excluded_frames(admin, each) for each in (run, second_run)] == [[20, 21]] * 2
@@ -155,7 +131,7 @@ def test_finish_during_the_seal_of_a_closed_sender_excludes_its_unsent_frames(
     with monkeypatch.context() as patch:
         end_calls = []
         patch.setattr(Sessions, "end_session", lambda *arguments: end_calls.append(arguments))  # The seal stays open.
-        sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
+        sender.call(control.CloseSender(run.frame_set_id, session_id, "next"))
         harness.wait_until(lambda: end_calls)
         admin.finish_run(run)
         assert harness.active_node.core.machine.sessions.active
@@ -166,22 +142,9 @@ def test_finish_during_the_seal_of_a_closed_sender_excludes_its_unsent_frames(
     assert list_excluded_frames(admin, run) == [2, 3]
 
 
-def test_exclusion_is_inherited_if_the_idle_sender_exits_after_a_stall(harness, admin, run):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    exclude_frames(admin, run, [20, 21])
-    second_run = reprocess_open_run(sender, run, session_id)
-    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
-    harness.active_node.is_store_reachable = False
-    harness.advance_time(1.1)
-    sender.disconnect()
-    harness.active_node.is_store_reachable = True
-    harness.advance_time(SENDER_SILENCE_TIMEOUT + 1)
-    assert list_excluded_frames(admin, second_run) == [20, 21]
-
-
 @pytest.mark.parametrize(
     "is_reprocessed_first",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG))],
+    [False, True],
 )
 def test_exclusion_is_inherited_after_an_unobserved_exit_of_the_idle_sender(harness, admin, run, is_reprocessed_first):
     sender, session_id = start_sender(harness, run, range(10), 10)
@@ -197,7 +160,6 @@ def test_exclusion_is_inherited_after_an_unobserved_exit_of_the_idle_sender(harn
     assert list_excluded_frames(admin, second_run) == [20, 21]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-finish-during-seal-excludes-nothing.md")
 def test_stopped_early_during_the_seal_of_a_crashed_sender_excludes_its_unsent_frames(harness, admin, monkeypatch):
     run = admin.create_run(on_gap="exclude")
     sender, _ = start_sender(harness, run, [0, 1, 4], 5)
@@ -223,33 +185,6 @@ def test_exclusion_of_a_pending_frame_is_inherited_past_a_deleted_run(harness, a
     assert list_excluded_frames(admin, fourth_run) == [5]
 
 
-@pytest.mark.parametrize(
-    "pause_seconds",
-    [1, pytest.param(15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG))],
-)
-def test_reprocess_before_an_idle_sender_reconnects_inherits_no_exclusion(harness, admin, run, pause_seconds):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
-    exclude_frames(admin, run, [20, 21])
-    harness.restart_coordinator()
-    harness.advance_time(pause_seconds)
-    second_run = admin.create_run("second", source=run)
-    assert list_excluded_frames(admin, second_run) == []
-    sender.call(control.CloseSender(run.frame_set_id, session_id, "next", has_sent_all=True))
-    assert list_excluded_frames(admin, second_run) == [20, 21]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG)
-def test_exclusion_before_an_idle_sender_reconnects_is_not_inherited(harness, admin, run):
-    sender, session_id = start_sender(harness, run, range(10), 10)
-    finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)
-    second_run = admin.create_run("second", source=run)
-    harness.restart_coordinator()
-    exclude_frames(admin, run, [20, 21])
-    assert list_excluded_frames(admin, second_run) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=IDLE_SENDER_BUG)
 def test_reprocess_right_after_a_takeover_inherits_an_exclusion_if_the_idle_sender_never_returns(harness, admin, run):
     sender, session_id = start_sender(harness, run, range(10), 10)
     finish_with_idle_sender(admin, run, sender, session_id, has_reopened=False)

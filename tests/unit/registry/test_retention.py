@@ -446,11 +446,12 @@ def test_late_report_waits_for_the_drop_of_the_last_released_copy(harness, admin
     for _ in range(sync_count):
         holder.sync()
     # As for a report that was parked before the release, the inventories are recent enough for the call.
-    sessions = harness.active_node.core.machine.sessions
+    machine = harness.active_node.core.machine
+    handler, sessions = machine._report_handler, machine.sessions
     call, rows = SimpleNamespace(position=Position()), parse_rows(pack_rows(create_rows([3])))
-    assert sessions._omit_dropped_rows(call, sessions.active[series.origin], rows) is None
+    assert handler._omit_dropped_rows(call, sessions.active[series.origin], rows) is None
     harness.advance_time(2)
-    assert len(sessions._omit_dropped_rows(call, sessions.active[series.origin], rows)) == 0
+    assert len(handler._omit_dropped_rows(call, sessions.active[series.origin], rows)) == 0
     assert (get_counts(admin, run), admin.get_status(run).lost_frame_count) == ((1, 10, 9), 0)
 
 

@@ -88,11 +88,28 @@ def test_watermark_does_not_pass_excluded_wedges_that_may_never_exist(admin, run
     assert (status.watermark, status.wedge_count, status.excluded_frame_count) == (3, 3, 15)
 
 
-def test_frame_that_arrives_after_its_exclusion_is_processed_only_by_another_run(admin, run):
+@pytest.mark.parametrize(
+    "moment", ["before the grant", "before a second grant", "during the lease", "after the result"]
+)
+def test_optional_frame_is_late_only_if_the_grant_of_the_result_preceded_it(harness, admin, run, moment):
     admin.save_frames(run, range(1, 10))
     exclude_frames(admin, run, None)
+    if moment != "before the grant":
+        request = admin.format_claim()
+        grant = admin.call(request)
+    if moment == "after the result":
+        admin.commit_result(grant)
     admin.save_frames(run, [0])
-    assert list_frame_numbers(admin.claim_wedge()) == list(range(1, 10))
+    harness.restart_coordinator()
+    if moment == "before a second grant":
+        admin.release_lease(grant)
+    if moment != "after the result":
+        grant = admin.call(request) if moment == "during the lease" else admin.claim_wedge()
+        admin.commit_result(grant)
+    harness.restart_coordinator()
+    late_count, status = int(not moment.startswith("before")), admin.get_status(run)
+    assert list_frame_numbers(grant) == list(range(late_count, 10))
+    assert (status.late_frame_count, status.excluded_frame_count) == (late_count, late_count)
     admin.create_run("second", source=run)
     assert list_frame_numbers(admin.claim_wedge()) == list(range(10))
 

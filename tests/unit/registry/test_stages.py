@@ -14,8 +14,8 @@ from wedgeline.health.group_table import create_group_table
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.groups import FrameGroup, GroupStatus
 from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry.model.exclusions import NON_HIT_BLOCK_SIZE
 from wedgeline.registry.model.frame_set import parse_rows
-from wedgeline.registry.runs.stages import NON_HIT_BLOCK_SIZE
 
 
 @pytest.fixture

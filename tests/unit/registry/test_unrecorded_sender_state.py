@@ -7,7 +7,6 @@ from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 
 pytestmark = pytest.mark.timeout(60)
-EXTENT_BUG = "journal/bug-count-omits-unreported-extent.md"
 STALL_SECONDS = {  # Before and after the crash.
     "crash during an instantaneous etcd stall": (0, 0),
     "crash at the start of an etcd stall": (0.2, 2),
@@ -57,10 +56,8 @@ def test_cancelled_session_hides_no_crashed_sender(harness, admin, run, is_await
 @pytest.mark.parametrize(
     "fault",
     [
-        *(
-            pytest.param(fault, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=EXTENT_BUG))
-            for fault in ("crash during an instantaneous etcd stall", "crash at the start of an etcd stall")
-        ),
+        "crash during an instantaneous etcd stall",
+        "crash at the start of an etcd stall",
         "crash during a short etcd stall",
         "crash during an etcd stall",
         "crash during a pause",
@@ -95,16 +92,3 @@ def test_count_covers_an_unreported_extent_or_is_uncertain(harness, admin, run, 
         sender.call(control.CloseSender(run.frame_set_id, session_id, "next", 20))
     status = admin.get_status(run)
     assert status.frame_count == 20 or status.is_frame_count_uncertain
-
-
-def test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender(harness, admin, run):
-    sender, _ = start_sender(harness, run, range(10), 10)
-    sender.disconnect()
-    harness.advance_time(0.05)
-    harness.active_node.is_store_reachable = False
-    harness.advance_time(1.5)
-    harness.active_node.is_store_reachable = True
-    harness.advance_time(LONG_WAIT)
-    admin.finish_run(run)
-    status = admin.get_status(run)
-    assert (status.frame_count, status.is_frame_count_uncertain) == (10, False)

@@ -82,10 +82,10 @@ def test_report_names_the_gaps_that_are_buffered_again():
 
 
 @pytest.mark.parametrize("is_closing", [True, False])
-def test_abort_reports_has_sent_all_only_during_a_close(is_closing):
+def test_abort_may_have_a_successor_unless_the_sender_is_closing(is_closing):
     harness = Harness()
     harness.send_frame(0)
     if is_closing:
         harness.handle_event(events.FlushRequested(None, is_final=True))
     harness.handle_event(events.Aborted(errors.UnavailableError("closed")))
-    assert harness.requests[-1].has_sent_all == is_closing
+    assert harness.requests[-1].may_have_successor != is_closing

@@ -22,11 +22,11 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
         is_closed=frame_set.is_closed,
         extent=frame_set.extent,
         saved_count=len(frame_set.saved),
-        excluded_count=len(run.excluded),
+        excluded_count=len(run.find_omitted_frames()),
         discarded_count=len(discarded_frames),
         frames_checksum=copies.get_bitmap(directory.directory_id).checksum if directory else 0,
         result_count=0 if is_export else len(run.completed),
-        is_frame_count_uncertain=frame_set.record.is_frame_count_uncertain,
+        is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
     )
 
 

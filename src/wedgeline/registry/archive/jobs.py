@@ -31,7 +31,8 @@ class Job:
     plan: FilePlan | None = None  # This and the next two are for a wedge job.
     is_copy: bool = False  # Its run is not the oldest over the frames.
     has_new_frames: bool = False
-    version: schema.FileVersion | None = None  # This and the next two are for a run job, as they were at its grant.
+    frame_set_version: int = 0  # This and the next three are for a run job, as they were at its grant.
+    version: schema.FileVersion | None = None
     recorded_frames: BitMap = field(default_factory=BitMap)
     recorded_stubs: BitMap = field(default_factory=BitMap)
 
@@ -144,6 +145,7 @@ class Jobs:
         elif (directory := copies.find_directory(run.info, self._archive.archive_id)) is not None:
             generation = (has_current_files(state, run, directory) and directory.generation) or token
             job.recorded_stubs = copies.get_stubs(directory).numbers & copies.discarded.numbers
+        job.frame_set_version = run.frame_set.version
         job.version, job.recorded_frames = compute_version(state, run, directory), copies.get_frames(directory).copy()
         return control.RunJob(token, run.run_id, generation, self._list_sources(run, job.key))
 
@@ -256,6 +258,8 @@ class Jobs:
         self._destinations.record_frames(directory, linked_frames, job.recorded_frames - frames)
         version = replace(
             job.version,
+            # A run can open and close again during the job, whose files then show it as open.
+            is_closed=job.version.is_closed and job.frame_set_version == run.frame_set.version,
             frames_checksum=compute_bitmap_checksum(frames - corrupt_frames),
             result_count=job.version.result_count if is_complete else INCOMPLETE_RESULT_COUNT,
         )

@@ -253,7 +253,7 @@ class Planner:
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
         directory = copies.directories[settings.directory_id]
         exported_frames, wedge_size = copies.get_frames(directory), directory.wedge_size
-        is_following = settings.follows and frame_set.record.frame_count is None
+        is_following = settings.follows and not frame_set.is_finished
         is_outdated = exported_frames and not has_current_files(self._state, run, directory)
         is_paused = self._run_job_times.get((run.run_id, settings.directory_id), 0.0) > self._state.clock.service
         if settings.is_final or (is_following and is_outdated and not is_paused):
@@ -266,7 +266,7 @@ class Planner:
         wedge_indexes = bitmaps.find_overlapping_blocks(frames, wedge_size)
         wedge_indexes -= self.ended_wedges.get(settings.directory_id, BitMap())
         if is_following or not settings.allows_incomplete:
-            wedge_indexes &= frame_set.find_covered_wedges(frame_set.saved | run.excluded, wedge_size)
+            wedge_indexes &= frame_set.find_covered_wedges(frame_set.saved | run.find_omitted_frames(), wedge_size)
         if is_following:  # The receivers of lost frames may return, and a discarded frame leaves nothing to wait for.
             lost_frames = self._state.locations.find_lost_frames(frame_set.frame_set_id)
             wedge_indexes -= bitmaps.find_overlapping_blocks(lost_frames, wedge_size)

@@ -235,7 +235,7 @@ class ArchiveScheduler:
         """Whether further frames can become due. That is always so for the archive."""
         if isinstance(settings, control.ArchiveSettings):
             return True
-        return settings.follows and self._state.runs[settings.run_id].frame_set.record.frame_count is None
+        return settings.follows and not self._state.runs[settings.run_id].frame_set.is_finished
 
     # Leases
 

@@ -42,7 +42,6 @@ def record_report(
     progress = frame_set.report_progress.setdefault(request.session_id, ReportProgress())
     if request.receipt_position >= progress.position:
         progress.retried_frames = retried_frames
-        _store_buffered_frame_count(state, record, request.buffered_frame_count)
     if is_whole_report(request):
         progress.position = max(progress.position, request.receipt_position)
         progress.report_time = state.clock.service
@@ -50,13 +49,6 @@ def record_report(
     is_report_awaited = progress.position < frame_set.awaited_report_position
     failed_frames = _encode_recent_failures(frame_set, record.frame_extent)
     return control.ReportReceipt(state.batches.position, is_report_awaited, failed_frames)
-
-
-def _store_buffered_frame_count(state: State, record: SessionRecord, frame_count: int | None) -> None:
-    """Repair needs it to identify skipped frames, and a paused sender does not report it to the next coordinator."""
-    if frame_count != record.buffered_frame_count:
-        record.buffered_frame_count = frame_count
-        state.batches.put_record(record)
 
 
 def _encode_recent_failures(frame_set: FrameSet, frame_extent: int) -> bytes | None:

@@ -246,10 +246,8 @@ class Sealer:
         for session in sealing:
             self._save_listed_frames(session)
             is_listed = self._are_frames_listed(session)
-            if is_listed and not self.find_blocking_frames(session):
+            if (is_listed and not self.find_blocking_frames(session)) or self._is_abandonment_due(session):
                 self._sessions.end_session(session, SessionState.SEALED)
-            elif self._is_abandonment_due(session):
-                self._sessions.end_session(session, SessionState.SEALED, has_absent_domains=not is_listed)
             elif is_listed:
                 self._state.parked.notify_topic(TopicKind.FINISH, session.frame_set.frame_set_id)
 
@@ -259,8 +257,6 @@ class Sealer:
             session.record.state == SessionState.OPEN
             or self.list_unanswered_receivers(session)
             or not self._are_frames_listed(session)
-            # Both copies may be lost. The next `advance_sealing` ends the session, which records that uncertainty.
-            or (len(session.record.disk_loss_domains) > 1 and not self.find_blocking_frames(session))
             for session in map(self._sessions.active.__getitem__, frame_set.active_sessions)
         )
 

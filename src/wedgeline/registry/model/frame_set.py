@@ -25,13 +25,12 @@ from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.frame_log import FrameLog
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex, PartMissError
 from wedgeline.registry.model.row_recovery import RowRecovery
-from wedgeline.registry.schema import FrameSetRecord, SessionRecord, decode_stored
+from wedgeline.registry.schema import FrameSetRecord, SessionRecord, SessionState, decode_stored
 
 Rows = NDArray[Any]
 
 ROW_TYPE = np.dtype(ROW_FIELDS)
 CHUNK_SIZE = 2048  # Rows in one array.
-MAX_REASON_COUNT = 64  # Of exclusions.
 MAX_RUN_FAILURE_REASON_COUNT = 256  # Above what one sender can report.
 RECOVERY_READAHEAD_COUNT = 32_768  # Rows that are recovered together with those that a call needs.
 MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
@@ -185,16 +184,35 @@ class FrameSet:
         self._gap_classes: tuple[int, list[GapClass]] = (-1, [])
 
     @property
+    def frame_count(self) -> int | None:
+        """The declared or the provisional count, or None unless a finish is in effect."""
+        return self.extent if self.is_finished else None
+
+    @property
+    def is_finished(self) -> bool:
+        return self.record.frame_count is not None or self.record.provisional_frame_count is not None
+
+    @property
+    def is_frame_count_uncertain(self) -> bool:
+        return self.record.provisional_frame_count is not None or self.record.is_frame_count_contradicted
+
+    @property
     def is_closed(self) -> bool:
-        """Whether it is finished, and no sender is expected to save a further frame."""
-        if self.record.frame_count is None or self.active_sessions:
+        """Whether it is finished, and no sender is expected to save a further frame below its count."""
+        if not self.is_finished or self.active_sessions:
             return False
-        return not self.awaited_sessions or len(self.saved) == self.record.frame_count
+        return not self.awaited_sessions or len(self.saved) == self.extent
+
+    def list_open_sessions(self) -> list[SessionRecord]:
+        return [record for record in self.active_sessions.values() if record.state == SessionState.OPEN]
+
+    def select_possible_frames(self, numbers: BitMap) -> BitMap:
+        """Return the `numbers` that are below the declared count, or all of them if there is none."""
+        frame_count = self.record.frame_count
+        return numbers if frame_count is None else numbers & bitmaps.create_range(0, frame_count)
 
     def select_unsaved_frames(self, numbers: BitMap) -> BitMap:
-        """Return the `numbers` that are not saved, and are below the frame count if that is fixed."""
-        frame_count = self.record.frame_count
-        return (numbers if frame_count is None else numbers & bitmaps.create_range(0, frame_count)) - self.saved
+        return self.select_possible_frames(numbers) - self.saved
 
     def select_pending_frames(self, numbers: BitMap) -> BitMap:
         """Return the `numbers` in the partitions of the active sessions and of the awaited senders."""
@@ -203,10 +221,25 @@ class FrameSet:
 
     @property
     def extent(self) -> int:
-        """The frame count; before the run is finished, one more than the highest frame that is saved or failed."""
+        """The declared count. Without one, it covers the provisional count and each frame that is saved or failed."""
         if self.record.frame_count is not None:
             return self.record.frame_count
+        return max(self._compute_reported_extent(), self.record.provisional_frame_count or 0)
+
+    def _compute_reported_extent(self) -> int:
         return max((frames.max() + 1 for frames in (self.saved, *self.failures.values()) if frames), default=0)
+
+    def compute_accepted_extent(self) -> int:
+        """Return one more than the highest frame that is saved, has failed, or was in the buffer of a sender."""
+        sender_extents = (record.frame_extent for record in self.sessions.values())
+        return max(self._compute_reported_extent(), self.record.sender_extent, *sender_extents)
+
+    def count_untaken_frames(self) -> int:
+        """Count the frames that the declared count covers only because they were expected."""
+        finish, frame_count = self.record.finish, self.record.frame_count
+        if frame_count is None or finish is None or finish.frame_count is not None or finish.stopped_early:
+            return 0
+        return max(frame_count - self.compute_accepted_extent(), 0)
 
     def add_rows(self, rows: Rows, numbers: BitMap) -> int:
         """`rows` is sorted and unique, and `numbers` holds its frame numbers. Return the bytes of the new frames."""
@@ -267,7 +300,7 @@ class FrameSet:
 
     def find_covered_wedges(self, frames: BitMap, wedge_size: int) -> BitMap:
         """Return the wedges whose numbers are all in `frames`."""
-        frame_count = self.record.frame_count
+        frame_count = self.frame_count
         if frame_count is not None and frames:
             # Numbers past the frame count complete the short last wedge.
             stop = -(-frame_count // wedge_size) * wedge_size
@@ -290,6 +323,10 @@ class FrameSet:
 
     def find_final_gaps(self) -> BitMap:
         return bitmaps.compute_union(gap_class.frames for gap_class in self.classify_gaps() if not gap_class.is_pending)
+
+    def find_unreported_gaps(self) -> BitMap:
+        """Return the gaps that are not pending, and for which no sender has given a reason."""
+        return self.find_final_gaps() - self.find_failed_frames()
 
     def classify_gaps(self) -> list[GapClass]:
         """Gaps are derived from the saved frames. Reports only supply their reasons."""

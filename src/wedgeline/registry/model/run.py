@@ -1,29 +1,42 @@
 """One run: its wedges, their leases and their results.
 
-The frames of a wedge are its numbers less the excluded ones. A wedge is *full* when it has frames, and all are saved.
-In a run that has a processor, a full wedge is in exactly one of `ready`, `waiting` (for a retry), `leased` and
-`completed`, or for a stage in `awaiting_parent`. Its record is in `wedges` until it has a result and is packed.
-A wedge whose frames are all excluded is in none of those states, but keeps its record, which holds its history.
+The frames of a wedge are its saved numbers less the excluded ones. A wedge is *full* when it has frames, and each of
+its other numbers is excluded or optional. In a run that has a processor, a full wedge is in exactly one of `ready`,
+`waiting` (for a retry), `leased` and `completed`, or for a stage in `awaiting_parent`. Its record is in `wedges` until
+it has a result and is packed. An *empty* wedge has no frames and waits for none. It is in none of those states, but
+keeps its record, which holds its history.
 """
 
 import bisect
 import heapq
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
-from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps
+from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.activity import WorkerActivity
-from wedgeline.registry.model.frame_set import FrameSet, GapClass
+from wedgeline.registry.model.exclusions import ExclusionTable
+from wedgeline.registry.model.frame_set import UNREPORTED_REASON, FrameSet, GapClass
+from wedgeline.registry.model.optional_frames import classify_omissions, classify_optional_frames
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex
-from wedgeline.registry.schema import PackedPart, RunRecord, StoredResult, WedgeRecord, decode_stored
+from wedgeline.registry.schema import (
+    ExclusionRecord,
+    OptionalGapsRecord,
+    PackedPart,
+    RunRecord,
+    StoredResult,
+    WedgeRecord,
+    decode_stored,
+)
 
 RESULT_PAGE_SIZE = 1000
 GROUPED_RESULT_PAGE_SIZE = 100  # The groups of one result take up to 250 kB.
@@ -54,20 +67,22 @@ def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
 
 
 class Run:
-    def __init__(self, record: RunRecord, frame_set: FrameSet, part_cache: PartCache) -> None:
+    def __init__(
+        self, record: RunRecord, frame_set: FrameSet, part_cache: PartCache, runs: Mapping[int, "Run"]
+    ) -> None:
+        """`runs` holds every run of the registry, by id."""
+        self._runs = runs
         self.record = record
         self.info = record.info
         self.run_id = record.run_id
         self.frame_set = frame_set
         self.part_cache = part_cache
         self.full = BitMap()
-        self.excluded = BitMap()  # Frames.
-        # The same frames, by reason. The order of the reasons is part of the keys of their records.
-        self.exclusions: dict[str, BitMap] = {} if self.info.parent_run_id is None else {NON_HIT_REASON: BitMap()}
-        self.excluded_gaps = BitMap()  # Those that were excluded because they were missing.
-        self.overdue_frames = BitMap()  # Those that were excluded as gaps by number, perhaps while a sender was due.
-        self.skipped = BitMap()  # Wedges that are known to exist, and whose frames are all excluded.
-        self._empty: tuple[int | None, BitMap] = (None, BitMap())  # A frame count, and `find_empty_wedges` at it.
+        self.exclusions = ExclusionTable(self.run_id, ExclusionRecord, has_non_hits=self.info.parent_run_id is not None)
+        self.optional_gaps = ExclusionTable(self.run_id, OptionalGapsRecord)  # As stated by an operator for this run.
+        self.empty = BitMap()
+        self.skipped = BitMap()  # Empty wedges that are known to exist. Their frames are all excluded.
+        self.granted = BitMap()  # Wedges that have had a grant, whatever became of it.
         self.parent: Run | None = None
         self.stages: list[Run] = []
         self.awaiting_parent = BitMap()  # Full wedges for which `parent` has no result.
@@ -84,7 +99,7 @@ class Run:
         self.wedges: dict[int, WedgeRecord] = {}
         self.committed: list[WedgeRecord] = []  # Those in `wedges` that have a result, in commit order.
         self.parts = PartIndex()
-        self.watermark = 0
+        self.watermark = record.lowest_watermark
         self._counted_short_wedges = BitMap()  # Completed wedges that `_omitted_frame_count` covers.
         self._omitted_frame_count = 0
         self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
@@ -98,6 +113,23 @@ class Run:
         self.activity = WorkerActivity()
         self.full_rate = RateMeter()
         self.completion_rate = RateMeter()
+
+    @property
+    def excluded(self) -> BitMap:
+        return self.exclusions.frames
+
+    def get_owner(self) -> "Run":
+        """Return the oldest run over the same frames."""
+        return self._runs[min(self.frame_set.run_ids)]
+
+    def list_ancestors(self) -> list["Run"]:
+        """Return its parent, the run that it reprocesses, its owner, and the ancestors of those."""
+        ancestors = [self]
+        for run in ancestors:
+            for run_id in (run.info.parent_run_id, run.record.source_run_id, min(self.frame_set.run_ids)):
+                if (other := self._runs.get(run_id or 0)) and other not in ancestors:
+                    ancestors.append(other)
+        return ancestors[1:]
 
     @property
     def wedge_count(self) -> int:
@@ -122,33 +154,63 @@ class Run:
         has_content = bool(self.frame_set.saved) or self.is_drained
         return has_content and not self.committed and not self.frame_set.log.sections
 
-    def _expand_to_wedges(self, first_frame: int, last_frame: int) -> BitMap:
-        size = self.info.wedge_size
-        return bitmaps.create_range(first_frame // size * size, (last_frame // size + 1) * size)
-
-    def discover_wedges(self, first_frame: int, last_frame: int) -> int:
-        """Make ready the wedges that a change to this inclusive range of frames has filled, and return their count."""
-        frame_set, wedge_size = self.frame_set, self.info.wedge_size
-        numbers = self._expand_to_wedges(first_frame, last_frame)
-        frames = numbers & frame_set.saved
-        if self.excluded:
-            self._update_skipped_wedges()
-            frames |= numbers & self.excluded
-        wedges = frame_set.find_covered_wedges(frames, wedge_size) - self._empty[1] - self.full
+    def update_wedges(self, first_frame: int, last_frame: int) -> int:
+        """Derive the states of the wedges that overlap this inclusive range, and return how many have become ready."""
+        frame_set, size = self.frame_set, self.info.wedge_size
+        indexes = bitmaps.create_range(first_frame // size, last_frame // size + 1)
+        numbers = bitmaps.create_range(first_frame // size * size, (last_frame // size + 1) * size)
+        omitted_frames = self._select_omitted_frames(numbers)
+        empty = frame_set.find_covered_wedges(omitted_frames, size) & indexes
+        full = (frame_set.find_covered_wedges((numbers & frame_set.saved) | omitted_frames, size) & indexes) - empty
+        if empty or self.empty.intersect(indexes):
+            self.empty = (self.empty - indexes) | empty
+        if withdrawn := ((indexes & self.full) - full) | empty:
+            for wedges in (self.full, self.ready, self.awaiting_parent):
+                wedges.difference_update(withdrawn)
+        wedges = (full - self.full) | (indexes & self.awaiting_parent)
         self.full |= wedges
-        if self.info.processor is None:
+        if self.info.processor is None or not wedges:
             return 0
+        wedges = wedges - self.granted - self.completed  # The scheduler has given those their states.
         if self.parent:
-            self.awaiting_parent |= wedges - self.parent.completed
-            wedges -= self.awaiting_parent
+            self.awaiting_parent = (self.awaiting_parent - indexes) | (wedges - self.parent.completed)
+            wedges &= self.parent.completed
         self.ready |= wedges
         return len(wedges)
+
+    def _select_omitted_frames(self, numbers: BitMap) -> BitMap:
+        return (numbers & self.excluded) | bitmaps.compute_union(classify_omissions(self, numbers).values())
+
+    def skip_empty_wedges(self, batches: BatchQueue) -> None:
+        """Exclude the frames of each empty wedge that is known to exist, so that the watermark can pass it for good.
+
+        While the run is open, an empty wedge after the last saved frame stays, because the run may end before it.
+        """
+        frame_count, saved, size = self.frame_set.frame_count, self.frame_set.saved, self.info.wedge_size
+        if frame_count is None:
+            frame_count = saved.max() + 1 if saved else 0
+        skipped = self.empty & bitmaps.create_range(0, -(-frame_count // size))
+        if wedge_indexes := skipped - self.skipped:
+            numbers = self.frame_set.select_possible_frames(bitmaps.expand_blocks(wedge_indexes, size))
+            for reason, frames in classify_omissions(self, numbers).items():
+                gaps = frames - (self.parent.excluded - self.parent.exclusions.gaps) if self.parent else frames
+                self.exclusions.add_frames(batches, frames, gaps, reason, is_atomic=False)
+            self.exclude_omitted_frames(batches, numbers - self.excluded)  # They are past a provisional count.
+            batches.end_group()
+        self.skipped = skipped
+        self.advance_watermark()
+
+    def exclude_omitted_frames(self, batches: BatchQueue, frames: BitMap) -> None:
+        """Exclude `frames`, which one wedge goes without because they were not saved, in the open group of writes."""
+        for reason, numbers in classify_optional_frames(self, frames).items():
+            self.exclusions.add_frames(batches, numbers, numbers, reason, is_atomic=True)
+        self.exclusions.add_frames(batches, frames, frames, UNREPORTED_REASON, is_atomic=True)
 
     def attach_parent(self, parent: "Run") -> None:
         """A wedge that was granted while the parent was absent stays claimable, with all of its frames."""
         self.parent = parent
         parent.stages.append(self)
-        self.awaiting_parent = self.ready - parent.completed - BitMap(self.wedges)
+        self.awaiting_parent = self.ready - parent.completed - self.granted
         self.ready -= self.awaiting_parent
 
     def detach_parent(self) -> None:
@@ -158,38 +220,9 @@ class Run:
         self.ready |= self.awaiting_parent
         self.awaiting_parent = BitMap()
 
-    def find_empty_wedges(self, excluded: BitMap) -> BitMap:
-        return self.frame_set.find_covered_wedges(excluded, self.info.wedge_size)
-
-    def is_wedge_empty(self, wedge_index: int) -> bool:
-        return wedge_index in self._empty[1]
-
-    def _update_skipped_wedges(self) -> None:
-        """An empty wedge after the last saved frame is not skipped yet, because the run may end before it."""
-        frame_count, saved = self.frame_set.record.frame_count, self.frame_set.saved
-        if self._empty[0] != frame_count:
-            self._empty = (frame_count, self.find_empty_wedges(self.excluded))
-        if frame_count is None:
-            frame_count = saved.max() + 1 if saved else 0
-        self.skipped = self._empty[1] & bitmaps.create_range(0, -(-frame_count // self.info.wedge_size))
-        self.advance_watermark()
-
-    def add_exclusion(self, frames: BitMap, gaps: BitMap, reason: str) -> int:
-        """No wedge of `frames` is leased, waiting or completed. Return the number of wedges that become ready."""
-        self.excluded_gaps |= gaps
-        bitmaps.add_numbers(self.exclusions, reason, frames)
-        self.excluded |= frames
-        # Only the wedges of `frames` can become empty. A stage adds an exclusion for each result of its parent.
-        numbers = self._expand_to_wedges(frames.min(), frames.max())
-        self._empty = (self._empty[0], self._empty[1] | self.find_empty_wedges(self.excluded & numbers))
-        self._update_skipped_wedges()
-        self.full -= self._empty[1]
-        self.awaiting_parent -= self._empty[1]
-        self.ready -= self._empty[1]
-        return self.discover_wedges(frames.min(), frames.max())
-
-    def count_late_frames(self) -> int:
-        return (self.excluded_gaps | self.overdue_frames).intersection_cardinality(self.frame_set.saved)
+    def find_late_frames(self) -> BitMap:
+        """Return the saved frames that were excluded because they were not saved yet."""
+        return self.exclusions.gaps & self.frame_set.saved if self.info.processor else BitMap()
 
     def advance_watermark(self) -> None:
         if self.watermark in self.completed:  # Results that arrive in order need no bitmap operation.
@@ -200,30 +233,50 @@ class Run:
             holes = bitmaps.create_range(self.watermark, stop) - self.completed - self.skipped
             self.watermark = holes.min() if holes else stop
 
+    def get_wedge_range(self, wedge_index: int) -> BitMap:
+        """Return the numbers of a wedge that can ever be frames. Only a declared count shortens the last wedge."""
+        start = wedge_index * self.info.wedge_size
+        return self.frame_set.select_possible_frames(bitmaps.create_range(start, start + self.info.wedge_size))
+
     def get_wedge_numbers(self, wedge_index: int) -> BitMap:
-        start, frame_count = wedge_index * self.info.wedge_size, self.frame_set.record.frame_count
+        """Return the numbers of a wedge that users see. A provisional count shortens the last wedge too."""
+        start, frame_count = wedge_index * self.info.wedge_size, self.frame_set.frame_count
         stop = start + self.info.wedge_size
         return bitmaps.create_range(start, stop if frame_count is None else min(stop, frame_count))
 
     def get_wedge_frames(self, wedge_index: int) -> BitMap:
-        numbers = self.get_wedge_numbers(wedge_index)
-        return numbers - self.excluded if self.excluded else numbers
+        """Return the frames of the result or the lease of a wedge. Without either, those that a grant would take."""
+        frames = self.get_wedge_numbers(wedge_index) & self.frame_set.saved
+        if (wedge := self.wedges.get(wedge_index)) and wedge.lease and wedge.lease.omitted_frames:
+            frames -= decode_bitmap(wedge.lease.omitted_frames)
+        return frames - self.excluded if self.excluded else frames
 
     def encode_excluded_frames(self, wedge_index: int) -> bytes | None:
-        frames = self.excluded and self.get_wedge_numbers(wedge_index) & self.excluded
+        """Return the numbers that the result or the lease of a wedge lacks, or None if it lacks none."""
+        if not self.excluded and wedge_index in self.completed:
+            return None
+        frames = self.get_wedge_numbers(wedge_index) - self.get_wedge_frames(wedge_index)
         return bitmaps.serialize_bitmap(frames) if frames else None
 
     def classify_exclusions(self) -> list[GapClass]:
-        frame_count = self.frame_set.record.frame_count
-        numbers = (
-            bitmaps.create_range(0, MAX_FRAME_COUNT if frame_count is None else frame_count)
-            if self.excluded
-            else BitMap()
-        )
-        return [GapClass.create(reason, False, frames & numbers) for reason, frames in self.exclusions.items()]
+        """Return what users see as excluded: the exclusions, and the frames that a grant would omit now."""
+        return [GapClass.create(reason, False, frames) for reason, frames in self._group_omitted_frames().items()]
+
+    def find_omitted_frames(self) -> BitMap:
+        """Return the frames of `classify_exclusions`."""
+        return bitmaps.compute_union(self._group_omitted_frames().values())
+
+    def _group_omitted_frames(self) -> dict[str, BitMap]:
+        frame_count = self.frame_set.frame_count
+        frames_by_reason = classify_omissions(self, bitmaps.create_range(0, self.frame_set.extent))
+        if self.excluded:
+            numbers = bitmaps.create_range(0, MAX_FRAME_COUNT if frame_count is None else frame_count)
+            for reason, frames in self.exclusions.by_reason.items():
+                bitmaps.add_numbers(frames_by_reason, reason, frames & numbers)
+        return frames_by_reason
 
     def count_completed_frames(self) -> int:
-        wedge_size, frame_count = self.info.wedge_size, self.frame_set.record.frame_count
+        wedge_size, frame_count = self.info.wedge_size, self.frame_set.frame_count
         short_wedges = bitmaps.find_overlapping_blocks(self.excluded, wedge_size)
         if frame_count:
             short_wedges.add((frame_count - 1) // wedge_size)
@@ -234,17 +287,18 @@ class Run:
 
     def count_omitted_non_hits(self) -> int:
         """Count the discarded frames that processing has passed. The rates of a stage are shares of the hits alone."""
-        if self.info.parent_run_id is not None or DISCARDED_REASON not in self.exclusions:
+        if self.info.parent_run_id is not None or DISCARDED_REASON not in self.exclusions.by_reason:
             return 0
         frames = bitmaps.expand_blocks(self.completed | bitmaps.create_range(0, self.watermark), self.info.wedge_size)
-        return frames.intersection_cardinality(self.exclusions[DISCARDED_REASON])
+        return frames.intersection_cardinality(self.exclusions.by_reason[DISCARDED_REASON])
 
-    def find_optional_frames(self) -> BitMap:
+    def find_nonblocking_frames(self) -> BitMap:
         """Return the frames whose absence blocks no wedge. A wedge of a stage also needs the frames of its parent's."""
-        if self.parent is None or not self.awaiting_parent:
-            return self.excluded
-        parent_frames = bitmaps.expand_blocks(self.awaiting_parent, self.info.wedge_size) - self.parent.excluded
-        return self.excluded - parent_frames
+        frames = self.find_omitted_frames()
+        if self.parent and self.awaiting_parent:
+            numbers = bitmaps.expand_blocks(self.awaiting_parent, self.info.wedge_size)
+            frames -= numbers - self.parent.find_omitted_frames()
+        return frames
 
     def find_unprocessed_frames(self, includes_blocked: bool = True) -> BitMap:
         """Return the frame numbers that still need a result. A wedge is blocked while it lacks a frame."""
@@ -284,6 +338,7 @@ class Run:
         self._was_last_grant_retry = self.waiting.pop(wedge_index, None) is not None
         self.ready.discard(wedge_index)
         self.leased.add(wedge_index)
+        self.granted.add(wedge_index)
         self.lease_counts[worker_id] = self.lease_counts.get(worker_id, 0) + 1
 
     def mark_unleased(self, wedge_index: int, worker_id: str) -> None:

@@ -51,7 +51,7 @@ class AbsentDisks:
 
     def _may_hold_unreported_frames(self) -> bool:
         return self._sessions.has_two_absent_domains() and any(
-            record.uncertain_extent is not None or record.is_abandoned or record.has_unconfirmed_repeats
+            record.may_have_lost_frames or record.is_abandoned or record.has_unconfirmed_repeats
             for record in self._sessions.records.values()
         )
 

@@ -24,6 +24,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
+from wedgeline.registry.runs.exclusion import transfer_exclusions
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
@@ -31,6 +32,7 @@ NO_CONTENTS = control.RunContents(BitMap().serialize(), BitMap().serialize(), []
 RUN_RECORD_TYPES = (
     schema.RunRecord,
     schema.ExclusionRecord,
+    schema.OptionalGapsRecord,
     schema.ResultFilesRecord,
     schema.RunSummaryRecord,
     schema.WedgeRecord,
@@ -167,6 +169,7 @@ class Deleter:
                 return INVENTORY_TOPIC
             self._require_copies(run, request.verified or NO_CONTENTS)
             self._discards.protect_hits(run)
+        transfer_exclusions(state, run)
         for other in state.list_runs(frame_set):
             if other.record.source_run_id == run.run_id:  # It still inherits from the sources of `run`.
                 other.record.source_run_id = run.record.source_run_id

@@ -41,7 +41,7 @@ class DiscardPolicy:
         return run.hit_frame_count > 0
 
     def _find_run_non_hits(self, run: Run, frames: BitMap) -> BitMap:
-        non_hits = frames & run.exclusions.get(NON_HIT_REASON, BitMap())
+        non_hits = frames & run.exclusions.by_reason.get(NON_HIT_REASON, BitMap())
         if not self.has_hits(run):
             return non_hits
         for wedge_index in bitmaps.find_overlapping_blocks(frames, run.info.wedge_size) & run.completed:

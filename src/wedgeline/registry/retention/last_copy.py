@@ -64,7 +64,8 @@ class LastCopyGuard:
             )
         if scope is not None:
             return None
-        if frame_set.active_sessions or (frame_set.awaited_sessions and not frame_set.is_closed):
+        is_final = frame_set.is_closed and frame_set.record.frame_count is not None
+        if frame_set.active_sessions or (frame_set.awaited_sessions and not is_final):
             return "it has an open sender, whose frames may be unreported; close it, or see `wedgeline status`"
         if names := [receiver.info.name for receiver in self._list_possible_holders(frame_set)]:
             return (

@@ -122,7 +122,8 @@ class Retention:
             copies = state.copies.get_frame_copies(source.info.frame_set_id)
             # An exclusion is permanent, and a sender may have an unreported acknowledgment for a repeat or a gap.
             self._sealer.await_discarded_repeats(call, source.frame_set, copies.discarded.numbers)
-            if request_frame_reports(call, source.frame_set, source.excluded - source.frame_set.saved):
+            gaps = source.find_omitted_frames() - source.frame_set.saved
+            if request_frame_reports(call, source.frame_set, gaps):
                 raise NotReadyError(Topic(TopicKind.REPORT, source.info.frame_set_id))
             self._discards.cancel_discards(source.frame_set)  # First, so that it is durable whenever the run is.
         reply = self._run_requests.create_run(call, request)

@@ -42,7 +42,7 @@ class RunRequests:
     def create_run(self, _: PendingCall, request: control.CreateRun) -> control.Reply:
         state = self._state
         if (run := state.runs.get(request.run_id)) and run.info.name == request.name:
-            self._inherit_exclusions(request)  # A takeover may have lost the writes that followed the run's record.
+            self._exclude_non_hits(request)  # A takeover may have lost the writes that followed the run's record.
             return run.info
         if request.run_id in state.damaged_records.collection_ids:
             return state.get_run(request.run_id).info  # Raises the error that names the record.
@@ -75,14 +75,12 @@ class RunRequests:
             if info.parent_run_id is not None:
                 run.attach_parent(state.runs[info.parent_run_id])
             state.batches.put_record(run.record)
-        self._inherit_exclusions(request)
+        self._exclude_non_hits(request)
         return infos[0]
 
-    def _inherit_exclusions(self, request: control.CreateRun) -> None:
-        run = self._state.runs[request.run_id]
-        if request.source_run_id in run.frame_set.run_ids:
-            self._excluder.inherit_exclusions(run, self._state.runs[request.source_run_id])
+    def _exclude_non_hits(self, request: control.CreateRun) -> None:
         if request.non_hit_frames is not None:
+            run = self._state.runs[request.run_id]
             non_hits = decode_bitmap(request.non_hit_frames) & run.frame_set.saved
             self._excluder.add_exclusion(run, non_hits, control.NON_HIT_REASON)
 

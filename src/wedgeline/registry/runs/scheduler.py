@@ -3,6 +3,7 @@
 Rules:
 - A token is valid only while it is the open lease of its wedge. Checking it and accepting a result are one step.
 - Grants, permits, revocations and commits are persisted. Renewals are not.
+- A lease stores the unsaved frames that its grant omits. The commit excludes them in the transaction of the result.
 - The first accepted result pins the fingerprint of a run. The leases of other fingerprints are revoked before it.
 - Each unfinished run gets grants in proportion to its priority. All finished runs together compete as one.
 - After a wedge has failed again, wedges that failed more than once yield to all others for as long as that attempt
@@ -153,7 +154,7 @@ class Scheduler:
         unfinished: dict[int, int] = {}
         finished: dict[int, int] = {}
         for run in runs:
-            (unfinished if run.frame_set.record.frame_count is None else finished)[run.run_id] = run.record.priority
+            (finished if run.frame_set.is_finished else unfinished)[run.run_id] = run.record.priority
         credits = self._credits.setdefault(processor, {})
         if len(credits) > 2 * len(runs) + 1000:
             credits.clear()
@@ -166,8 +167,15 @@ class Scheduler:
         fingerprint = request.fingerprint if run.record.fingerprint is None else None
         wedge = run.wedges.setdefault(wedge_index, WedgeRecord(run.run_id, wedge_index))
         token = self._state.allocate_id()
+        omitted_frames = run.get_wedge_range(wedge_index) - run.frame_set.saved - run.excluded
         wedge.lease = StoredLease(
-            token, client_id, request.request_key, request.worker_id, request.lease_duration, fingerprint
+            token,
+            client_id,
+            request.request_key,
+            request.worker_id,
+            request.lease_duration,
+            fingerprint,
+            omitted_frames=bitmaps.serialize_bitmap(omitted_frames) if omitted_frames else None,
         )
         lease = self._open_lease(run, wedge, wedge.lease)
         lease.unreadable_run_ids = request.unreadable_run_ids
@@ -288,6 +296,8 @@ class Scheduler:
             self._state.batches.put_record(run.record)
         if run.record.fingerprint is None:
             self._pin_fingerprint(run, lease.terms.fingerprint)
+        if lease.terms.omitted_frames:
+            self._exclude_omitted_frames(run, decode_bitmap(lease.terms.omitted_frames))
         self._close_lease(lease)
         self._suspect_worker_ids.pop(lease.terms.worker_id, None)
         wedge.result = StoredResult(
@@ -310,6 +320,12 @@ class Scheduler:
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.notify_run_waiters(run)
         return control.Done()
+
+    def _exclude_omitted_frames(self, run: Run, frames: BitMap) -> None:
+        """Call in the group of writes that stores the result which lacks `frames`."""
+        run.exclude_omitted_frames(self._state.batches, frames)
+        for other in self._state.list_runs(run.frame_set):  # They may look up the exclusions of `run`.
+            self._state.update_wedges(other, frames.min(), frames.max())
 
     def _pin_fingerprint(self, run: Run, fingerprint: str | None) -> None:
         for lease in self.list_leases(run, run.leased):
@@ -436,6 +452,7 @@ class Scheduler:
     def restore_wedge(self, wedge: WedgeRecord) -> None:
         run = self._state.runs[wedge.run_id]
         run.wedges[wedge.wedge_index] = wedge
+        run.granted.add(wedge.wedge_index)
         if wedge.result:
             run.add_result(wedge, wedge.result)  # `finish_restore` requires the objects.
             self._state.change_times[run.run_id] = self._state.clock.service
@@ -443,7 +460,7 @@ class Scheduler:
             self._open_lease(run, wedge, wedge.lease)
             if wedge.failure_count:
                 run.failing.add(wedge.wedge_index)
-        elif not run.is_wedge_empty(wedge.wedge_index):
+        else:
             self._queue_wedge(run, wedge)
 
     def expire_leases(self) -> None:

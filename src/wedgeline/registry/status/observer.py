@@ -24,19 +24,13 @@ from wedgeline.protocol.records import ID_COUNTER_BITS
 from wedgeline.protocol.status import Finding, LeaseStatus, RunStatus
 from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
-from wedgeline.registry.frame_sets.partitions import (
-    is_partitioned,
-    is_sender_closed,
-    list_latest_sessions,
-    list_lost_sessions,
-)
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model import writers
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
-from wedgeline.registry.runs.finishing import get_sender_extent, list_open_sessions
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import SessionState
+from wedgeline.registry.schema import SenderState, SessionState
 from wedgeline.registry.state import State, StoreStatus
 
 RECOVERY_SECONDS = 5.0
@@ -84,30 +78,6 @@ def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -
         for other in gap_classes
         if other.is_pending == is_pending
     ]
-
-
-def _select_unretried_gaps(frame_set: FrameSet, gaps: BitMap) -> BitMap:
-    """Return the `gaps` past the `frame_extent` of a failed sender that are in the partition of no later closed one."""
-    numbers = BitMap()
-    for record in filter(is_sender_closed, frame_set.sessions.values()):
-        numbers -= bitmaps.select_partition(numbers, record.partition)
-        if record.is_failed_partition:
-            numbers |= bitmaps.select_partition(gaps - bitmaps.create_range(0, record.frame_extent), record.partition)
-    return numbers
-
-
-def _has_missing_partition(frame_set: FrameSet, gaps: BitMap) -> bool:
-    """Whether one of the `gaps` of a finished run belongs to a sender that has failed, was lost or has not started."""
-    for record in list_latest_sessions(frame_set):
-        numbers = bitmaps.select_partition(gaps, record.partition)
-        has_unsent_frames = record.is_failed_partition and numbers and numbers.max() >= record.frame_extent
-        if has_unsent_frames or (numbers and not is_sender_closed(record)):
-            return True
-    # Replaced sessions count too, because a refill in another layout need not start each of its partitions.
-    partitions = (
-        each.partition for each in frame_set.sessions.values() if each.partition.count > 1 and is_sender_closed(each)
-    )
-    return bitmaps.select_partitions(gaps, partitions) != gaps or bool(_select_unretried_gaps(frame_set, gaps))
 
 
 class Observer:
@@ -224,7 +194,7 @@ class Observer:
         return Sample(
             sample_time=self._state.clock.service,
             frame_extent=run.frame_set.extent,
-            sender_extent=get_sender_extent(list_open_sessions(run.frame_set)),
+            sender_extent=max((record.frame_extent for record in run.frame_set.list_open_sessions()), default=0),
             saved_frame_count=len(run.frame_set.saved),
             ready_wedge_count=len(run.ready),
             failing_wedge_count=len(run.failing),
@@ -333,19 +303,26 @@ class Observer:
     def classify_missing_frames(self, run: Run) -> tuple[list[GapClass], list[GapClass]]:
         """Return the final gaps, and the pending ones that are overdue, both without the excluded frames."""
         gap_classes = run.frame_set.classify_gaps()
-        required_frames = bitmaps.create_range(0, run.frame_set.extent) - run.find_optional_frames()
+        required_frames = bitmaps.create_range(0, run.frame_set.extent) - run.find_nonblocking_frames()
         overdue_extent = 0 if run.is_drained else self._get_history(run).get_overdue_extent(self._state.clock.service)
         overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)
         return select_gaps(gap_classes, False, required_frames), select_gaps(gap_classes, True, overdue_frames)
 
     def lacks_partition(self, run: Run) -> bool:
-        """Whether `run` is finished, and has gaps that wait for the sender of a partition."""
-        frame_set, record = run.frame_set, run.frame_set.record
-        if not (record.expects_partitions or record.expects_retries) or len(frame_set.saved) == record.frame_count:
+        """Return whether `run` is finished, and has gaps that wait for the sender of a partition."""
+        frame_set, finish, records = run.frame_set, run.frame_set.record.finish, run.frame_set.sessions.values()
+        if not frame_set.is_finished or (finish and finish.abandons_partitions):
             return False
-        final_classes, _ = self.classify_missing_frames(run)
-        gaps = bitmaps.compute_union(each.frames for each in final_classes) - frame_set.find_failed_frames()
-        return bool(gaps) and is_partitioned(frame_set, awaits_retries=True) and _has_missing_partition(frame_set, gaps)
+        gaps = frame_set.find_unreported_gaps()
+        if not gaps or all(record.partition.count == 1 for record in records):
+            return False
+        gaps -= run.find_nonblocking_frames()
+        closed_gaps = bitmaps.select_partitions(gaps, (record.partition for record in records if record.has_sent_all))
+        return closed_gaps != gaps or bool(
+            writers.select_by_last_writer(
+                frame_set, gaps, lambda each: each.partition.count > 1 and not each.has_sent_all
+            )
+        )
 
     def measure_pool(self, processor: str | None) -> WorkerPool:
         """The cost is that of all undrained runs of `processor`. A run that awaits its first sample adds no load."""
@@ -384,20 +361,23 @@ class Observer:
             status.newly_failing_wedge_count = max(len(run.failing) - history.last_result_sample.failing_wedge_count, 0)
         status.idle_seconds = 0.0 if run.leased else now - run.idle_start_time
         status.oldest_lease = self._find_oldest_lease(run)
-        status.lost_sender_count = len(list_lost_sessions(run.frame_set))
+        status.lost_sender_count = sum(
+            record.state == SessionState.SEALED and record.sender_state == SenderState.UNKNOWN
+            for record in writers.list_last_writers(run.frame_set)
+        )
         status.silent_sender_count = sum(
             self._sessions.is_silent(record) and bool(self._state.connection_counts[record.client_id])
             for record in run.frame_set.awaited_sessions.values()
             if not run.frame_set.is_closed
         )
-        status.has_partitions = is_partitioned(run.frame_set, awaits_retries=True)
+        status.has_partitions = writers.is_partitioned(run.frame_set)
         if status.has_partitions and (status.sender_count or not status.is_finished):
             frames = bitmaps.create_range(0, history.get_overdue_extent(now, RECENT_SECONDS))
-            frames -= run.frame_set.saved | run.find_optional_frames()
-            partitions = (
-                each.partition for each in list_latest_sessions(run.frame_set) if not each.is_failed_partition
+            frames -= run.frame_set.saved | run.find_nonblocking_frames()
+            assigned_frames = writers.select_by_last_writer(
+                run.frame_set, frames, lambda record: not record.may_have_successor
             )
-            status.is_partition_missing = bitmaps.select_partitions(frames, partitions) != frames
+            status.is_partition_missing = assigned_frames != frames
         status.is_recovering = self.is_recovering and run.run_id < self._first_new_run_id
         if status.is_recovering:
             status.eta_seconds = None

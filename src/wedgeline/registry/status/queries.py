@@ -156,7 +156,7 @@ class RunQueries:
         limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
         unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
         states = np.full(wedge_count, WedgeState.GAP, np.uint8)
-        blocking_frames = run.frame_set.find_final_gaps() - run.find_optional_frames() - unconfirmed_frames
+        blocking_frames = run.frame_set.find_final_gaps() - run.find_nonblocking_frames() - unconfirmed_frames
         expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - blocking_frames
         for wedges, wedge_state in (
             (bitmaps.find_full_blocks(expected_frames, run.info.wedge_size), WedgeState.FILLING),

@@ -17,12 +17,14 @@ from wedgeline.registry.model.frame_set import GapClass, list_gaps
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.runs.archived_records import find_unreachable_wedges
+from wedgeline.registry.runs.exclusion import find_excludable_gaps
 from wedgeline.registry.runs.scheduler import Scheduler
-from wedgeline.registry.schema import SessionState, WedgeRecord
+from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
 from wedgeline.registry.status.observer import Observer, WorkerPool
 
 MAX_FAILING_WEDGE_COUNT = 100
+LATE_REASON = "saved after its wedge went on without it"
 LOST_REASON = "no reachable receiver holds a copy"
 
 
@@ -42,7 +44,7 @@ class RunReporter:
 
     def awaits_copy_count(self, run: Run) -> bool:
         """Whether a status call should wait, because it would soon know if the finished `run` has lost records."""
-        is_finished = run.frame_set.record.frame_count is not None
+        is_finished = run.frame_set.is_finished
         return is_finished and self._observer.is_counting_copies and not self._observer.are_copies_counted(run)
 
     def list_faults(self, run: Run, first_frame: int, limit: int) -> control.FaultList:
@@ -98,12 +100,12 @@ class RunReporter:
         copies = self._state.copies.get_frame_copies(info.frame_set_id)
         gap_classes = frame_set.classify_gaps()
         wedge_count = run.wedge_count
-        blocking_frames = frame_set.find_final_gaps() - run.find_optional_frames()
+        blocking_frames = frame_set.find_final_gaps() - run.find_nonblocking_frames()
         lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
         lost_frames = locations.find_lost_frames(info.frame_set_id) | copies.find_lost_frames()
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
-        owner = self._state.runs[min(frame_set.run_ids)]
+        owner, late_frames = run.get_owner(), run.find_late_frames()
         status = RunStatus(
             name=info.name,
             processor=info.processor,
@@ -111,7 +113,7 @@ class RunReporter:
             priority=run.record.priority,
             wedge_size=info.wedge_size,
             creation_time=run.record.creation_time,
-            is_finished=frame_set.record.frame_count is not None,
+            is_finished=frame_set.is_finished,
             is_drained=run.is_drained,
             is_complete=False,
             are_copies_counted=are_copies_counted,
@@ -122,7 +124,7 @@ class RunReporter:
             ),
             is_packed=run.is_packed,
             finish_reason=frame_set.record.finish_reason,
-            frame_count=frame_set.record.frame_count,
+            frame_count=frame_set.frame_count,
             expected_frame_count=info.expected_frame_count,
             saved_frame_count=len(frame_set.saved),
             saved_bytes=frame_set.saved_bytes,
@@ -153,7 +155,7 @@ class RunReporter:
             leased_wedge_count=len(run.leased),
             failing_wedge_count=len(run.failing),
             failing_wedges=self._list_failing_wedges(run, 0, MAX_FAILING_WEDGE_COUNT),
-            sender_count=sum(record.state == SessionState.OPEN for record in frame_set.active_sessions.values()),
+            sender_count=len(frame_set.list_open_sessions()),
             worker_count=pool.worker_count,
             lost_result_count=lost_result_count,
             lost_result_wedges=list(itertools.islice(lost_result_wedges, gap_limit)),
@@ -162,12 +164,16 @@ class RunReporter:
             stages=[stage.info.name for stage in run.stages],
             awaiting_parent_wedge_count=len(run.awaiting_parent),
             is_paused=run.record.is_paused,
-            is_finish_pending=frame_set.record.pending_finish is not None,
+            is_finish_pending=frame_set.record.finish is not None and not frame_set.is_finished,
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_gaps(exclusions, 0, gap_limit),
             blocking_frame_count=len(blocking_frames),
-            late_frame_count=run.count_late_frames() if info.processor else 0,
-            is_frame_count_uncertain=frame_set.record.is_frame_count_uncertain,
+            late_frame_count=len(late_frames),
+            late_frames=list_gaps([GapClass.create(LATE_REASON, False, late_frames)], 0, gap_limit),
+            is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
+            is_frame_count_provisional=frame_set.record.provisional_frame_count is not None,
+            untaken_frame_count=frame_set.count_untaken_frames(),
+            excludable_frame_count=len(blocking_frames & find_excludable_gaps(frame_set)) if blocking_frames else 0,
             skipped_wedge_count=len(run.skipped),
             counters=dict(run.counters),
             group_by=info.group_by,
@@ -204,7 +210,7 @@ def estimate_remaining_seconds(run: Run, frame_rate: float, completion_rate: flo
     if not completion_rate:
         return None
     future_frame_count = 0
-    if run.frame_set.record.frame_count is None and frame_rate:
+    if not run.frame_set.is_finished and frame_rate:
         future_frame_count = max((run.info.expected_frame_count or 0) - run.frame_set.extent, 0)
     wedge_count = run.backlog_wedge_count + len(run.awaiting_parent)
     processing_seconds = (wedge_count + future_frame_count / run.info.wedge_size) / completion_rate
