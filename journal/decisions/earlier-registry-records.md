@@ -55,7 +55,9 @@ The new registry knows no disk, so it would take an empty mount point for a firs
 Receivers already store their list of known disks, and the new registry inherits it. If the present disks are exactly those, no
 operator is needed, which is what lets a new run start within a minute. Otherwise a placeholder stays among the known disks: new
 directories are refused, status is critical, and the receiver's drain waits, until the disks return or `accept-disks` gives them up.
-The member list, the retired names, the archive and the ids of deleted runs served only the restore, and have left the metadata.
+The member list, the archive and the ids of deleted runs served only the restore, and have left the metadata. Removing the retired names
+with them was a mistake: a retired receiver that still ran became active under the new id, and took frames although its operator was about to remove it. Each
+receiver now stores its own retirement. One that was retired as dead while it was down has not learned of that, and joins as active.
 
 ## Clients
 

@@ -17,8 +17,8 @@ WITH_KNOWN_DISKS = b"""{"disk_id":"d","registry_id":"r","seen_position":[2,5],
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        (WITHOUT_MEMBERS, Metadata("d", "r")),
-        (WITH_MEMBERS, Metadata("d", "r")),
+        (WITHOUT_MEMBERS, Metadata("d", "r", retired_names=["old"])),
+        (WITH_MEMBERS, Metadata("d", "r", retired_names=["old"])),
         (WITH_KNOWN_DISKS, Metadata("d", "r", Position(2, 5), KnownDisks({"d": "/"}))),
     ],
 )

@@ -20,13 +20,15 @@ def send_frame(run, timeout):
 
 @pytest.mark.usefixtures("default_registry_timeout")
 def test_receivers_on_empty_mount_points_take_no_frame_until_their_disks_are_accepted(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("run", None)
     for name in NAMES:
         cluster.signal_node(name, signal.SIGKILL)
     for name in NAMES:
         (cluster.directory / name).rename(tmp_path / name)
         cluster.start_node(name)
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", None)
+        run = client.get_run("run")
         with pytest.raises(wedgeline.UnsavedFramesError, match="accept-disks"):
             send_frame(run, timeout=2)
         assert client.get_status().health != "ok"
@@ -39,6 +41,8 @@ def test_receivers_on_empty_mount_points_take_no_frame_until_their_disks_are_acc
 
 def test_addresses_of_one_machine_are_one_failure_domain(create_cluster):
     cluster = create_cluster(receiver_count=2)
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("run", None)
     document = tomllib.loads(cluster.config_path.read_text())
     for receiver, host in zip(document["receiver"], ["127.0.0.2", "127.0.0.3"], strict=True):
         cluster.signal_node(receiver["name"], signal.SIGKILL)
@@ -46,7 +50,7 @@ def test_addresses_of_one_machine_are_one_failure_domain(create_cluster):
         del receiver["failure_domain"]
     cluster.config_path.write_text(format_config(document))
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", None)
+        run = client.get_run("run")
         with pytest.raises(wedgeline.UnsavedFramesError), run.open_sender(timeout=10) as sender:
             sender.send_frame(0, b"frame")  # The sender still has the membership with two domains.
             for name in NAMES[:2]:

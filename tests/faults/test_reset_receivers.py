@@ -96,3 +96,19 @@ def test_receiver_has_stored_the_position_of_a_deletion_when_it_executes_it(crea
     cluster.signal_node("receiver-0", signal.SIGKILL)
     with RecordingStore(directory, cluster_id=compute_cluster_id(cluster.config.load_credential())) as store:
         assert store.binding.seen_position >= deletion_position
+
+
+def test_retired_receiver_that_still_runs_stays_retired(cluster):
+    run_cli("drain", "receiver-0", cluster=cluster)
+    wait_until(lambda: get_report(cluster).health.problem == "receiver-0 is retired")
+    registry_id = reset_registry(cluster)
+
+    def has_joined():
+        report = probes.probe_receivers(cluster.config).get("receiver-0")  # It does not answer during its restart.
+        return report and report.registry_id == registry_id and report.is_serving
+
+    wait_until(has_joined)
+    save_run(cluster, b"frame")
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.get_status().receivers[0].state == ReceiverState.RETIRED
+    assert not list(cluster.directory.glob("receiver-0/*.segment"))

@@ -52,6 +52,16 @@ MUTATIONS = {
         "acknowledged before fdatasync returned",
         [Replacement("storage/segment.py", "files.sync_file(self._descriptor)", "pass")],
     ),
+    "delete-before-the-position-is-synced": Mutation(
+        "tests/faults/test_reset_receivers.py::test_receiver_has_stored_the_position_of_a_deletion_when_it_executes_it",
+        "assert Position",
+        [Replacement("receiver/registry_link.py", "self._binding.sync_position(position)", "pass")],
+    ),
+    "follow-an-earlier-registry": Mutation(
+        "tests/unit/storage/test_binding.py::test_directory_follows_no_registry_without_a_later_reset",
+        "DID NOT RAISE",
+        [Replacement("storage/binding.py", "if identity.generation <= self.generation:", "if False:")],
+    ),
     "skip-directory-sync": Mutation(
         "tests/unit/storage/test_io_errors.py::test_failure_is_not_retried_and_fails_directory",
         "DID NOT RAISE",

@@ -966,7 +966,7 @@ class SyncReceiver(Message, frozen=True):
     excludes is sealed on this receiver, and each of its frames that the receiver has acknowledged is in the stream.
     """
 
-    receiver: ReceiverInfo  # `state` is ignored.
+    receiver: ReceiverInfo  # Its `state` is RETIRED if a registry has retired it. A reset does not undo that.
     stream_key: Key  # Random for each inventory stream.
     sequence: Count
     added: list[RecordSet]

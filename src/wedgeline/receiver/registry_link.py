@@ -20,7 +20,7 @@ from wedgeline.errors import PreconditionError, RegistryMismatchError, StorageEr
 from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
@@ -48,7 +48,8 @@ class RegistryLink:
         self._context = context
         self._binding = binding
         self._get_health = get_health
-        self._info = ReceiverInfo(config.name, config.host, config.port, config.domain)
+        state = ReceiverState.RETIRED if config.name in binding.retired_names else ReceiverState.ACTIVE
+        self._info = ReceiverInfo(config.name, config.host, config.port, config.domain, state)
         self._boot_id = BOOT_ID_PATH.read_text().strip()
         self._registry = RegistryClient(
             cluster.registry_nodes, context.credential, binding.registry_id, binding.seen_position, cluster.get_path()
@@ -104,9 +105,13 @@ class RegistryLink:
             self.needs_restart = binding.follow_registry(identity)
 
     def _refuse_retired_name(self) -> None:
-        for info in self._registry.call(control.GetMembership(), control.MembershipReply).membership.receivers:
-            if (info.name, info.state) == (self._info.name, ReceiverState.RETIRED):
-                raise PreconditionError(f"{info.name} is the name of a retired receiver; give this one a new name")
+        if self._is_retired(self._registry.call(control.GetMembership(), control.MembershipReply).membership):
+            raise PreconditionError(f"{self._info.name} is the name of a retired receiver; give this one a new name")
+
+    def _is_retired(self, membership: Membership) -> bool:
+        return any(
+            info.name == self._info.name and info.state == ReceiverState.RETIRED for info in membership.receivers
+        )
 
     def _stream_inventory(self) -> None:
         """Send the whole inventory and then its changes. Return when the coordinator needs a new stream."""
@@ -166,9 +171,12 @@ class RegistryLink:
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, binding = self._context, self._binding
         position = self._registry.seen_position  # That of this directive: the connection carries no other call.
-        if directive.known_disks != binding.known_disks:  # Before any write to a new disk.
-            binding.known_disks = directive.known_disks
-            with contextlib.suppress(StorageError):  # The periodic save is the retry.
+        retired_names = binding.retired_names
+        if self._is_retired(directive.membership):
+            retired_names = sorted({*retired_names, self._info.name})
+        if (directive.known_disks, retired_names) != (binding.known_disks, binding.retired_names):
+            binding.known_disks, binding.retired_names = directive.known_disks, retired_names
+            with contextlib.suppress(StorageError):  # Before any write to a new disk. The periodic save is the retry.
                 binding.save_position(position)
         elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
             self._save_time = time.monotonic() + POSITION_SAVE_INTERVAL

@@ -60,6 +60,7 @@ class RegistryBinding:
         self.earlier_registry_ids = newest.earlier_registry_ids
         self.seen_position = newest.seen_position
         self.known_disks = _select_known_disks(bound_metadata)
+        self.retired_names = sorted({name for metadata in bound_metadata for name in metadata.retired_names})
         self._stored_cluster_ids = {metadata.cluster_id for metadata in bound_metadata or [newest]}
         self._unconfirmed_directories = [] if self.is_confirmed else self._list_healthy_directories()
         for directory in self._unconfirmed_directories:
@@ -145,10 +146,10 @@ class RegistryBinding:
         return False
 
     def save_position(self, position: Position) -> None:
-        """Store `position` and `known_disks` in each responsive directory.
+        """Store `position`, `known_disks` and `retired_names` in each responsive directory.
 
         Raises StorageError if none has them, because the caller must then execute no deletion of that position. A
-        failed directory needs neither, because its files do not change.
+        failed directory needs none of them, because its files do not change.
         """
         directories = self._list_responsive_directories()
         errors = self._save_in_directories(directories, partial(self._advance_metadata, position=position))
@@ -193,12 +194,18 @@ class RegistryBinding:
             identity.generation,
             [key for key in dict.fromkeys(earlier_ids) if key and key != identity.registry_id],
             metadata.unmoved_registry_id or metadata.registry_id,
+            self.retired_names,
         )
 
     def _advance_metadata(self, metadata: Metadata, position: Position) -> Metadata:
         if metadata.registry_id != self.registry_id:  # The position would halt the new registry.
             raise StorageError(f"registry {self.registry_id} has been replaced by a reset")
-        return replace(metadata, seen_position=max(metadata.seen_position, position), known_disks=self.known_disks)
+        return replace(
+            metadata,
+            seen_position=max(metadata.seen_position, position),
+            known_disks=self.known_disks,
+            retired_names=self.retired_names,
+        )
 
     def _save_in_directories(
         self, directories: list[DataDirectory], update: Callable[[Metadata], Metadata]

@@ -46,6 +46,7 @@ class Metadata(msgspec.Struct, frozen=True):
     earlier_registry_ids: list[str] = []  # Every earlier registry of the cluster that the receiver knows of.
     # The earlier registry that owns the segments at the top level, until they have been moved to its subdirectory.
     unmoved_registry_id: str | None = None
+    retired_names: list[str] = []  # The names under which its receiver was retired, which stay retired after a reset.
 
 
 class DataDirectory:

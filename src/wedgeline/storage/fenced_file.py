@@ -106,7 +106,7 @@ def _wait_for_writers(root: Path, idle_timeout: float) -> None:
     previous_sizes: dict[Path, int] = {}
     while True:
         with contextlib.suppress(FileNotFoundError):
-            sizes = {path: path.stat().st_size for path in root.rglob("*")}
+            sizes = {path: path.lstat().st_size for path in root.rglob("*")}
             if sizes != previous_sizes:
                 deadline, previous_sizes = time.monotonic() + idle_timeout, sizes
             if not sizes or time.monotonic() >= deadline:

@@ -54,3 +54,12 @@ def test_temporary_file_of_version_0_1_0_is_removed(tmp_path):
     (tmp_path / ".file.partial").write_text("half")
     append_line(tmp_path / "file", "line")
     assert list(tmp_path.iterdir()) == [tmp_path / "file"]
+
+
+@pytest.mark.timeout(30)
+def test_dangling_link_of_a_killed_writer_is_removed(tmp_path, monkeypatch):
+    monkeypatch.setattr(fenced_file, "IDLE_WRITER_TIMEOUT", 0.01)
+    (tmp_path / ".file.partial/writer").mkdir(parents=True)
+    (tmp_path / ".file.partial/writer/file").symlink_to("absent")
+    append_line(tmp_path / "file", "line")
+    assert list(tmp_path.iterdir()) == [tmp_path / "file"]

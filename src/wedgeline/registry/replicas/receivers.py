@@ -208,10 +208,14 @@ class Receivers:
     def _register_receiver(self, request: control.SyncReceiver) -> Receiver:
         receivers, disk_ids = self._locations.receivers, request.health.disk_ids
         receiver = receivers.get(request.receiver.name)
+        receiver_state = receiver.info.state if receiver else ReceiverState.ACTIVE
+        is_first_sync = receiver is None or receiver.disk_ids is None
+        if is_first_sync and self._state.head.generation and request.receiver.state == ReceiverState.RETIRED:
+            receiver_state = ReceiverState.RETIRED
         info = msgspec.structs.replace(
             request.receiver,
             failure_domain=choose_failure_domain(request, receivers.values()),
-            state=receiver.info.state if receiver else ReceiverState.ACTIVE,
+            state=receiver_state,
         )
         disks = {disk_id: request.mount_points.get(disk_id, "") for disk_id in disk_ids}
         is_changed = not receiver or (info, disk_ids, request.boot_id) != (
