@@ -15,6 +15,7 @@ from wedgeline.cluster import layout
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import get_etcd_directory, get_peer_url
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.protocol import control
 from wedgeline.registry import schema
 from wedgeline.registry.dump import load_dump
 from wedgeline.registry.etcd import EtcdStore
@@ -54,8 +55,9 @@ def test_guard_keeps_a_log_whose_writes_the_quorum_lacks(members, tmp_path, quor
     for index in range(3):
         members.copy_disk(index, tmp_path / str(index))
     with wedgeline.connect(cluster.config_path) as client:
-        client.create_run("run", None)
-        client.create_run("next", None)
+        for name in ("run", "next"):  # Without a descriptor, because a receiver would detect the loss first.
+            run_id = client.registry.call_any(control.ReserveRun(name, 0)).run_id
+            client.registry.call_any(control.CreateRun(run_id, name, None, 1, b"{}", {}))
     members.count_keys(2)
     for index in range(3):
         cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)

@@ -49,7 +49,9 @@ def test_recover_keeps_the_writes_that_one_survivor_lacks_and_the_lost_node_rejo
             assert "no answer from registry-2" in run_recover(cluster, "--lost", "registry-1", expected_status=1)
             assert "continues without registry-2" in run_recover(cluster, "--lost", "registry-2")
             sender.send_frame(2, b"third").result(60)
+        cluster.signal_node("receiver-1", signal.SIGKILL)  # The count must not depend on a second copy.
         run.finish(timeout=60)
+        assert run.get_status().frame_count == 3
         assert [each.name for each in client.list_runs()] == ["run"]
         assert (run.get_result(0).payload, run.attachments["geometry"]) == (b"result", b"own")
         assert [frame.payload for frame in run.iter_frames(range(9))] == [b"first", b"second", b"third"]
@@ -71,6 +73,26 @@ def test_recover_refuses_a_minority_of_the_logs_and_changes_nothing(create_clust
     members.start(0, *empty_indexes)
     assert "`wedgeline registry reset --force`" in run_recover(members.cluster, expected_status=1)
     assert [report.etcd_pid for report in members.get_reports() if report] == [None] * (1 + len(empty_indexes))
+
+
+def test_open_sender_outlasts_a_refused_recovery_and_continues_when_the_disks_return(create_cluster, tmp_path):
+    cluster = create_cluster(receiver_count=2)
+    members = EtcdMembers(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with run.open_sender() as sender:
+            sender.send_frame(0, b"before").result(60)
+            members.kill(0, 1, 2)
+            for index in range(3):
+                members.nodes[index].data_directory.rename(tmp_path / str(index))
+            members.start(0, 1, 2)
+            assert "registry reset" in run_recover(cluster, expected_status=1)
+            sender.send_frame(1, b"during").result(60)
+            members.kill(0, 1, 2)
+            for index in range(3):
+                members.restore_disk(index, tmp_path / str(index))
+            members.start(0, 1, 2)
+        assert [frame.payload for frame in run.iter_frames(range(9))] == [b"before", b"during"]
 
 
 @pytest.mark.parametrize("witness", ["running receivers", "late receivers"])

@@ -120,6 +120,20 @@ def test_old_log_that_is_put_back_is_set_aside_again(members):
     assert describe_registry(members.cluster) == expected_registry
 
 
+def test_old_disks_of_every_node_do_not_revive_the_old_registry(members, tmp_path):
+    for index in range(3):
+        members.copy_disk(index, tmp_path / str(index))
+    run_reset(members.cluster)
+    members.kill(0, 1, 2)
+    for index in range(3):
+        members.restore_disk(index, tmp_path / str(index))
+    members.start(0, 1, 2)
+    for index in range(3):
+        members.wait_for_refusal(index, "a reset has replaced the registry in these logs")
+    result = run_cli("registry", "recover", cluster=members.cluster, expected_status=1)
+    assert "a reset has replaced" in result.stderr
+
+
 def test_reset_that_is_interrupted_after_one_node_stops_the_old_registry_and_can_be_repeated(members):
     cluster = members.cluster
     old_id, _ = describe_registry(cluster)

@@ -84,7 +84,7 @@ class State:
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
         self.damaged_records = DamagedRecords()
         self.membership = Membership(0, [], head.registry_id)
-        self.locations = Locations()
+        self.locations = Locations(head.first_intact_epoch)
         self.copies = FileCopies()
         self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
         self.changed_frame_set_ids: set[int] = set()  # Since the states of all their wedges were last derived.

@@ -18,7 +18,7 @@ from pyroaring import BitMap
 from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import ObjectPointer, Series, count_overlaps
+from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, count_overlaps
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
@@ -176,8 +176,9 @@ def find_second_copies(series: Series, numbers: BitMap, receivers: Iterable[Rece
 
 
 class Locations(ReplicaPolicy):
-    def __init__(self) -> None:
+    def __init__(self, first_intact_epoch: int = 1) -> None:
         super().__init__()
+        self._first_intact_id = first_intact_epoch << ID_COUNTER_BITS
         self.receivers: dict[str, Receiver] = {}
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
@@ -215,13 +216,21 @@ class Locations(ReplicaPolicy):
         for inventory in (self.unsettled, self._unsettled_by_position[-1][1]):
             bitmaps.add_numbers(inventory, series, numbers)
 
+    def predates_restore(self, series: Series) -> bool:
+        """Whether an unclaimed copy in `series` may be the only one of an acknowledged frame, even if that is saved.
+
+        See `migration.restored_frames`.
+        """
+        return series.holds_frames and series.origin < self._first_intact_id and series not in self.reported_series
+
     def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
-        super().release_frames(frame_set_id, numbers)
         for receiver in self.receivers.values():
             for series in receiver.inventory | receiver.quarantined:
                 if series.collection_id == frame_set_id and series.holds_frames:
-                    bitmaps.add_numbers(receiver.released_copies, series, receiver.select_stored(series, numbers))
+                    frames = numbers & self.required.get(series, BitMap()) if self.predates_restore(series) else numbers
+                    bitmaps.add_numbers(receiver.released_copies, series, receiver.select_stored(series, frames))
                     self.mark_dirty(series, numbers)
+        super().release_frames(frame_set_id, numbers)
 
     def retain_frames(self, frame_set_id: int, numbers: BitMap) -> None:
         super().retain_frames(frame_set_id, numbers)

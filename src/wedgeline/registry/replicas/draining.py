@@ -136,6 +136,8 @@ class Drainer:
         locations = self._locations
         numbers = numbers - locations.get_droppable_records(series)
         numbers -= find_copies(series, numbers, targets)[1]
+        if locations.predates_restore(series):
+            return numbers
         for current_series, superseded in locations.iter_current_addresses(series, numbers):
             numbers = numbers - find_copies(current_series, superseded, targets)[1]
         return numbers

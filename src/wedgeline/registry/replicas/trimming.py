@@ -88,7 +88,8 @@ class Trimmer:
             yield series, numbers - locations.repairable.get(series, BitMap())
         if series in locations.surplus:
             yield series, locations.surplus[series]
-        if series.origin not in self._sessions.active:  # Its sender may be counting a repeat that it has not reported.
+        # The sender of an active session may be counting a repeat that it has not reported.
+        if series.origin not in self._sessions.active and not locations.predates_restore(series):
             unclaimed = locations.unclaimed.get(series, BitMap())
             for current_series, numbers in locations.iter_current_addresses(series, unclaimed):
                 deficient = (locations.unsettled, locations.lost, locations.under_replicated, locations.repairable)

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from wedgeline.migration.restored_frames import describe_leftover_frames
 from wedgeline.protocol.records import format_numbers
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.model.frame_set import FrameSet
@@ -64,6 +65,8 @@ class LastCopyGuard:
             )
         if scope is not None:
             return None
+        if obstacle := describe_leftover_frames(self._state, frame_set.frame_set_id):
+            return obstacle
         is_final = frame_set.is_closed and frame_set.record.frame_count is not None
         if frame_set.active_sessions or (frame_set.awaited_sessions and not is_final):
             return "it has an open sender, whose frames may be unreported; close it, or see `wedgeline status`"

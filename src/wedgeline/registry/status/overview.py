@@ -4,6 +4,7 @@ import heapq
 import math
 
 from wedgeline.health.cluster_rules import assess_cluster
+from wedgeline.migration.restored_frames import list_leftover_findings
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import ReceiverState
@@ -62,7 +63,7 @@ class Overview:
         locations.assess_dirty_series()
         now = state.clock.monotonic
         defects = self._observer.defects + self._store_status.timer_failures.list_findings()
-        defects += state.damaged_records.list_findings()
+        defects += state.damaged_records.list_findings() + list_leftover_findings(state)
         storage = self._observer.describe_storage(defects)
         repair_bytes = sum(
             len(numbers | locations.under_replicated.get(series, numbers)) * locations.get_mean_size(series)
