@@ -10,7 +10,7 @@ import pytest
 
 import wedgeline
 from tests.compatibility import stored_data
-from tests.support import wait_until
+from tests.support import registry_loss, run_cli, wait_until
 
 FIXTURE_PATH = Path(__file__).with_name("restored_archives") / "0.3.3.tar.xz"
 
@@ -45,3 +45,9 @@ def test_runs_open_and_the_frames_that_no_run_has_are_reported_and_kept(cluster,
         wait_until(lambda: any("keep 2 frames of conflict, pending" in detail for detail in list_details()))
         with pytest.raises(wedgeline.PreconditionError, match="copies of frames 3 that no run has"):
             conflict_run.delete()
+
+    run_cli("registry", "reset", "--force", cluster=cluster)
+    run_cli("export", "cluster", tmp_path / "export", cluster=cluster, expected_status=None)
+    directories = filter(Path.is_dir, (tmp_path / "export").glob("[!.]*"))
+    payloads = {payload for path in directories for payload in registry_loss.read_frames(path).values()}
+    assert {b"conflict 3", b"other bytes", b"pending 0", b"pending 1", b"forgotten 2"} <= payloads

@@ -10,7 +10,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE
 from wedgeline.registry.core import CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
-from wedgeline.registry.store import Transaction
+from wedgeline.registry.store import ReadPage, Transaction
 
 TICK_INTERVAL = 0.2  # Longer than the product's, to save steps, but below `core.OVERDUE_SECONDS`.
 
@@ -23,7 +23,19 @@ class Coordinator(Process):
         self._clock_offset = self.random.uniform(0, 1000)
         self._connections, self._connection_ids = {}, {}
         self._relay_peers = {}  # The other endpoint of a relay, by endpoint.
+        self._store_requests = []  # Those that are in flight.
         self.call_later(0, self._run_tick)
+
+    def continue_process(self, earlier):
+        """Take the core of `earlier`, a coordinator of a world that has ended. Its connections and requests fail."""
+        self.core, self._clock_offset = earlier.core, earlier.core.clock.monotonic
+        for connection_id in earlier._connections:
+            self.core.close_connection(connection_id)
+        for request in earlier._store_requests:
+            if isinstance(request, ReadPage):
+                self.core.abandon_load(request)
+            else:
+                self.core.finish_store_request(request, None)
 
     def _run_tick(self):
         self._deliver_event(None)
@@ -38,6 +50,7 @@ class Coordinator(Process):
         if endpoint not in self._connection_ids:
             self._connection_ids[endpoint] = connection_id = next(self.scheduler.identifiers)
             self._connections[connection_id] = endpoint
+        self.world.record_call(self, self._connection_ids[endpoint], call)
         self._deliver_event(self.core.receive_call, self._connection_ids[endpoint], Role.ADMIN, call)
 
     def close_connection(self, endpoint):
@@ -56,8 +69,8 @@ class Coordinator(Process):
         has_written = False
         for output in core.take_outputs():
             has_written |= type(output) is Transaction and bool(output.writes)
-            self._execute_output(output)
-        assert core.phase != Phase.HALTED, f"{self.name} halted, although the store lost nothing: {core.halt_reason}"
+            if not self.world.is_output_dropped(self, output):
+                self._execute_output(output)
         if core.phase != Phase.ACTIVE:
             if was_active:
                 self.record_event("registry: coordinator deposed")
@@ -83,9 +96,11 @@ class Coordinator(Process):
             self.resume_task(self._call_store(output), None)
 
     def _call_store(self, request):
+        self._store_requests.append(request)
         result = yield self.world.network.start_exchange(
             self, STORE_NAME, "receive_request", request, timeout=STORE_TIMEOUT
         )
+        self._store_requests.remove(request)
         self._deliver_event(self.core.finish_store_request, request, result)
 
     def _transfer_part(self, request, state):

@@ -31,13 +31,14 @@ class Disk:
         self.corrupt_addresses = set()
         self.unreadable_addresses = set()  # Their reads fail for a while.
         self.quarantined_addresses = set()  # Out of the inventory, because their last read failed.
-        self.registry_id, self.seen_position = None, Position()
+        self.registry_id, self.seen_position, self.known_disks = None, Position(), control.KnownDisks()
 
     def create_snapshot(self):
         snapshot = Disk(self.disk_id)
         snapshot.records, snapshot.corrupt_addresses = dict(self.records), set(self.corrupt_addresses)
         snapshot.quarantined_addresses = self.quarantined_addresses & self.corrupt_addresses
         snapshot.registry_id, snapshot.seen_position = self.registry_id, self.seen_position
+        snapshot.known_disks = self.known_disks
         return snapshot
 
     def has_valid_copy(self, address):
@@ -264,6 +265,7 @@ class Receiver(Process):
                     *changes,
                     *fields,
                     heard_session_ids=session_ids,
+                    known_disks=self._disk.known_disks,
                 )
             )
             was_serving = self._admission.is_serving
@@ -299,6 +301,7 @@ class Receiver(Process):
     def _apply_directive(self, directive):
         self._disk.registry_id = self._registry.registry_id
         self._disk.seen_position = self._applied_position = self._registry.seen_position
+        self._disk.known_disks = directive.known_disks
         self._admission.apply_directive(directive)
         self.has_disk_refusal = directive.disk_refusal is not None
         self.update_credits()

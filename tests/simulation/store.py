@@ -79,6 +79,8 @@ class Store(Process):
         revision_count = len(self.data.revisions)
         send_reply(self.data.execute_request(request))
         if len(self.data.revisions) > revision_count:
+            halt_reason = schema.decode_stored(request.new_head, schema.Head).halt_reason
+            assert not halt_reason, f"the registry has halted, although the store lost nothing: {halt_reason}"
             for key, value in request.writes.items():
                 if value is not None:
                     record = schema.decode_stored(value, RECORD_TYPES[key.split(b"/")[1]])

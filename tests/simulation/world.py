@@ -87,6 +87,12 @@ class World:
             raise SimulationError(self.seed, self.scheduler.now, error) from error
         return self.scheduler.coverage
 
+    def record_call(self, coordinator, connection_id, call):
+        """Called for each call that a coordinator receives."""
+
+    def is_output_dropped(self, coordinator, output):
+        return False
+
     def scrub_disks(self):
         for name in self.hosts:
             if receiver := self.network.find_process(name):

@@ -10,13 +10,12 @@ import json
 import os
 import re
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import google_crc32c
 import msgspec
-from aetcd.rpc import rpc_pb2
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
@@ -37,8 +36,7 @@ _VERSION_ENTRY = re.compile(
 )
 _HEAD_COMPARISON = b"\x1a%c%s\x3a" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `Compare`.
 _HEAD_PUT = b"\x0a%c%s\x12" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `PutRequest`.
-# The last successful transaction is among this many. A deposed coordinator stops at the first that is refused.
-_EXAMINED_TRANSACTION_COUNT = 256
+_EXAMINED_TRANSACTION_COUNT = 5000
 
 
 def _define_message(name: str, **fields: type) -> Any:
@@ -56,7 +54,6 @@ def _define_message(name: str, **fields: type) -> Any:
 _Record = _define_message("Record", type=int, crc=int, data=bytes)
 _Metadata = _define_message("Metadata", member_id=int)
 _Entry = _define_message("Entry", type=int, term=int, index=int, data=bytes)
-_Request = _define_message("Request", id=int, v2=bytes, range=bytes, put=bytes, delete_range=bytes, txn=bytes)
 _HardState = _define_message("HardState", term=int, vote=int, commit=int)
 _SnapshotMark = _define_message("SnapshotMark", index=int, term=int)
 _ConfigurationChange = _define_message("ConfigurationChange", id=int, type=int, member_id=int, context=bytes)
@@ -68,6 +65,12 @@ class _Frame(NamedTuple):
     record: Any
     path: Path
     end_offset: int
+
+
+class _Transaction(NamedTuple):
+    entry_index: int
+    expected_head: bytes  # Empty for the transaction that creates a registry.
+    new_head: bytes
 
 
 class _Member(NamedTuple):
@@ -136,25 +139,48 @@ def _get_voters(members: dict[int, _Member]) -> dict[str, int]:
     return {member.peer_url: member_id for member_id, member in members.items() if member.is_voter}
 
 
-def _decode_expected_head(entry_data: bytes) -> Head | None:
-    """A transaction may have failed, but the head that it expects was confirmed before it was sent."""
-    try:
-        return decode_stored(rpc_pb2.TxnRequest.FromString(_Request.FromString(entry_data).txn).compare[0].value, Head)
-    except (DecodeError, IndexError, msgspec.DecodeError, RegistryMismatchError):
-        return None
-
-
-def _decode_written_head(put_data: bytes) -> Head | None:
-    """`put_data` starts with the `PutRequest` of the head, which is the last write of its transaction."""
-    size = offset = 0
-    for offset, byte in enumerate(put_data[len(_HEAD_PUT) :], start=1):  # A variable-length integer.
-        size |= (byte & 0x7F) << 7 * (offset - 1)
+def _read_field(data: bytes, offset: int) -> bytes:
+    """Return the protobuf bytes whose size, a variable-length integer, starts at `offset`."""
+    size = 0
+    for index, byte in enumerate(data[offset : offset + _WORD_SIZE]):
+        size |= (byte & 0x7F) << 7 * index
         if byte < 0x80:
-            break
+            return data[offset + index + 1 : offset + index + 1 + size]
+    return b""
+
+
+def _parse_transaction(entry_index: int, data: bytes) -> _Transaction | None:
+    """The comparison comes first in a transaction of the registry, and the write of the head is the last write."""
+    comparison_offset, put_offset = data.find(_HEAD_COMPARISON), data.rfind(_HEAD_PUT)
+    if put_offset < 0:
+        return None
+    expected_head = _read_field(data, comparison_offset + len(_HEAD_COMPARISON)) if comparison_offset >= 0 else b""
+    return _Transaction(entry_index, expected_head, _read_field(data, put_offset + len(_HEAD_PUT)))
+
+
+def _decode_head(value: bytes) -> Head | None:
     try:
-        return decode_stored(put_data[len(_HEAD_PUT) + offset :][:size], Head)
+        return decode_stored(value, Head)
     except (IndexError, msgspec.DecodeError, RegistryMismatchError):
         return None
+
+
+def _find_last_heads(transactions: Iterable[_Transaction]) -> tuple[Head | None, Head | None]:
+    """Return the heads that the last successful one of `transactions` expects and writes.
+
+    The log does not record outcomes, and it also has refused transactions: those of deposed coordinators, and those of
+    another registry, whose coordinators use the same addresses. But each successful one expects the head that the
+    previous one wrote, so they form one chain. A coordinator stops at its first refusal, so that chain is the longest.
+    """
+    chains: dict[bytes, tuple[int, _Transaction]] = {}  # The length and the last transaction, by the head at the end.
+    for transaction in transactions:
+        length, _ = chains.pop(transaction.expected_head, (0, None))
+        if length >= chains.get(transaction.new_head, (0, None))[0]:  # A late duplicate must not shorten it.
+            chains[transaction.new_head] = length + 1, transaction
+    if not chains:
+        return None, None
+    _, transaction = max(chains.values(), key=lambda chain: chain[0])
+    return _decode_head(transaction.expected_head), _decode_head(transaction.new_head)
 
 
 def read_log_summary(etcd_directory: Path) -> LogSummary | None:
@@ -167,8 +193,7 @@ def read_log_summary(etcd_directory: Path) -> LogSummary | None:
 
 def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     member_id = commit_index = 0
-    last_transaction = b""
-    head_puts = deque[tuple[int, bytes]](maxlen=_EXAMINED_TRANSACTION_COUNT)  # With the index of the entry.
+    transactions = deque[_Transaction](maxlen=_EXAMINED_TRANSACTION_COUNT)
     first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
@@ -181,14 +206,13 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
             last_position = (entry.term, entry.index)
             while changes and changes[-1][0] >= entry.index:  # An entry replaces those at and after its index.
                 changes.pop()
-            while head_puts and head_puts[-1][0] >= entry.index:
-                head_puts.pop()
+            while transactions and transactions[-1].entry_index >= entry.index:
+                transactions.pop()
             versions.pop(entry.index, None)
             if entry.type == _CONFIGURATION_ENTRY:
                 changes.append((entry.index, _ConfigurationChange.FromString(entry.data)))
-            elif (put_offset := (data := entry.data).rfind(_HEAD_PUT)) >= 0:
-                head_puts.append((entry.index, data[put_offset:]))
-                last_transaction = data if _HEAD_COMPARISON in data else last_transaction
+            elif transaction := _parse_transaction(entry.index, entry.data):
+                transactions.append(transaction)
             elif match := _VERSION_ENTRY.match(entry.data):
                 versions[entry.index] = parse_version(match[1].decode())
         elif record.type == _STATE_RECORD:
@@ -224,11 +248,7 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     if cluster_version == _UNDECIDED_VERSION:
         cluster_version = ()
     configurations = [voters for voters in configurations if voters]
-    written_heads = filter(None, (_decode_written_head(put_data) for _, put_data in head_puts))
-    newest_head = max(written_heads, key=lambda head: head.position, default=None)
-    return LogSummary(
-        member_id, last_position, configurations, cluster_version, _decode_expected_head(last_transaction), newest_head
-    )
+    return LogSummary(member_id, last_position, configurations, cluster_version, *_find_last_heads(transactions))
 
 
 def commit_whole_log(etcd_directory: Path, summary: LogSummary) -> None:

@@ -253,7 +253,8 @@ class LaunchGuard:
             for name, report in reports.items()
             if not report.has_served or report.state.generation < self._generation
         }
-        if quorum := await find_quorum(peer for peer in self._peers if peer.node.name not in idle_names):
+        quorum = await find_quorum(peer for peer in self._peers if peer.node.name not in idle_names)
+        if quorum and not await self._has_replaced_registry(quorum[0]):
             return await self._rejoin_as_learner(*quorum, reports)
 
         reports = await self._get_peer_reports(include_log=True)
@@ -283,6 +284,13 @@ class LaunchGuard:
             self._files.set_log_aside(is_kept=bool(own_log and own_log.halt_reason))
             return self._build_command(peer_urls)
         return self._build_command(self._names, is_new=decision.action == Action.BOOTSTRAP)
+
+    async def _has_replaced_registry(self, peer: EtcdMember) -> bool:
+        """Return whether `peer` still runs a registry from before the latest reset, as it does if its guard hangs."""
+        if not self._generation:
+            return False
+        head = await peer.read_head()
+        return head is None or head.generation < self._generation
 
     async def _follow_reset(self, peer_generation: int) -> None:
         """End a log that is older than the latest reset that this node or a peer knows of."""
@@ -319,8 +327,6 @@ class LaunchGuard:
             log, is_unreadable = (await self._get_state(include_log=True)).log, False
         except UnavailableError:
             log, is_unreadable = None, True
-        if self._generation and ((head := await peer.read_head()) is None or head.generation < self._generation):
-            raise UnavailableError(f"{peer.node.name} still runs a registry that a reset has replaced")
         await rejoin.check_not_replaced(self._config, self._node, log, members, reports.values())
         self.address_confirmed.set()
         relation = await rejoin.compare_log(log, peer)

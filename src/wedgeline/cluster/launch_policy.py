@@ -44,7 +44,7 @@ class LogSummary(msgspec.Struct, frozen=True):
     configurations: list[dict[str, int]]
     cluster_version: tuple[int, ...] = ()  # The version of etcd that the data is committed to. Empty in a new log.
     head: Head | None = None  # The last that it shows as confirmed.
-    newest_head: Head | None = None  # The highest that a transaction in it writes. It holds no later position.
+    newest_head: Head | None = None  # The head after its last entry. None if it has no transaction.
 
     @property
     def halt_reason(self) -> str | None:

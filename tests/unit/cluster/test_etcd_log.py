@@ -4,9 +4,12 @@ import json
 
 import google_crc32c
 import pytest
+from aetcd.rpc import rpc_pb2
 
 from wedgeline.cluster import etcd_log
 from wedgeline.cluster.etcd_log import commit_whole_log, read_log_summary
+from wedgeline.protocol.messages import Position
+from wedgeline.registry.schema import HEAD_KEY, Head, encode_stored
 
 TERM = 2
 VOTERS = {f"https://host-{member_id}": member_id for member_id in (1, 2, 3)}
@@ -50,6 +53,12 @@ class LogWriter:
             type=change_type, member_id=member_id, context=json.dumps(context).encode()
         )
         self.append_entries(1, is_committed, type=etcd_log._CONFIGURATION_ENTRY, data=change.SerializeToString())
+
+    def append_transaction(self, expected_head, new_head, is_committed=True):
+        request = rpc_pb2.TxnRequest()
+        request.compare.add(key=HEAD_KEY, target="VALUE", result="EQUAL", value=encode_stored(expected_head))
+        request.success.add(request_put={"key": HEAD_KEY, "value": encode_stored(new_head)})
+        self.append_entries(1, is_committed, data=request.SerializeToString())
 
     def save_snapshot(self):
         members = {
@@ -138,3 +147,33 @@ def test_cluster_version_is_the_last_committed_one(log):
     assert read_log_summary(log.directory).cluster_version == (3, 5, 0)
     log.append_entries(1)
     assert read_log_summary(log.directory).cluster_version == (3, 6, 0)
+
+
+def create_head(epoch, batch, **fields):
+    return Head("registry", Position(epoch, batch), 0, "writer", "node", **fields)
+
+
+@pytest.mark.parametrize(
+    "refused_heads",
+    [
+        (create_head(1, 2, generation=5), create_head(2, 0, generation=5)),
+        (create_head(50, 7), create_head(50, 8)),
+        (create_head(2, 7, generation=9), create_head(2, 8, generation=9)),
+    ],
+    ids=["late takeover", "earlier registry", "later registry"],
+)
+def test_refused_transaction_does_not_change_the_newest_head(log, refused_heads):
+    heads = [create_head(1, 1, generation=5), create_head(1, 2, generation=5)]
+    heads.append(create_head(1, 3, generation=5, halt_reason="a rollback " * 30))
+    for expected_head, new_head in (heads[:2], heads[1:], refused_heads, heads[1:], heads[:2]):
+        log.append_transaction(expected_head, new_head)
+    summary = read_log_summary(log.directory)
+    assert [summary.head, summary.newest_head] == heads[1:]
+
+
+def test_transaction_that_a_later_leader_has_replaced_does_not_count(log):
+    log.append_transaction(create_head(1, 1), create_head(1, 2))
+    log.append_transaction(create_head(1, 2), create_head(1, 3), is_committed=False)
+    log.last_index -= 1
+    log.append_transaction(create_head(1, 2), create_head(2, 0))
+    assert read_log_summary(log.directory).newest_head == create_head(2, 0)

@@ -78,7 +78,7 @@ def test_release_keeps_a_leftover_frame(harness, admin, run, conflicting_series)
 
 
 def test_drain_copies_a_leftover_frame(harness, admin, conflicting_series):
-    admin.wait_for_reply(control.DrainReceiver("receiver-0"))
+    admin.wait_for_reply(control.DrainReceiver("receiver-0", is_dead=False))
     harness.wait_until(lambda: admin.get_cluster_status().receivers[0].state == "retired", timeout=120)
     assert {1, 2} <= set(harness.list_holders(conflicting_series, 3))
 
