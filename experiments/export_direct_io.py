@@ -21,9 +21,8 @@ import h5py
 
 from benchmarks.export import RANDOM_PIXELS, SHAPE
 from benchmarks.roofline import measure_disk
-from wedgeline.archive.wedges import limit_page_cache
 from wedgeline.formats import wedge_file
-from wedgeline.storage.disk_reader import evict_file
+from wedgeline.storage.disk_reader import evict_file, limit_page_cache
 from wedgeline.storage.files import allocate_buffer, write_all
 from wedgeline.storage.layout import ALIGNMENT
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array

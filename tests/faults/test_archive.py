@@ -232,14 +232,21 @@ def test_only_hits_are_kept_and_the_others_are_listed(cluster, client, archive, 
 
 
 @pytest.mark.timeout(300)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells an unlisted mount point from the archive")
-def test_first_archiver_on_an_empty_mount_point_releases_nothing_to_it(client, archive, start_archiver):
+def test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved(
+    client, archive, start_archiver
+):
+    """Nothing tells a mount point that no configuration names from a new archive."""
     archive.mkdir()  # The mount point, which no mount configuration names.
     archiver = start_archiver("--release")
     run = create_run(client, "run", 60)
     wait_until(lambda: archiver.poll() is not None or run.get_status().released_frame_count)
     kill_group(archiver)
     archiver.wait()
-    archive.rename(archive.with_name("hidden"))  # The real file system is mounted over it.
+    hidden = archive.rename(archive.with_name("hidden"))  # The real file system is mounted over it.
     archive.mkdir()
-    assert run.get_status().released_frame_count == 0
+    start_archiver("--release")
+    wait_until(lambda: "lacks the file .wedgeline-archive" in find_warning(client))
+    assert (os.listdir(archive), run.get_status().lost_frame_count) == ([], 0)
+    subprocess.run(["cp", "-a", f"{hidden}/.", archive], check=True)
+    wait_until(lambda: run.get_status().is_archived)
+    assert [frame.payload for frame in run.iter_frames(range(60))] == list(map(create_frame, range(60)))

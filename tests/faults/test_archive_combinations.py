@@ -1,4 +1,4 @@
-"""`wedgeline archive` together with other features: restores, copies of the archive, discards, exports and losses."""
+"""`wedgeline archive` together with other features: copies of the archive, discards, exports and losses."""
 
 import json
 import shutil
@@ -75,6 +75,7 @@ def test_file_without_a_hit_is_written_again_or_reported_as_lost(cluster, client
     run, path = commit_wedges(client, create_image_run(client, "run"), [1]), archive / "run" / "run_data_000001.h5"
     wait_until_archived(run)
     path.unlink()
+    shutil.rmtree(archive / "run/data/run_data_000001")
     wait_until(path.exists)
     assert read_values(path, "/entry/metadata/pulse_id") == list(range(9005, 9010))
 
@@ -82,8 +83,8 @@ def test_file_without_a_hit_is_written_again_or_reported_as_lost(cluster, client
     wait_until_archived(run)
     run_cli("verify", "run", cluster=cluster)
     stop_archiver(client, archiver)
+    (path,) = archive.glob("run/data/run_data_000001/*.h5")
     path.rename(tmp_path / "lost")
-    shutil.rmtree(path.with_name(f"{path.name}.copies"))  # An archiver would restore the file from this copy.
     start_archiver("--release", "--keep", "hits")
     report = json.loads(run_cli("verify", "run", "--json", cluster=cluster, expected_status=1).stdout)
     assert (report["lost_metadata_frames"], report["lost_frames"]) == ([[5, 9]], [])

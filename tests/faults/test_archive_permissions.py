@@ -21,4 +21,4 @@ def test_group_can_read_every_archived_file(client, archive, start_archiver):
     paths = [archive / "run", archive / ".wedgeline-archive", *find_paths(archive, "run/**/run_*")]
     assert {"run_master.h5", "run_data_000000.h5", "run_results.bin"} <= {path.name for path in paths}
     modes = {path.name: stat.S_IMODE(path.stat().st_mode) & 0o777 for path in paths}
-    assert modes == {path.name: 0o750 if path.is_dir() else 0o640 for path in paths}
+    assert modes == {path.name: 0o750 if path.is_dir() else 0o440 if "_data_" in path.name else 0o640 for path in paths}

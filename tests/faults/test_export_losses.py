@@ -109,5 +109,4 @@ def test_unreadable_wedge_file_with_a_lost_frame_is_kept(damaged_run):
     path.write_bytes(data)
     export("frames", "frames", "--jobs", 1, expected_status=3)
     assert list(iter_intact_frames(path)) == [(number ^ 1, FRAMES[number ^ 1])]
-    (kept_path,) = path.parent.glob("*.damaged-*")
-    assert kept_path.read_bytes() == data
+    assert data in [each.read_bytes() for each in path.parent.glob(f"data/{path.stem}/*")]

@@ -117,11 +117,3 @@ def test_iterator_that_finds_a_loss_yields_the_intact_records_first(create_clust
         else:
             results = list_payloads_before_error(run.iter_results(timeout=8), "wedges 1 ")
             assert results == [b"<result 0>", b"<result 2>", b"<result 3>"]
-
-
-@pytest.mark.xfail(strict=True, reason="the registry cannot prove that the receiver which is down lacks the result")
-@pytest.mark.timeout(180)
-@pytest.mark.usefixtures("default_registry_timeout")
-def test_results_after_a_lost_one_are_yielded_while_an_unrelated_receiver_is_down(create_cluster):
-    with create_run_with_unnoticed_losses(create_cluster, True) as run:
-        assert len(list_payloads_before_error(run.iter_results(timeout=4), None)) == 3

@@ -79,8 +79,8 @@ def test_released_results_and_attachments_stay_readable(cluster, client, archive
     wait_until(lambda: try_deletion(runs[2]))
 
     (tmp_path / "results.bin").unlink()  # Reads would fall back on this export.
-    with (archive / "run-0" / "run-0_results.bin").open("r+b") as file:
-        file.write(b"damage")
+    for path in (archive / "run-0" / "run-0_results.bin", *archive.glob("run-0/run-0_results/*")):
+        path.write_bytes(path.read_bytes().replace(expected_payloads[0], bytes(len(expected_payloads[0]))))
     payloads = []
     with pytest.raises(wedgeline.UnavailableError, match="wedge 0"):
         payloads.extend(result.payload for result in run.iter_results())
@@ -92,9 +92,9 @@ def test_deletion_reads_the_metadata_of_discarded_frames_back(client, archive, s
     run = create_run(client, "run", 10, find_hits=lambda numbers: {0} & set(numbers))
     wait_until(lambda: run.get_status().is_archived)
     kill_group(archiver)
-    path = archive / "run" / "run_data_000001.h5"
+    (path,) = archive.glob("run/data/run_data_000001/*")
     moved_path = path.rename(archive / "moved.h5")
-    with pytest.raises(wedgeline.PreconditionError, match=r"5 frames \(5-9.*run_data_000001.h5 does not exist"):
+    with pytest.raises(wedgeline.PreconditionError, match=r"5 frames \(5-9.*run_data_000001/\*.h5 does not exist"):
         run.delete()
     moved_path.rename(path)
     run.delete()

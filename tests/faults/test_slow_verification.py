@@ -15,12 +15,12 @@ start_archiver = test_archive.start_archiver
 
 
 @pytest.mark.parametrize(
-    ("file_name", "reporting_module"),
-    [("run_results.bin", verification), ("run_data_000000.h5", export_audit)],
+    ("pattern", "reporting_module"),
+    [("run_results/*", verification), ("run_data_000000.h5", export_audit)],
     ids=["results", "frames"],
 )
 @pytest.mark.timeout(300)
-def test_slow_verify_clears_no_newer_loss(client, archive, start_archiver, monkeypatch, file_name, reporting_module):
+def test_slow_verify_clears_no_newer_loss(client, archive, start_archiver, monkeypatch, pattern, reporting_module):
     def has_reported_loss():
         status = run.get_status()
         return status.lacks_archived_objects or status.lost_frame_count > 0
@@ -40,7 +40,7 @@ def test_slow_verify_clears_no_newer_loss(client, archive, start_archiver, monke
     wait_until(lambda: client.registry.call(request, control.ArchivedObjects).objects, 120)
     wait_until(lambda: run.get_status().released_frame_count, 120)
     stop_archiver(client, archiver)
-    content = (path := archive / "run" / file_name).read_bytes()
+    content = (path := next((archive / "run").glob(pattern))).read_bytes()
     monkeypatch.setattr(reporting_module, "send_reports", send_reports_after_loss)
     verification.verify_run(client, run)
     assert has_reported_loss()

@@ -48,7 +48,7 @@ def test_released_frames_stay_readable_after_the_loss_of_the_description(client,
     assert [frame.payload for frame in run.iter_frames(range(10))] == [*map(create_frame, range(10))]
 
 
-def test_reprocessed_run_in_a_new_archive_gets_the_files_without_hits(cluster, client, archive, start_archiver):
+def test_export_copies_released_frames_and_stubs_from_an_earlier_archive(cluster, client, archive, start_archiver):
     archiver = start_archiver("--release", "--keep", "hits")
     original = commit_wedges(client, create_image_run(client, "original"), hit_frames=[1])
     release_run(client, original)
@@ -57,7 +57,11 @@ def test_reprocessed_run_in_a_new_archive_gets_the_files_without_hits(cluster, c
     wait_until(lambda: client.get_status().archive.slot_count)
     run = commit_wedges(client, original.reprocess("again"), hit_frames=[1])
     wait_until_archived(run)
-    original.delete()
+    assert not list(second.glob("*/*_data_*.h5"))
+    with pytest.raises(wedgeline.PreconditionError, match="`wedgeline export frames` of that run"):
+        original.delete()
+    run_cli("export", "frames", "again", second / "again", "--jobs", 1, cluster=cluster)
+    wait_until(lambda: try_deletion(original))
     for each in (archive, second):
         shutil.rmtree(each / "original")
     stubs = [stub for path in sorted(second.glob("again/original_data_*.h5")) for stub in read_stubs(path)]
@@ -169,7 +173,7 @@ def test_export_does_not_hide_a_corrupt_archive_file_from_verify(cluster, client
     assert run.read_frame(2) == create_frame(2)
 
 
-@pytest.mark.parametrize("pattern", ["run/run_results.bin", "run/*/geometry"])
+@pytest.mark.parametrize("pattern", ["run/run_results/*", "run/*/geometry"])
 @pytest.mark.timeout(300)
 def test_verify_reports_a_lost_object_to_the_registry(client, archive, start_archiver, pattern):
     def count_released_objects():
@@ -185,6 +189,7 @@ def test_verify_reports_a_lost_object_to_the_registry(client, archive, start_arc
     stop_archiver(client, archiver)
     content = (path := next(archive.glob(pattern))).read_bytes()
     path.unlink()
+    (archive / "run/run_results.bin").unlink()
     assert verify_run(client, run).lost_object_count == 1
     assert run.get_status().lacks_archived_objects
 
@@ -241,6 +246,7 @@ def test_run_is_not_deleted_while_it_has_the_only_file_of_another_run(
     stop_archiver(client, archiver)
     run, other_run = (original, run) if deletes_original else (run, original)
     (archive / other_run.name / "original_data_000001.h5").unlink()
+    shutil.rmtree(archive / other_run.name / "data/original_data_000001", ignore_errors=True)
     with pytest.raises(wedgeline.PreconditionError, match="only its archive directory holds frames 5"):
         run.delete()
     start_archiver("--release", "--keep", keep)

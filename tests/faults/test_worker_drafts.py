@@ -117,7 +117,7 @@ def test_archiver_publishes_the_drafts_and_only_then_releases(run, files, start_
         wait_for_archive(run, files)
         for index, draft in enumerate(drafts):
             assert os.path.samestat(os.fstat(draft.fileno()), files.get_wedge_path(index).stat())
-            assert files.get_wedge_path(index).stat().st_mode == files.master_path.stat().st_mode
+            assert files.get_wedge_path(index).stat().st_mode == files.master_path.stat().st_mode & ~0o222
     wait_until(lambda: run.get_status().released_frame_count)
     np.testing.assert_array_equal(next(run.iter_frames(range(1))).to_array(), create_image(0))
 

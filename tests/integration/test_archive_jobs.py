@@ -8,28 +8,17 @@ import pytest
 
 import wedgeline
 from tests.integration.test_deletion import create_run
-from wedgeline.archive.destination import Destination, ExportDestination
-from wedgeline.archive.directory import RunDescription
-from wedgeline.archive.export import export_attachments
-from wedgeline.archive.jobs import Slot
+from tests.support.export_slots import create_slot
+from wedgeline.archive.destination import Destination
 from wedgeline.archive.results import ResultExporter
-from wedgeline.archive.run_files import RunFiles
-from wedgeline.client.export_audit import create_host_path
+from wedgeline.archive.run_files import fetch_descriptor
+from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.errors import StaleTokenError, StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.result_file import ResultFile, get_index_path
 from wedgeline.protocol import control
-from wedgeline.protocol.placement import Partition
 from wedgeline.storage import disk_reader
 from wedgeline.storage.fenced_file import Staging
-
-
-def create_slot(client, run, path, follows=False, is_final=False):
-    export_attachments(client, run, path)
-    request = control.OpenExport(run.info.run_id, create_host_path(path))
-    directory_id = client.registry.call(request, control.ExportOpened).directory_id
-    settings = control.ExportSettings(run.info.run_id, directory_id, Partition(), 4, follows, False, is_final)
-    return Slot(client, settings, ExportDestination(path))
 
 
 def test_export_counts_only_once_its_master_file_is_current(client, tmp_path):
@@ -77,13 +66,12 @@ def test_job_in_flight_at_an_unmount_of_the_archive_leaves_the_mount_point_empty
     run, archive = create_run(client), tmp_path / "archive"
     archive.mkdir()
     (archive / MARKER_NAME).write_text("marker\n")
-    description = RunDescription.fetch(client, run)
-    directory = Destination(archive, "marker").choose_directory(description)
-    files = RunFiles(client, run, description, directory, is_archive=True)
+    destination = Destination(archive, "marker")
+    directory, _ = destination.choose_directory(run.info, fetch_descriptor(client, run), [])
     archive.rename(tmp_path / "unmounted")
     archive.mkdir()
     with pytest.raises(StorageError, match=MARKER_NAME):
-        files.prepare_directory()
+        destination.claim_directory(directory, False)
     assert list(archive.iterdir()) == []
 
 
@@ -93,13 +81,18 @@ def test_writer_with_a_stale_lease_replaces_no_newer_generation(client, tmp_path
 
     run = create_run(client)
     files = create_slot(client, run, tmp_path).open_run_files(run.info.run_id)
-    for update_file in (files.update_master, files.update_results):
-        update_file(2, lambda: None)
-        with pytest.raises(StaleTokenError):
-            update_file(1, refuse_lease)
-    with h5py.File(files.directory.master_path) as file:
+    results = files.update_results([])
+    files.update_derived_files(control.RunJob(2, run.info.run_id, 2, []), LinkHistory(), lambda: None, results)
+    stale_job, layout = control.RunJob(1, run.info.run_id, 1, []), files.directory.layout
+    files.update_derived_files(stale_job, LinkHistory(), refuse_lease, results)
+    with h5py.File(layout.master_path) as file:
         assert file["/entry/frames"].attrs["generation"] == 2
-    assert ResultFile(files.directory.results_path, run.get_status().creation_time).index.generation == 2
+    assert ResultFile(layout.results_path, run.get_status().creation_time).index.generation == 2
+    for path in (layout.results_path, layout.master_path):
+        path.unlink()
+        with pytest.raises(StaleTokenError):
+            files.update_derived_files(stale_job, LinkHistory(), refuse_lease, results)
+        assert not path.exists()
 
 
 @pytest.mark.parametrize("is_index_step", [False, True])
@@ -110,16 +103,16 @@ def test_results_stay_readable_when_their_replacement_is_interrupted(client, tmp
         publish_file(staging, published_path)
 
     run, path, publish_file = create_run(client), tmp_path / "results", Staging.publish_file
-    ResultExporter(client, run, path).update_archive(1, lambda: None)
+    ResultExporter(client, run, path).replace_file()
     with monkeypatch.context() as patch:
         patch.setattr(Staging, "publish_file", fail_at_step)
-        for generation in (2, 3):
+        for _ in range(2):
             with pytest.raises(StorageError):
-                ResultExporter(client, run, path).update_archive(generation, lambda: None)
+                ResultExporter(client, run, path).replace_file()
     file = ResultFile(path, run.get_status().creation_time)
     assert sorted(map(file.read_part, run.list_accepted_results())) == [b"first result 0", b"first result 1"]
     monkeypatch.setattr(wedgeline.Run, "read_results", None)  # As if the file were the only copy.
-    ResultExporter(client, run, path).update_archive(4, lambda: None)
+    ResultExporter(client, run, path).replace_file()
     assert sorted(each.name for each in tmp_path.iterdir()) == ["results", "results.index.json"]
     assert path.read_bytes() == b"first result 0first result 1"
 

@@ -7,11 +7,10 @@ import uuid
 import pytest
 
 from tests.support import run_cli
+from tests.support.export_slots import export_frames
 from wedgeline.archive.export import export_attachments
 from wedgeline.archive.losses import LostRecords
-from wedgeline.archive.master import MasterWriter
 from wedgeline.archive.results import ResultExporter
-from wedgeline.archive.wedges import WedgeExporter
 from wedgeline.errors import PreconditionError, RunNotFoundError
 
 
@@ -32,17 +31,14 @@ def process_run(client, run, prefix=b"first"):
 
 
 def export_run(client, run, path):
-    directory, _ = export_attachments(client, run, path)
-    exporter = WedgeExporter(client, run.info, directory)
-    for index in range(2):
-        exporter.export_wedge(index, range(2 * index, 2 * index + 2))
-    MasterWriter(directory, exporter.start, exporter.origin).write_master(run.get_status())
+    export_frames(client, run, path)
     ResultExporter(client, run, path / "results").replace_file()
 
 
 def flip_bit(path):
     """Keeps the size and the modification time."""
     status = path.stat()
+    path.chmod(0o644)
     path.write_bytes(path.read_bytes().replace(b"first ", b"girst ", 1))
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
@@ -75,7 +71,7 @@ def test_lost_attachment_is_skipped_and_blocks_the_deletion(client, tmp_path, mo
     run = client.create_run(name, name, attachments={"cell": b"P 1", "geometry": b"clen = 0.1"})
     monkeypatch.setattr(LostRecords, "has_object", lambda _, pointer: pointer == run.info.attachments["cell"])
     directory, lost_names = export_attachments(client, run, tmp_path)
-    assert (directory.read_attachments(run.info), lost_names) == ({"geometry": b"clen = 0.1"}, ["cell"])
+    assert (directory.read_attachments(), lost_names) == ({"geometry": b"clen = 0.1"}, ["cell"])
     with pytest.raises(PreconditionError, match=r"1 attachments \(cell;"):
         run.delete()
 

@@ -10,12 +10,12 @@ from tests.integration import test_deletion, test_export_frames
 from tests.integration.test_export_frames import SERIES, check_master, create_run, restore_frames, send_frames
 from tests.integration.test_export_results import create_stream
 from tests.support import run_cli
+from tests.support.export_slots import create_slot
 from tests.unit.formats.test_damaged_files import flip_bit, zero_global_heap
 from wedgeline.archive import results
 from wedgeline.archive.export import export_attachments
 from wedgeline.archive.losses import LostRecords
 from wedgeline.archive.results import ResultExporter
-from wedgeline.archive.wedges import WedgeExporter
 from wedgeline.client.export_audit import ExportAudit
 from wedgeline.errors import PreconditionError
 from wedgeline.formats.result_file import format_checksum, get_index_path, read_index
@@ -43,7 +43,7 @@ def test_damaged_metadata_blocks_the_deletion_and_is_rewritten(client, export, t
     check_master(tmp_path)
     with h5py.File(path) as file:
         assert file["/entry/instrument/beam/incident_wavelength"][()] == 1.0
-    assert not list(tmp_path.glob("*.damaged-*"))
+    assert len(list(tmp_path.glob("data/*/*"))) == (suffix != "master.h5")
 
 
 @pytest.mark.parametrize("change", ["frames", "exclusion"])
@@ -72,7 +72,7 @@ def test_files_without_the_start_message_block_the_deletion_and_are_rewritten(cl
         path.unlink()
     with monkeypatch.context() as patch:
         patch.setattr(LostRecords, "has_object", lambda *_: True)
-        WedgeExporter(client, run.info, export_attachments(client, run, tmp_path)[0]).export_wedge(0, range(4))
+        list(create_slot(client, run, tmp_path).iter_outcomes())
     export_attachments(client, run, tmp_path)
     with pytest.raises(PreconditionError, match=r"_data_000000\.h5 is incomplete"):
         run.delete()
@@ -88,22 +88,56 @@ def test_metadata_needs_a_copy_unless_another_run_has_the_same(client, tmp_path)
     run = source.reprocess(f"{source.name}-other", metadata={"threshold": 5})
     with pytest.raises(PreconditionError, match="its metadata"):
         run.delete()
-    description_path = export_attachments(client, run, tmp_path)[0].description_path
-    description_path.write_bytes(description_path.read_bytes().replace(b'"threshold":5', b'"threshold":4'))
-    with pytest.raises(PreconditionError, match=str(description_path)):
+    layout = export_attachments(client, run, tmp_path)[0].layout
+    (path,) = layout.list_manifest_paths()
+    path.write_bytes(path.read_bytes().replace(b'"threshold":5', b'"threshold":4'))
+    with pytest.raises(PreconditionError, match=str(layout.manifest_directory)):
         run.delete()
     export_attachments(client, run, tmp_path)
     run.delete()
 
 
-def test_original_is_deleted_only_with_the_files_that_results_name(client, export, tmp_path):
+def test_export_of_a_reprocessed_run_has_the_files_that_results_name(client, export, tmp_path):
     original = create_run(client)
-    run = original.reprocess(f"{original.name}-2")
+    start = SERIES.encode_start(incident_wavelength=2.5)
+    run = original.reprocess(f"{original.name}-2", wedge_size=3, attachments={"start.cbor": start})
     export(run)
-    with pytest.raises(PreconditionError, match=f"lacks the files {original.name}_data_"):
-        original.delete()
-    export(original)
+    check_master(tmp_path)
+    for name, wavelength in ((original.name, 1.0), (run.name, 2.5)):
+        with h5py.File(tmp_path / f"{name}_data_000001.h5") as file:
+            assert (file["/entry/data/data"][()] == [SERIES.compute_image(number) for number in range(4, 8)]).all()
+            assert file["/entry/instrument/beam/incident_wavelength"][()] == wavelength
+    assert export(original)["written_wedge_count"] == 0
     original.delete()
+    run.delete()
+
+
+def test_outdated_link_file_blocks_the_deletion(client, export, tmp_path):
+    run = create_run(client, [0, 1, 3, 4, 5, 6, 7, 8, 9])
+    export(run, "--allow-incomplete", expected_status=3)
+    outdated_link = (path := tmp_path / f"{run.name}_data_000000.h5").read_bytes()
+    send_frames(run, [2])
+    export(run)
+    path.write_bytes(outdated_link)
+    with pytest.raises(PreconditionError, match=f"{path} is absent, damaged or out of date"):
+        run.delete()
+    assert export(run)["written_wedge_count"] == 0
+    run.delete()
+    check_master(tmp_path)
+
+
+def test_deletion_of_the_other_holder_of_an_attachment_during_the_verification_blocks_nothing(
+    client, tmp_path, monkeypatch
+):
+    def verify_and_delete(audit):
+        contents = verify_contents(audit)
+        other_run.delete(force=True)
+        return contents
+
+    source, verify_contents = test_deletion.create_run(client), ExportAudit.verify_contents
+    run, other_run = (source.reprocess(f"{source.name}-{n}", attachments={"cell": b"P 1"}) for n in range(2))
+    export_attachments(client, run, tmp_path)
+    monkeypatch.setattr(ExportAudit, "verify_contents", verify_and_delete)
     run.delete()
 
 

@@ -16,9 +16,9 @@ import pytest
 
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from tests.support.export_slots import create_slot
 from tests.support.placement import pin_placement
-from wedgeline.archive import wedges
-from wedgeline.archive.directory import ExportDirectory
+from wedgeline.archive import wedge_store
 from wedgeline.archive.export import export_frames
 from wedgeline.errors import StorageError
 from wedgeline.formats.stream_v2 import parse_image
@@ -278,13 +278,12 @@ def test_file_that_reads_back_wrong_is_not_published(client, tmp_path, monkeypat
         path.write_bytes(path.read_bytes().replace(b"frame 2", b"frame ?"))
         return contents
 
-    write_wedge_file = wedges.write_wedge_file
-    monkeypatch.setattr(wedges, "write_wedge_file", write_corrupt_file)
+    write_wedge_file = wedge_store.write_wedge_file
+    monkeypatch.setattr(wedge_store, "write_wedge_file", write_corrupt_file)
     run = create_run(client, get_payload=lambda number: b"frame %d" % number)
-    exporter = wedges.WedgeExporter(client, run.info, ExportDirectory(tmp_path, run.name))
     with pytest.raises(StorageError, match="frames 2 of"):
-        exporter.export_wedge(0, range(4))
-    assert list(tmp_path.glob("*.h5*")) == []
+        next(create_slot(client, run, tmp_path).iter_outcomes())
+    assert list(tmp_path.rglob("*.h5*")) == []
 
 
 @pytest.mark.parametrize("has_images", [True, False])

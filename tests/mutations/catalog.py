@@ -317,6 +317,22 @@ MUTATIONS = {
         "released while there was space",
         [Replacement("registry/retention/policy.py", "self._find_fullest_receiver()[0] > RELEASE_THRESHOLD", "True")],
     ),
+    "publish-rewritten-wedge-under-its-primary-name": Mutation(
+        "tests/unit/archive/test_backups.py::test_copying_any_earlier_snapshot_loses_no_record",
+        "copy_snapshot",
+        [Replacement("archive/wedge_store.py", "is_whole and not has_link)", "is_whole)")],
+    ),
+    "reuse-names-of-wedge-files": Mutation(
+        "tests/unit/archive/test_random_schedules.py::test_no_schedule_loses_a_released_frame",
+        "copy_snapshot",
+        [
+            Replacement(
+                "archive/wedge_store.py",
+                "else create_unique_name(WEDGE_SUFFIX))",
+                "else next(f'{n}.h5' for n in range(99) if not (data_directory / f'{n}.h5').exists()))",
+            )
+        ],
+    ),
     "release-by-stale-archiver": Mutation(
         "tests/unit/registry/test_archiving.py::test_paused_archiver_releases_nothing_when_it_wakes",
         "DID NOT RAISE",

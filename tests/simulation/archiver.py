@@ -13,7 +13,7 @@ from wedgeline.client.archive_reader import restore_lost_rows
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
-from wedgeline.protocol.records import RecordSet, decode_bitmap, pack_rows, unpack_rows
+from wedgeline.protocol.records import RecordSet, decode_bitmap, unpack_rows
 
 CLAIM_WAIT_SECONDS = 3.0
 PAUSE_PROBABILITY = 0.012
@@ -241,9 +241,8 @@ class Archiver(Process):
             job,
             file_system,
             directories,
-            frames=frames.serialize(),
-            stub_frames=stub_frames.serialize(),
-            unsaved_table=pack_rows(sorted((rows | stub_rows) - saved_rows)),
+            frames=collect_row_numbers(rows & saved_rows).serialize(),
+            stub_frames=collect_row_numbers(stub_rows & saved_rows).serialize(),
             is_complete=absent_rows <= rows,
             has_written_wedge=bool(new_rows),
         )

@@ -4,29 +4,29 @@ import sys
 import time
 
 from wedgeline.__main__ import main
-from wedgeline.archive.run_files import RunFiles
+from wedgeline.archive.jobs import Slot
 
 DELAY = 4.0
 WAITING_FILE = "slot-is-waiting"  # In the archive.
 COMMAND = [sys.executable, "-P", __file__, "archive"]
 
-_prepare_directory = RunFiles.prepare_directory
+_open_run_files = Slot.open_run_files
 
 
-def prepare_directory_late(files):
-    waiting_path = files.directory.path.with_name(WAITING_FILE)
-    waiting_path.touch()
-    while any(run.name == files.run.name for run in files._client.list_runs()):
+def open_run_files_late(slot, run_id, *arguments):
+    run, _ = slot._get_run(run_id)
+    (waiting_path := slot._destination.path / WAITING_FILE).touch()
+    while any(other.name == run.name for other in slot._client.list_runs()):
         time.sleep(0.05)
     time.sleep(DELAY)
     try:
-        _prepare_directory(files)
+        return _open_run_files(slot, run_id, *arguments)
     finally:
-        waiting_path.unlink()
+        waiting_path.unlink(missing_ok=True)
 
 
 if __name__ in ("__main__", "__mp_main__"):  # The command and its slots, but not a test that imports this module.
-    RunFiles.prepare_directory = prepare_directory_late
+    Slot.open_run_files = open_run_files_late
 
 if __name__ == "__main__":
     main()

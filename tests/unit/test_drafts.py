@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from wedgeline.archive.drafts import remove_unneeded_drafts, take_draft
+from wedgeline.archive.wedge_store import WedgeStore
 from wedgeline.formats.export_layout import ExportLayout, get_draft_path
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.wedge_file import FileOrigin, iter_intact_frames, write_wedge_file
@@ -32,11 +33,10 @@ def draft_path(tmp_path):
     return path
 
 
-def is_accepted(directory):
-    def write_outline(file, frames):
-        return write_wedge_file(file, frames=frames, omits_payloads=True, **ARGUMENTS)
-
-    contents = take_draft(directory / "run_data_000000.h5", directory / "taken", ROWS, write_outline)
+def is_accepted(directory, frame_numbers=range(4), rows=ROWS):
+    start = ARGUMENTS["start"]
+    store = WedgeStore(ExportLayout(directory, "run", "run"), ARGUMENTS["origin"], 4, start, start)
+    contents = take_draft(store, 0, frame_numbers, rows, directory / "taken")
     assert not list(directory.glob("*.draft"))
     assert os.path.lexists(directory / "taken") == (contents is not None)
     return contents is not None
@@ -47,6 +47,11 @@ def test_right_draft_is_accepted_once(draft_path, tmp_path):
     assert list(iter_intact_frames(tmp_path / "taken")) == FRAMES
     (tmp_path / "taken").unlink()
     assert not is_accepted(tmp_path)
+
+
+def test_draft_of_a_short_last_wedge_is_accepted(draft_path, tmp_path):
+    write_wedge_file(draft_path, frames=FRAMES[:2], **ARGUMENTS)
+    assert is_accepted(tmp_path, range(2), ROWS[:2])
 
 
 @pytest.mark.parametrize(

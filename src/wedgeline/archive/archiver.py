@@ -8,6 +8,7 @@ from pathlib import Path
 
 from wedgeline.archive.destination import Destination, open_archive
 from wedgeline.archive.earlier_archives import scrub_earlier_archives
+from wedgeline.archive.export_recovery import watch_for_losses
 from wedgeline.archive.jobs import Slot
 from wedgeline.archive.pool import SlotPool
 from wedgeline.client.client import Client
@@ -47,9 +48,11 @@ def _serve_registry(
             except UnavailableError as error:
                 logger.warning("waiting for the registry", extra={"reason": str(error)})
     logger.info("archiving", extra={"event": "started", "slot_count": slot_count})
+    destination = Destination(directory, settings.options.marker_id, settings.options.mount_point)
     with (
+        watch_for_losses(config, client.registry.registry_id, name, destination),
         SlotPool[None](partial(scrub_earlier_archives, config, name)) as scrub_pool,
-        SlotPool(partial(_iter_outcomes, config, client.registry.registry_id, name, directory, settings)) as pool,
+        SlotPool(partial(_iter_outcomes, config, client.registry.registry_id, name, destination, settings)) as pool,
     ):
         scrub_pool.start_slots(1 if settings.has_earlier_archives else 0)
         pool.start_slots(slot_count)
@@ -60,12 +63,12 @@ def _serve_registry(
 
 
 def _iter_outcomes(
-    config: ClusterConfig, registry_id: str | None, name: str, directory: Path, settings: control.ArchiveSettings
+    config: ClusterConfig,
+    registry_id: str | None,
+    name: str,
+    destination: Destination,
+    settings: control.ArchiveSettings,
 ) -> Iterator[None]:
     configure_logging(name)
-    slot = Slot(
-        Client(config, registry_id=registry_id),
-        settings,
-        Destination(directory, settings.options.marker_id, settings.options.mount_point),
-    )
+    slot = Slot(Client(config, registry_id=registry_id), settings, destination)
     return (None for _ in slot.iter_outcomes())

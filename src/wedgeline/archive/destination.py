@@ -1,26 +1,34 @@
 """Where jobs write on this host: the archive, with its marker and a directory for each run, or an export."""
 
 import contextlib
-import dataclasses
+import logging
 import os
 import secrets
-from collections.abc import Iterator, Sequence
+import tempfile
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from wedgeline.archive.directory import ExportDirectory, RunDescription, create_directory, read_description
+from msgspec.structs import replace
+
+from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, create_directory
+from wedgeline.archive.write_once import NO_HARD_LINK_ERRNOS, publish_once, write_staged_file
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import MARKER_NAME, read_marker
+from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol import control
 from wedgeline.storage.disk_reader import DiskReader
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
+from wedgeline.storage.files import open_descriptor
 from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
 
 DESCRIPTION_PATTERN = "*/*_run.json"
 UNMOUNTED_HINT = "mount the archive, or, if it is gone for good, run `wedgeline archive DIR --forget` and start again"
+
+logger = logging.getLogger(__name__)
 
 
 def open_archive(client: Client, directory: Path, keeps_only_hits: bool, may_release: bool) -> control.ArchiveSettings:
@@ -37,24 +45,60 @@ def open_archive(client: Client, directory: Path, keeps_only_hits: bool, may_rel
         )
         reply = client.registry.call_any(request)
         if isinstance(reply, control.ArchiveSettings):
+            if reply.options.marker_id == marker_id:
+                check_file_system(directory)
             return reply
         assert isinstance(reply, control.MarkerRequest)
         if missing_mount:
             raise StorageError(missing_mount)
         if reply.expects_runs and not any(directory.glob(DESCRIPTION_PATTERN)):
             raise StorageError(f"{directory} lacks the runs that were archived there; {UNMOUNTED_HINT}")
+        create_directory(directory)
+        check_file_system(directory)
         _create_marker(directory)
+
+
+def check_file_system(directory: Path) -> None:
+    """Raise `StorageError` if the file system lacks a call that every job needs.
+
+    Any other error, such as that of a full disk, may pass. It is left to the jobs, which retry and make status warn.
+    """
+    with contextlib.suppress(OSError), tempfile.TemporaryDirectory(prefix=".wedgeline-test-", dir=directory) as name:
+        (subdirectory := Path(name, "subdirectory")).mkdir()
+        path = Path(name, "file")
+        temporary_path = write_staged_file(path, b"wedgeline", Staging(subdirectory))
+        with DiskReader(temporary_path):  # Refuses a file system without O_DIRECT.
+            pass
+        if not _supports_hard_link(lambda: publish_once(temporary_path, path)):
+            raise StorageError(
+                f"the file system of {directory} has no hard links, which publishing a file without replacing another "
+                "needs; choose another directory"
+            )
+        if not _supports_hard_link(lambda: os.link(path, subdirectory / "link")):
+            logger.warning(
+                "the file system of %s has no hard links between directories, so each stage and each reprocessed run "
+                "gets its own copy of the frames",
+                directory,
+            )
+
+
+def _supports_hard_link(create_link: Callable[[], None]) -> bool:
+    try:
+        create_link()
+    except OSError as error:
+        if error.errno not in NO_HARD_LINK_ERRNOS:
+            raise
+        return False
+    return True
 
 
 def _create_marker(directory: Path) -> None:
     def write_marker(staging: Staging) -> None:
         if not read_marker(directory):  # Another archiver can have been first.
             staging.get_temporary_path(path).write_text(f"{secrets.token_hex(16)}\n")
-            with DiskReader(staging.get_temporary_path(path)):  # Refuses a file system that permits no verification.
-                staging.publish_file(path)
+            staging.publish_file(path)
 
     path = directory / MARKER_NAME
-    create_directory(directory)
     update_file(path, write_marker)
 
 
@@ -96,49 +140,54 @@ class Destination:
         return Path(os.fsdecode(self.mount_point.path)) if self.mount_point else actual, actual
 
     def choose_directory(
-        self, description: RunDescription, locations: Sequence[control.FrameLocation] = ()
-    ) -> ExportDirectory:
-        """The name of a run can belong to a deleted run. No run has "@" in its name.
+        self,
+        info: control.RunInfo,
+        descriptor: RunDescriptor,
+        sources: Sequence[control.FrameLocation],
+    ) -> tuple[RunDirectory, bool]:
+        """Also return whether the registry has recorded that directory for the run, as `sources` show."""
+        recorded_names = [get_layout(each).path.name for each in sources if each.run_id == info.run_id]
+        name = info.archive_name
+        directory = choose_run_directory(self.path, descriptor, name, name in recorded_names)
+        return directory, directory.path.name != name or name in recorded_names
 
-        A directory whose description is lost stays the run's. `locations` are those that the registry has recorded.
-        """
-        assert description.info is not None
-        name = description.info.archive_name
-        named = ExportDirectory(self.path / name, name, description.info.file_run_name)
-        unique_path = self.path / f"{name}@{description.run_id}-{description.creation_time:.0f}"
-        unique = dataclasses.replace(named, path=unique_path)
-        with name_path_in_errors("read", named.path):
-            if unique_path.exists():
-                unique.restore_description(description, is_recorded=True)
-                return unique
-            recorded_names = [get_layout(each).path.name for each in locations if each.run_id == description.run_id]
-            named.restore_description(description, name in recorded_names)
-            return unique if named.path.is_file() or named.has_foreign_files(description) else named
+    def claim_directory(self, directory: RunDirectory, is_recorded: bool) -> None:
+        """Create it only beside a marker. With one descriptor for both steps, an unmount cannot come between them."""
+        with name_path_in_errors("create", directory.path), open_descriptor(self.path, os.O_PATH) as descriptor:
+            os.stat(MARKER_NAME, dir_fd=descriptor)
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(directory.path.name, dir_fd=descriptor)
+        directory.claim(is_recorded)
 
-    def iter_directories(self, locations: list[control.FrameLocation]) -> Iterator[ExportDirectory]:
-        """Yield `locations` as this host has them, except those that are gone or now belong to another run."""
-        for location in locations:
-            path = self.path / get_layout(location).path.name
-            directory = ExportDirectory(path, location.run_name, location.data_name)
-            description = read_description(directory.description_path)
-            if description and description.run_id == location.run_id:
-                yield directory
+    def select_locations(self, locations: list[control.FrameLocation]) -> list[control.FrameLocation]:
+        """Return those of this archive, at this host's path. A job reads no other file system, which could hang."""
+        root = create_host_path(self.path)
+        own_locations = (each for each in locations if each.marker_id == self.marker_id)
+        return list(
+            dict.fromkeys(replace(each, directory=root.join_name(get_layout(each).path.name)) for each in own_locations)
+        )
 
 
 @dataclass(frozen=True)
 class ExportDestination(Destination):
-    """The directory of one run. Its description identifies it, and takes the place of a marker."""
+    """The directory of one run. Its manifest identifies it, and takes the place of a marker."""
 
     marker_id: str = ""
     data_name: str | None = None
+    wedge_size: int | None = None
 
     def validate_marker(self) -> str:
         return self.marker_id
 
     def choose_directory(
-        self, description: RunDescription, locations: Sequence[control.FrameLocation] = ()
-    ) -> ExportDirectory:
-        directory = ExportDirectory(self.path, description.name, self.data_name or description.name)
-        if not directory.is_claimed_by(description):
-            raise StorageError(f"{directory.description_path} is gone; mount {self.path}, and repeat the command")
-        return directory
+        self,
+        info: control.RunInfo,
+        descriptor: RunDescriptor,
+        sources: Sequence[control.FrameLocation],
+    ) -> tuple[RunDirectory, bool]:
+        return RunDirectory(self.path, descriptor, self.data_name, self.wedge_size), True
+
+    def claim_directory(self, directory: RunDirectory, is_recorded: bool) -> None:
+        if not directory.is_claimed():
+            path = directory.layout.manifest_directory
+            raise StorageError(f"{path} is gone; mount {self.path}, and repeat the command")

@@ -13,14 +13,20 @@ import io
 import logging
 import os
 import stat
-from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from wedgeline.archive.wedge_store import WedgeStore
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.export_layout import DRAFT_SUFFIX, ExportLayout, get_draft_path
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
 from wedgeline.formats.wedge_comparison import find_difference
-from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, WedgeContents, iter_intact_views
+from wedgeline.formats.wedge_file import (
+    CORRUPTION_ERRORS,
+    WedgeContents,
+    iter_intact_views,
+    read_contents,
+    write_wedge_file,
+)
 from wedgeline.protocol.records import Row
 from wedgeline.storage.disk_reader import DiskReader, limit_page_cache
 
@@ -28,15 +34,12 @@ logger = logging.getLogger(__name__)
 
 
 def take_draft(
-    path: Path,
-    temporary_path: Path,
-    expected_rows: list[Row],
-    write_outline: Callable[[io.BytesIO, Iterable[tuple[int, bytes]]], WedgeContents],
+    store: WedgeStore, wedge_index: int, frame_numbers: range, expected_rows: list[Row], temporary_path: Path
 ) -> WedgeContents | None:
-    """Move the draft of `path` to `temporary_path`. Return its contents, or None if there is no valid draft.
-
-    `write_outline` writes the wedge file of some frames without their payloads.
-    """
+    """Move the wedge's draft to `temporary_path`. Return its contents, or None if there is no valid draft."""
+    path = store.layout.get_wedge_path(wedge_index)
+    if not expected_rows:
+        return None
     try:
         get_draft_path(path).rename(temporary_path)
     except FileNotFoundError:
@@ -49,7 +52,13 @@ def take_draft(
                 if verify_checksum(temporary_path) is not ChecksumState.VALID:
                     raise ValueError("it has no valid checksum")
                 views = limit_page_cache(iter_intact_views(reader), reader.fileno())
-                contents = write_outline(outline, ((row[0], bytes(view)) for row, view in views))
+                # A worker does not know where the run ends, so its last wedge has the full length.
+                if (draft := read_contents(temporary_path)) and draft.frame_count == store.wedge_size:
+                    frame_numbers = store.get_frame_numbers(wedge_index)
+                name, frames = store.layout.data_name or "", ((row[0], bytes(view)) for row, view in views)
+                contents = write_wedge_file(
+                    outline, name, frame_numbers, frames, store.record_start, store.origin, omits_payloads=True
+                )
             problem = (
                 find_difference(temporary_path, outline) if contents.rows == expected_rows else "its frames differ"
             )

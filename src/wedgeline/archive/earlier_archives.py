@@ -19,6 +19,7 @@ from wedgeline.client.export_audit import ExportAudit
 from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import WedgelineError
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.observability import configure_logging
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import SCRUB_PAUSE_FACTOR
@@ -74,6 +75,6 @@ def _send_report(run: Run, directory_id: int, is_readable: bool) -> None:
 def _verify_sample(run: Run, location: control.FrameLocation, frames: BitMap) -> bool:
     """Verify one random wedge file of `frames`, and those that do not exist. That reports the frames which are lost."""
     size, indexes = location.wedge_size, list(find_wedges(frames, location.wedge_size))
-    indexes = [random.choice(indexes), *(i for i in indexes if not get_layout(location).get_wedge_path(i).exists())]
+    indexes = [random.choice(indexes), *(i for i in indexes if not list_record_paths(get_layout(location), i))]
     sample = frames & BitMap.union(*(BitMap(range(index * size, (index + 1) * size)) for index in indexes))
     return ExportAudit(run, DEFAULT_TIMEOUT, map).verify_frames(sample, [location]) >= sample

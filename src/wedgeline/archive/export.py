@@ -1,6 +1,7 @@
 """Exports the frames of a run: opens a destination for it, runs slots until it has no job, and reports on it."""
 
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -10,17 +11,17 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.destination import ExportDestination
-from wedgeline.archive.directory import ExportDirectory, RunDescription, create_directory
 from wedgeline.archive.jobs import MAX_BACKOFF, Slot
-from wedgeline.archive.master import get_frame_extent
 from wedgeline.archive.pool import SlotExit, SlotPool, resolve_process_count
-from wedgeline.archive.run_files import UNREADABLE_REASON
+from wedgeline.archive.run_directory import RunDirectory, create_directory
+from wedgeline.archive.run_files import UNREADABLE_REASON, RunFiles, fetch_descriptor, get_frame_extent
 from wedgeline.archive.wedges import WedgeOutcome
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import IncompleteRunError, UnavailableError, WedgelineError
+from wedgeline.formats.export_layout import MARKER_NAME, get_export_file_names
 from wedgeline.formats.nxmx import list_missing_fields
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, list_intervals, list_unexcluded_gaps
@@ -53,16 +54,25 @@ class FrameExport(msgspec.Struct, kw_only=True):
     warnings: list[str]
 
 
+def _is_in_archive(path: Path) -> bool:
+    return os.path.exists(path.parent / MARKER_NAME)
+
+
 def export_attachments(
     client: Client, run: Run, output_directory: Path, awaits_receivers: bool = False
-) -> tuple[ExportDirectory, list[str]]:
-    """Prepare `output_directory` for `run` and record it. Return it with the names of the lost attachments."""
-    directory = ExportDirectory(output_directory.resolve(), run.name)
+) -> tuple[RunDirectory, list[str]]:
+    """Claim `output_directory` for `run` and record it. Return it with the names of the lost attachments."""
+    path = output_directory.resolve()
+    is_in_archive = _is_in_archive(path)
+    directory = RunDirectory(path, fetch_descriptor(client, run), *get_export_file_names(run.info, is_in_archive))
     create_directory(directory.path)
-    lost_names = directory.prepare(client, run, RunDescription.fetch(client, run), awaits_receivers)
-    request = control.OpenExport(run.info.run_id, create_host_path(directory.path))
+    directory.validate_data_name()
+    directory.claim()
+    files = RunFiles(client, run, directory, awaits_receivers=awaits_receivers)
+    files.update_attachments()
+    request = control.OpenExport(run.info.run_id, create_host_path(path), is_in_archive=is_in_archive)
     client.registry.call(request, control.ExportOpened)
-    return directory, lost_names
+    return directory, files.lost_attachments
 
 
 def export_frames(
@@ -106,12 +116,14 @@ def _open_export(
     client: Client, run: Run, output_directory: Path, settings: control.ExportSettings
 ) -> tuple[control.ExportSettings, ExportDestination]:
     """Return `settings` with the id of the directory."""
-    path = export_attachments(client, run, output_directory, settings.follows)[0].path
-    request = control.OpenExport(run.info.run_id, create_host_path(path), settings.partition)
+    directory, _ = export_attachments(client, run, output_directory, settings.follows)
+    path, is_in_archive = directory.path, _is_in_archive(directory.path)
+    request = control.OpenExport(run.info.run_id, create_host_path(path), settings.partition, is_in_archive)
     opened = client.registry.call(request, control.ExportOpened)
-    ExportDirectory(path, run.name, opened.data_name).validate_data_name(RunDescription.fetch(client, run))
-    settings = msgspec.structs.replace(settings, directory_id=opened.directory_id)
-    return settings, ExportDestination(path, data_name=opened.data_name)
+    settings = msgspec.structs.replace(settings, directory_id=opened.directory_id, is_in_archive=is_in_archive)
+    return settings, ExportDestination(
+        path, data_name=directory.layout.data_name, wedge_size=directory.wedges.wedge_size
+    )
 
 
 def _export_once(
@@ -151,15 +163,16 @@ def _export_once(
                 if event.written_bytes:
                     written_sizes[event.wedge_index] = event.written_bytes
                 report_progress(len(frame_counts), max(len(frame_counts), status.wedge_count // partition.count))
+    status = run.get_status()  # Before the master file, which then has at least its frames.
     next(final_slot.iter_outcomes())
     assert final_slot.last_master is not None
-    master, status = final_slot.last_master
+    master = final_slot.last_master
     if not settings.allows_incomplete:
         _require_complete(status, master.gaps)
-    wedge_size = run.wedge_size if destination.data_name == run.name else run.info.file_wedge_size
+    wedge_size = files.directory.wedges.wedge_size
     omitted_frames = BitMap(number for number in master.unexported_frames if number // wedge_size in partition)
     export = FrameExport(
-        master_file=bytes(files.directory.master_path).decode(errors="replace"),
+        master_file=bytes(files.directory.layout.master_path).decode(errors="replace"),
         is_finished=status.is_finished,
         frame_count=master.frame_count,
         wedge_file_count=master.wedge_file_count,
@@ -174,7 +187,7 @@ def _export_once(
         excluded_frames=status.excluded_frames,
         discarded_frames=list_intervals(master.discarded_frames),
         lost_attachments=files.lost_attachments,
-        missing_start_fields=list_missing_fields(files.exporter.start) if master.channels else [],
+        missing_start_fields=list_missing_fields(files.directory.wedges.start) if master.channels else [],
         warnings=master.warnings,
     )
     return export, omitted_frames

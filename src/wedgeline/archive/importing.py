@@ -1,81 +1,69 @@
 """Creates a run from the directory of a run in an archive or an export, and changes no file.
 
-The run gets new ids, and its frames go through a sender. So this needs no identity in the files, which version 0.2.0
-did not write, and cannot change a run that the registry has.
+The run gets new ids, and its frames go through a sender, so this cannot change a run that the registry has. Only record
+files are read: the manifest, the attachments and the union of each wedge's files.
 """
 
 import glob
-import itertools
-import os
 from collections.abc import Iterator
 from pathlib import Path
 
-import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive.directory import ExportDirectory, RunDescription, read_description, read_origin
-from wedgeline.archive.master import get_frame_extent
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.archive.run_files import get_frame_extent
+from wedgeline.archive.wedge_store import ForeignFileError
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.continuation import mark_imported
-from wedgeline.formats.export_layout import ExportLayout, list_copy_paths
-from wedgeline.formats.master_file import FrameLists, read_frame_lists
-from wedgeline.formats.wedge_file import FileOrigin, WedgeContents, iter_intact_views, read_contents
+from wedgeline.formats.export_layout import ExportLayout, list_run_names
+from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.protocol import control
-from wedgeline.protocol.records import Row, compute_checksum, format_numbers, pack_rows
+from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
+from wedgeline.protocol.records import format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 
-def import_run(client: Client, directory: Path, name: str | None) -> Run:
+def import_run(client: Client, path: Path, name: str | None) -> Run:
     """Return the new run, which is open unless its frame count is uncertain.
 
     An absent or damaged file raises `StorageError` after the rest is imported.
     """
     omissions: list[str] = []
-    with name_path_in_errors("read", directory):
-        file_name, description = _find_description(directory, name)
-        layout, info = ExportLayout(directory, file_name), description.info
-        attachments, lists = _read_run_files(layout, description, omissions)
-        # In a shared export, the name of the original run can belong to other frames, so the master file decides.
-        data_name = lists.data_name or (info.file_run_name if info else file_name)
-        if any(directory.glob(f"{data_name}_data_*.h5")):
-            layout = ExportLayout(directory, file_name, data_name)
-        if name and name not in (file_name, data_name) and ExportLayout(directory, name).list_wedge_indexes():
-            raise InvalidRequestError(
-                f"{directory} has wedge files of run {name}, but no readable {name}_run.json or {name}_master.h5; "
-                f"restore one of them, or pass another --name to import run {file_name}"
-            )
-        paths = _list_wedge_paths(layout)
-        is_intact = read_description(layout.description_path, verifies_checksum=True) is not None
-        origin = description.origin if is_intact else read_origin(paths)
-        stages = list(_iter_stages(layout, description, omissions))
+    with name_path_in_errors("read", path):
+        directory = RunDirectory.open(path, _find_run_name(path, name))
+        if not directory.layout.list_wedge_indexes():
+            raise InvalidRequestError(f"{path} has no wedge files of run {directory.layout.run_name}")
+        attachments, manifest = _read_run_files(directory, omissions)
+        stages = list(_iter_stages(directory, omissions))
+    descriptor = directory.descriptor
+    expected_frame_count = 0 if manifest.is_finished else descriptor.expected_frame_count or 0
     run = client.create_run(
-        name or description.name,
-        description.processor,
-        description.wedge_size,
-        mark_imported(description.metadata),
+        name or descriptor.name,
+        descriptor.processor,
+        descriptor.wedge_size,
+        mark_imported(descriptor.metadata),
         attachments,
-        expected_frame_count=max(lists.frame_count, 0 if lists.is_finished else lists.expected_frame_count) or None,
-        on_gap=info.on_gap if info else "wait",
-        group_by=info.group_by if info else None,
+        expected_frame_count=max(manifest.frame_count, expected_frame_count) or None,
+        on_gap=descriptor.on_gap,
+        group_by=descriptor.group_by,
         stages=[stage for stage, _ in stages],
     )
     run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
-    omissions += _send_frames(run, layout, paths, lists, origin)
-    for reason, frames in lists.excluded_frames.items():
+    omissions += _send_frames(run, directory, manifest)
+    for reason, frames in _group_exclusions(manifest).items():
         run.exclude_frames(frames, reason)
-    for stage, stage_lists in stages:
+    for stage, stage_manifest in stages:
         stage_run = client.get_run(control.format_stage_run_name(run.name, stage.name))
-        for reason, frames in stage_lists.excluded_frames.items():
+        for reason, frames in _group_exclusions(stage_manifest).items():
             if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
                 stage_run.exclude_frames(frames, reason)
     run.resume()
-    if lists.is_frame_count_uncertain:  # A later finish would derive a certain count from `expected_frame_count`.
-        frame_extent = get_frame_extent(run.get_status(0))  # Wedge files can hold frames past `lists.frame_count`.
-        run.finish(max(lists.frame_count, frame_extent), may_lack_last_frames=True)
+    if manifest.is_frame_count_uncertain:  # A later finish would derive a certain count from `expected_frame_count`.
+        frame_extent = get_frame_extent(run.get_status(0))  # Wedge files can hold frames past `manifest.frame_count`.
+        run.finish(max(manifest.frame_count, frame_extent), may_lack_last_frames=True)
     if omissions:
         raise StorageError(
             f"run {run.name} is imported without {', '.join(omissions):.1000}; "
@@ -84,144 +72,79 @@ def import_run(client: Client, directory: Path, name: str | None) -> Run:
     return run
 
 
-def _read_run_files(
-    layout: ExportLayout, description: RunDescription, omissions: list[str]
-) -> tuple[dict[str, bytes], FrameLists]:
-    """Return the attachments and the lists of the master file. Add what is absent or damaged to `omissions`."""
-    attachments, info = _read_attachments(layout, description), description.info
-    omissions += [f"attachment {key}" for key in (info.attachments if info else ()) if key not in attachments]
-    omissions += [
-        f"a verified value of {field} (its two copies in {layout.description_path.name} differ)"
-        for field in _list_inconsistent_fields(description)
-    ]
-    if read_description(layout.description_path, verifies_checksum=True) is None:
-        omissions.append(f"verified settings ({layout.description_path.name} is absent or damaged)")
-    if (lists := read_frame_lists(layout.master_path)) is None:
-        omissions.append(f"the frame count and the exclusions of {layout.master_path.name}")
-    return attachments, lists or FrameLists()
+def _find_run_name(path: Path, name: str | None) -> str:
+    """Return the name in the run's files."""
+    for description_path in path.glob("*_run.json"):
+        ExportLayout(path, description_path.name.removesuffix("_run.json")).require_migrated()
+    names = list_run_names(path)
+    if len(names) == 1:
+        return names[0]
+    if name is None or name not in names:
+        raise InvalidRequestError(
+            f"{path} has the manifests of {len(names)} runs, expected 1; name the directory of one run, or select one "
+            "of several with --name"
+        )
+    return name
 
 
-def _list_inconsistent_fields(description: RunDescription) -> list[str]:
-    """Return the fields that differ from their copies in `description.info`. A file of 0.3.0 has no checksum."""
-    if (info := description.info) is None:
-        return []
-    try:
-        metadata = msgspec.json.decode(info.metadata_json)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        metadata = None
-    copies = {"name": info.name, "processor": info.processor, "wedge_size": info.wedge_size, "metadata": metadata}
-    return [field for field, value in copies.items() if getattr(description, field) != value]
+def _read_run_files(directory: RunDirectory, omissions: list[str]) -> tuple[dict[str, bytes], Manifest]:
+    """Return the attachments and the manifest. Add what is absent or damaged to `omissions`."""
+    attachments, manifest = directory.read_attachments(), directory.read_manifest()
+    assert manifest is not None
+    omissions += [f"attachment {name}" for name in directory.descriptor.attachments if name not in attachments]
+    return attachments, manifest
 
 
-def _iter_stages(
-    layout: ExportLayout, parent: RunDescription, omissions: list[str]
-) -> Iterator[tuple[Stage, FrameLists]]:
+def _group_exclusions(manifest: Manifest) -> dict[str, BitMap]:
+    frames: dict[str, BitMap] = {}
+    for gap in manifest.excluded_frames:
+        frames.setdefault(gap.reason, BitMap()).add_range(gap.first_frame, gap.last_frame + 1)
+    return frames
+
+
+def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[Stage, Manifest]]:
     """The settings of a stage are in its own directory, which an archive has beside that of its parent."""
-    for name in parent.info.stage_names if parent.info else ():
-        file_name = control.format_stage_run_name(layout.run_name, name)
-        for path in layout.path.resolve().parent.glob(f"*/{glob.escape(file_name)}_run.json"):
-            description = read_description(path)
-            if description is None or description.info is None or description.processor is None:
+    parent_key = parent.descriptor.registry_id, parent.descriptor.run_id
+    for name in parent.descriptor.stage_names:
+        run_name = control.format_stage_run_name(parent.layout.run_name, name)
+        for path in parent.path.resolve().parent.glob(f"*/{glob.escape(run_name)}_manifests"):
+            manifest = read_manifest(ExportLayout(path.parent, run_name))
+            if manifest is None or (descriptor := manifest.descriptor).processor is None:
                 continue
-            if (description.info.parent_run_id, description.origin) == (parent.run_id, parent.origin):
-                attachments, lists = _read_run_files(ExportLayout(path.parent, file_name), description, omissions)
-                yield Stage(name, description.processor, attachments=attachments, metadata=description.metadata), lists
+            if (descriptor.registry_id, descriptor.parent_run_id) == parent_key:
+                attachments, manifest = _read_run_files(RunDirectory.open(path.parent, run_name), omissions)
+                yield Stage(name, descriptor.processor, attachments=attachments, metadata=descriptor.metadata), manifest
                 break
         else:
-            omissions.append(f"stage {name} (no directory beside {layout.path} has its {file_name}_run.json)")
+            omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
 
 
-def _send_frames(
-    run: Run, layout: ExportLayout, paths: list[Path], lists: FrameLists, origin: FileOrigin | None
-) -> list[str]:
+def _send_frames(run: Run, directory: RunDirectory, manifest: Manifest) -> list[str]:
     """Return a description of each set of frames that could not be read."""
     omissions, sent_frames = [], BitMap()
-    checksums = {layout.get_wedge_path(index): checksum for index, checksum in lists.wedge_checksums.items()}
     with run.open_sender() as sender:
-        for path in paths:
-            contents, previous_count = read_contents(path), len(sent_frames)
-            if contents and _is_foreign(contents, lists, origin):
-                omissions.append(f"{path.name}, which has the frames of another run")
+        for wedge_index in directory.layout.list_wedge_indexes():
+            file_name = directory.layout.get_wedge_path(wedge_index).name
+            try:
+                wedge = directory.read_wedge(wedge_index)
+            except ForeignFileError:
+                omissions.append(f"{file_name}, which has the frames of another run")
                 continue
-            misnumbered_rows: set[Row] = set()
-            if contents and not contents.origin and checksums.get(path) not in (None, contents.compute_rows_checksum()):
-                misnumbered_rows = _find_misnumbered_rows(contents, lists, checksums[path])
-                if not misnumbered_rows and read_intact_rows(path) == set(contents.rows):  # No row is corrupt.
-                    omissions.append(f"{path.name}, which names no run and has other frames than the master file lists")
-                    continue
-            for row, view in iter_intact_views(path):
-                if row not in misnumbered_rows:
-                    sender.send_frame(row[0], bytes(view))
-                    sent_frames.add(row[0])
-            if contents is None or len(sent_frames) - previous_count < len(contents.rows):
-                omissions.append(f"the unreadable frames of {path.name}")
-        for path in itertools.chain(*map(list_copy_paths, paths)):  # A backup can have overwritten the wedge file.
-            if (contents := read_contents(path)) and origin and contents.origin == origin:
-                for row, view in iter_intact_views(
-                    path, {row[0] for row in contents.rows if row[0] not in sent_frames}
-                ):
-                    sender.send_frame(row[0], bytes(view))
-                    sent_frames.add(row[0])
-    if absent_frames := lists.exported_frames - sent_frames:
-        omissions.append(f"frames {format_numbers(absent_frames)} of the master file")
-    if absent_frames := lists.unexported_frames - sent_frames:
-        earlier_path = layout.earlier_frames_path
-        hint = f" ({earlier_path.name} names an earlier archive)" if os.path.exists(earlier_path) else ""
-        omissions.append(f"frames {format_numbers(absent_frames)}, which were saved but not written there{hint}")
+            for number, payload in directory.wedges.iter_frames(wedge):
+                sender.send_frame(number, payload)
+                sent_frames.add(number)
+            numbers = directory.wedges.get_frame_numbers(wedge_index)
+            if not sent_frames.contains_range(numbers.start, numbers.stop) and any(
+                file.contents is None or any(row[0] not in sent_frames for row in file.contents.rows)
+                for file in wedge.files
+            ):
+                omissions.append(f"the unreadable frames of {file_name}")
+    absent_frames = sent_frames.flip(0, manifest.frame_count) - sent_frames
+    absent_frames -= get_gap_frames(manifest.gaps + manifest.lost_frames) | get_interval_numbers(
+        manifest.discarded_frames
+    )
+    if earlier_frames := [gap for gap in manifest.earlier_frames if absent_frames & get_gap_frames([gap])]:
+        omissions.append(f"frames {format_gaps(earlier_frames)}, which are {earlier_frames[0].reason}")
+    if absent_frames := absent_frames - get_gap_frames(earlier_frames):
+        omissions.append(f"frames {format_numbers(absent_frames)}, which were saved, but are in no intact file")
     return omissions
-
-
-def _find_misnumbered_rows(contents: WedgeContents, lists: FrameLists, expected_checksum: int) -> set[Row]:
-    """Return the rows with other numbers than in `lists`, if that is their only difference from `expected_checksum`."""
-    numbers = (number for number in lists.exported_frames if number >= contents.first_frame)
-    rows = [(number, row[1], row[2]) for number, row in zip(numbers, contents.rows, strict=False)]
-    return set(contents.rows) - set(rows) if compute_checksum(pack_rows(rows)) == expected_checksum else set()
-
-
-def _is_foreign(contents: WedgeContents, lists: FrameLists, origin: FileOrigin | None) -> bool:
-    """A file from before 0.3.0 has no origin, so only frames past the end of the run can show that."""
-    if contents.origin is not None:
-        return contents.origin != origin
-    return lists.is_finished and any(row[0] >= lists.frame_count for row in contents.rows)
-
-
-def _read_attachments(layout: ExportLayout, description: RunDescription) -> dict[str, bytes]:
-    if description.info:
-        return ExportDirectory(layout.path, layout.run_name).read_attachments(description.info)
-    # Version 0.2.0 wrote neither their names nor their checksums.
-    return {path.name: path.read_bytes() for path in layout.attachment_directory.glob("[!.]*") if path.is_file()}
-
-
-def _find_description(directory: Path, name: str | None) -> tuple[str, RunDescription]:
-    """Also return the name in its files, which a run keeps if the registry renames it."""
-    descriptions = [
-        (path.name.removesuffix("_run.json"), description)
-        for path in directory.glob("*_run.json")
-        if (description := read_description(path))
-    ]
-    for path in directory.glob("*_master.h5"):
-        file_name = path.name.removesuffix("_master.h5")
-        if file_name in dict(descriptions) or not (lists := read_frame_lists(path)):
-            continue
-        # A user's copy of a master file neither names nor has wedge files of its own.
-        if file_name == (lists.data_name or name) or ExportLayout(directory, file_name).list_wedge_indexes():
-            descriptions.append((file_name, RunDescription(file_name, 0, 0.0, None, lists.wedge_size, {})))
-    matches = [entry for entry in descriptions if len(descriptions) == 1 or entry[0] == name]
-    if not matches:
-        raise InvalidRequestError(
-            f"{directory} has {len(descriptions)} readable files *_run.json, expected 1; name the directory of one "
-            "run, or select one of several with --name"
-        )
-    return matches[0]
-
-
-def _list_wedge_paths(layout: ExportLayout) -> list[Path]:
-    paths = list(map(layout.get_wedge_path, layout.list_wedge_indexes()))
-    if not paths:
-        raise InvalidRequestError(f"{layout.path} has no wedge files of run {layout.run_name}")
-    if link := next(filter(Path.is_symlink, paths), None):  # Its target can be a later run of the same name.
-        raise InvalidRequestError(
-            f"{link} is a symbolic link to {link.readlink()}, so run {layout.run_name} reprocessed another; "
-            "import that one, and use `wedgeline run reprocess`"
-        )
-    return paths

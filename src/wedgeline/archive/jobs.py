@@ -3,33 +3,32 @@
 import contextlib
 import functools
 import logging
-import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from typing import NoReturn
+from pathlib import Path
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.archive.destination import Destination
-from wedgeline.archive.directory import ExportDirectory, RunDescription
 from wedgeline.archive.drafts import remove_unneeded_drafts
-from wedgeline.archive.earlier_files import has_probed_since
-from wedgeline.archive.links import replace_with_link
-from wedgeline.archive.master import MasterContents
-from wedgeline.archive.rewritten_files import RewrittenFile, record_export
-from wedgeline.archive.run_files import RunFiles
-from wedgeline.archive.wedges import WedgeOutcome
+from wedgeline.archive.master_writer import MasterContents
+from wedgeline.archive.run_files import RunFiles, fetch_descriptor
+from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.archive.wedges import WedgeOutcome, share_wedge_file
 from wedgeline.backoff import compute_backoff
+from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError, StaleTokenError, StorageError, UnavailableError, WedgelineError
+from wedgeline.formats.link_stamp import list_record_paths
+from wedgeline.formats.manifest import read_manifest
+from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
-from wedgeline.protocol.records import RecordSet, decode_bitmap, format_numbers, pack_rows
-from wedgeline.protocol.status import RunStatus
+from wedgeline.protocol.records import decode_bitmap
 
 CLAIM_WAIT_SECONDS = 5.0
 INITIAL_BACKOFF = 0.25
@@ -48,12 +47,12 @@ class Slot:
     def __init__(
         self, client: Client, settings: control.ArchiveSettings | control.ExportSettings, destination: Destination
     ) -> None:
-        self.last_master: tuple[MasterContents, RunStatus] | None = None  # Of the last run job, if it wrote one.
+        self.last_master: MasterContents | None = None  # Of the last run job.
         self._client = client
         self._settings = settings
         self._destination = destination
         self._get_run = functools.lru_cache(CACHED_RUN_COUNT)(self._fetch_run)
-        self._get_run_files = functools.lru_cache(CACHED_RUN_COUNT)(self._create_run_files)
+        self._run_files: dict[tuple[int, Path], RunFiles] = {}  # By run id and directory, least recently used first.
 
     def iter_outcomes(self) -> Iterator[WedgeOutcome | None]:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
@@ -104,8 +103,7 @@ class Slot:
         except Exception as error:
             if not isinstance(error, WedgelineError | OSError):
                 logger.exception("internal error")
-            self._get_run.cache_clear()
-            self._get_run_files.cache_clear()
+            self._run_files.clear()
             reason = _format_reason(str(error) if isinstance(error, WedgelineError | OSError) else repr(error))
             with contextlib.suppress(WedgelineError):
                 registry.call(control.FailArchiveJob(job.token, reason), control.Done)
@@ -114,82 +112,91 @@ class Slot:
         if outcome is None:
             yield None
 
-    def _fetch_run(self, run_id: int) -> tuple[Run, RunDescription]:
+    def _fetch_run(self, run_id: int) -> tuple[Run, RunDescriptor]:
         client = self._client
         run = Run(client.registry, client.records, client.registry.call(control.GetRun(run_id), control.RunInfo))
-        return run, RunDescription.fetch(client, run)
+        return run, fetch_descriptor(client, run)
 
-    def _create_run_files(self, run_id: int, directory: ExportDirectory) -> RunFiles:
-        is_archive = isinstance(self._settings, control.ArchiveSettings)
-        follows = isinstance(self._settings, control.ExportSettings) and self._settings.follows
-        return RunFiles(self._client, *self._get_run(run_id), directory, is_archive, awaits_receivers=follows)
-
-    def open_run_files(self, run_id: int, locations: Sequence[control.FrameLocation] = ()) -> RunFiles:
-        """The directory is chosen for each job, because a user can have renamed it, and another run have its name."""
-        files = self._get_run_files(run_id, self._destination.choose_directory(self._get_run(run_id)[1], locations))
-        if not files.is_claimed:
-            files.prepare_directory()
+    def open_run_files(self, run_id: int, sources: Sequence[control.FrameLocation] = ()) -> RunFiles:
+        """The directory is chosen for each job, because a user can have renamed it."""
+        (run, descriptor), destination = self._get_run(run_id), self._destination
+        directory, is_recorded = destination.choose_directory(run.info, descriptor, sources)
+        files = self._run_files.pop((run_id, directory.path), None)
+        if files is None or not files.directory.is_claimed():
+            destination.claim_directory(directory, is_recorded)
+            if isinstance(self._settings, control.ArchiveSettings):
+                files = RunFiles(self._client, run, directory, destination.select_locations)
+            else:
+                files = RunFiles(self._client, run, directory, awaits_receivers=self._settings.follows)
+            files.update_attachments()
+            if isinstance(self._settings, control.ExportSettings) and not directory.layout.has_own_wedge_files:
+                files.load_original_start()
+        if len(self._run_files) >= CACHED_RUN_COUNT:
+            del self._run_files[next(iter(self._run_files))]
+        self._run_files[run_id, directory.path] = files
         return files
 
     def _create_commit(self, token: int, run_files: list[RunFiles]) -> control.CommitArchiveJob:
         """Call after the last read of a job: the destination must have stayed the same."""
         marker_id = self._destination.validate_marker()
         for files in run_files:
-            if not files.is_claimed:
+            if not files.directory.is_claimed():
                 raise StorageError(f"{files.directory.path} was moved or unmounted during a job")
         names = {files.run.info.run_id: files.directory.path.name for files in run_files if marker_id}
         return control.CommitArchiveJob(token, marker_id, names)
 
+    def _create_history(self, job: control.WedgeJob | control.RunJob) -> LinkHistory:
+        def persist_frames(frames: BitMap) -> None:
+            request = control.RenewArchiveJob(job.token, linked_frames=frames.serialize())
+            self._client.registry.call(request, control.Done)
+
+        return LinkHistory(decode_bitmap(job.linked_frames), persist_frames)
+
+    def _link_absent_files(
+        self,
+        files: RunFiles,
+        sources: list[control.FrameLocation],
+        history: LinkHistory,
+        wedge_index: int | None = None,
+    ) -> None:
+        """Share the files of other runs' directories, except of those that are gone or now belong to another run."""
+        for location in self._destination.select_locations(sources):
+            layout = get_layout(location)
+            if layout.path == files.directory.path:
+                continue
+            if wedge_index is not None and list_record_paths(files.directory.layout, wedge_index):
+                return
+            with contextlib.suppress(PermissionError):
+                if (manifest := read_manifest(layout)) and manifest.descriptor.run_id == location.run_id:
+                    files.directory.link_wedge_files(layout, None if wedge_index is None else [wedge_index], history)
+
     def _write_wedge(self, job: control.WedgeJob) -> tuple[control.CommitArchiveJob, WedgeOutcome]:
-        files, *others = run_files = [self.open_run_files(run_id, job.sources) for run_id in job.run_ids]
+        files, history = self.open_run_files(job.run_ids[0], job.sources), self._create_history(job)
         if START_ATTACHMENT in files.lost_attachments:  # Its receivers may be back.
-            files.prepare_directory()
-        frame_numbers, path = range(job.first_frame, job.stop_frame), files.directory.get_wedge_path(job.wedge_index)
-        frames, non_hits = decode_bitmap(job.frames), decode_bitmap(job.non_hits)
-        rewritten_files = [
-            RewrittenFile(each.directory.get_wedge_path(job.wedge_index), job.histories[run_id])
-            for run_id, each in zip(job.run_ids, run_files, strict=True)
-            if run_id in job.histories
-        ]
-        for rewritten_file in rewritten_files:
-            rewritten_file.record_loss(frames, non_hits)
-        if not path.exists():
-            files.link_absent_files(self._destination.iter_directories(job.sources), [job.wedge_index])
-        other_paths = [other.directory.get_wedge_path(job.wedge_index) for other in others]
-        other_paths += [source_path for each in rewritten_files for source_path in each.list_merge_sources()]
-
-        def record_replacement(old_frames: BitMap) -> None:
-            if isinstance(self._settings, control.ExportSettings):
-                record_export(path)
-            for rewritten_file in rewritten_files:
-                rewritten_file.record_replacement(old_frames)
-
-        outcome = files.exporter.export_wedge(
-            job.wedge_index, frame_numbers, frames, non_hits, other_paths, record_replacement
+            files.update_attachments()
+        self._link_absent_files(files, job.sources, history, job.wedge_index)
+        numbers, frames, non_hits = range(job.first_frame, job.stop_frame), job.frames, job.non_hits
+        outcome, current_file = files.exporter.export_wedge(
+            job.wedge_index, numbers, decode_bitmap(frames), decode_bitmap(non_hits), history
         )
         files.add_outcome(outcome)
-        validate_lease = functools.partial(self._validate_lease, job.token)
-        for other in others if outcome.verified_frames or outcome.stub_frames else ():
-            other_path = other.directory.get_wedge_path(job.wedge_index)
-            if replace_with_link(path, other_path, frame_numbers, validate_lease):
-                continue
-            # A frame of `other_path` was not merged: it conflicts, or a file changed. The commit covers both files.
-            other_outcome = other.exporter.export_wedge(
-                job.wedge_index, frame_numbers, outcome.verified_frames, outcome.stub_frames
-            )
-            absent_frames = outcome.verified_frames | (outcome.stub_frames - other_outcome.stub_frames)
-            if absent_frames := absent_frames - other_outcome.verified_frames:
-                raise StorageError(f"could not add frames {format_numbers(absent_frames)} of {path} to {other_path}")
-        for rewritten_file in rewritten_files:
-            rewritten_file.update_copy(frame_numbers, outcome)
-        listed_frames = outcome.summary.frames if outcome.summary else BitMap()
-        corrupt_frames = listed_frames - outcome.verified_frames
+        run_files = [files]
+        for run_id in job.run_ids[1:]:
+            try:
+                other = self.open_run_files(run_id, job.sources)
+                if current_file:
+                    share_wedge_file(files.directory, current_file, other.directory, job.wedge_index, numbers, history)
+                run_files.append(other)
+            except StaleTokenError:
+                raise
+            except (WedgelineError, OSError) as error:  # That run's own jobs report it. It must not block these frames.
+                logger.warning(
+                    "will retry the directory of a stage or reprocessed run: %s", error, extra={"event": "failed"}
+                )
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),
             stub_frames=outcome.stub_frames.serialize(),
-            corrupt_frames=corrupt_frames.serialize(),
-            unsaved_table=pack_rows(outcome.unsaved_rows),
             is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,
         )
@@ -200,40 +207,27 @@ class Slot:
         self._client.registry.call(control.RenewArchiveJob(token, replaces_file=True), control.Done)
 
     def _write_run_files(self, job: control.RunJob) -> control.CommitArchiveJob:
-        validate_lease = functools.partial(self._validate_lease, job.token)
-        files = self.open_run_files(job.run_id, job.sources)
+        files, history = self.open_run_files(job.run_id, job.sources), self._create_history(job)
         files.update_attachments()
-        files.link_absent_files(self._destination.iter_directories(job.sources))
-        self.last_master = files.update_master(job.generation, validate_lease)
-        objects: list[RecordSet] = []
-        is_complete = True
-        frames, stub_frames = files.master_writer.list_frames(), files.master_writer.list_stub_frames()
+        results = None
         if isinstance(self._settings, control.ArchiveSettings):
-            remove_unneeded_drafts(files.directory)
-            files.earlier_frames.update_list(frames, stub_frames)
-            objects, is_complete = files.update_results(job.generation, validate_lease)
+            self._link_absent_files(files, job.sources, history)
+            results = files.update_results(job.earlier_objects)
+            remove_unneeded_drafts(files.directory.layout)
+        derived = files.update_derived_files(job, history, functools.partial(self._validate_lease, job.token), results)
+        self.last_master = derived.master
         return replace(
             self._create_commit(job.token, [files]),
-            frames=frames.serialize(),
-            stub_frames=stub_frames.serialize(),
-            outdated_frames=files.list_outdated_frames().serialize(),
-            corrupt_frames=files.master_writer.corrupt_frames.serialize(),
-            objects=objects,
-            is_complete=is_complete,
+            frames=derived.frames.serialize(),
+            stub_frames=derived.stub_frames.serialize(),
+            corrupt_frames=derived.corrupt_frames.serialize(),
+            objects=results.objects if results else [],
+            is_complete=results is None or results.is_complete,
         )
-
-    def _exit_stalled_slot(self, token: int) -> NoReturn:
-        """The archiver replaces the process. Nothing else ends a blocked read, which also holds the lock of h5py."""
-        reason = f"a job that reads an earlier archive or an export has made no progress for {JOB_STALL_TIMEOUT:g} s"
-        logger.warning("will retry: %s", reason, extra={"event": "failed"})
-        with contextlib.suppress(WedgelineError):
-            self._client.registry.call(control.FailArchiveJob(token, reason), control.Done)
-        os._exit(1)
 
     @contextlib.contextmanager
     def _renew_lease(self, token: int) -> Iterator[None]:
         has_ended, cpu_clock = threading.Event(), time.pthread_getcpuclockid(threading.get_ident())
-        start_time = time.monotonic()
 
         def send_renewals() -> None:
             cpu_seconds, progress_time = 0.0, time.monotonic()
@@ -243,8 +237,6 @@ class Slot:
                 if time.monotonic() - progress_time < JOB_STALL_TIMEOUT:
                     with contextlib.suppress(WedgelineError):  # The commit reports a stale token.
                         self._client.registry.call(control.RenewArchiveJob(token), control.Done)
-                elif has_probed_since(start_time):
-                    self._exit_stalled_slot(token)
 
         threading.Thread(target=send_renewals, name="archive-renewal", daemon=True).start()
         try:

@@ -24,6 +24,7 @@ def _create_index(manifest: Manifest, entries: list[ExportedResult]) -> ResultIn
         size += entry.size
     present_wedges = BitMap(entry.wedge_index for entry in entries)
     accepted_wedges = get_interval_numbers(manifest.accepted_wedges) | present_wedges
+    earlier_wedges = get_interval_numbers(manifest.earlier_wedges) - present_wedges
     # A run without a processor gets no result, and nor does a wedge whose frames are all excluded.
     frames = BitMap(range(manifest.frame_count if descriptor.processor else 0))
     expected_wedges = find_wedges(frames - get_gap_frames(manifest.excluded_frames), descriptor.wedge_size)
@@ -34,7 +35,8 @@ def _create_index(manifest: Manifest, entries: list[ExportedResult]) -> ResultIn
         is_finished=manifest.is_finished,
         wedge_count=-(-manifest.frame_count // descriptor.wedge_size),
         missing_wedges=list_intervals(expected_wedges - accepted_wedges),
-        lost_wedges=list_intervals(accepted_wedges - present_wedges),
+        lost_wedges=list_intervals(accepted_wedges - present_wedges - earlier_wedges),
+        earlier_wedges=list_intervals(earlier_wedges),
         gaps=manifest.gaps,
         excluded_frames=manifest.excluded_frames,
         size=size,

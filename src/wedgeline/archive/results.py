@@ -2,30 +2,22 @@
 
 Rules:
 - A replacement takes each result that is intact in the old file from there, because it can be the last copy.
-- A result that the cluster cannot supply again is never removed. An export refuses to replace its file, and the archive
-  keeps that file under another name. So does any writer with a file that has no valid index, unless the new file has
-  all of its bytes.
+- A result that the cluster cannot supply again is never removed: the export refuses to replace its file. A file that
+  has no valid index is kept under another name, unless the new file has all of its bytes.
 - A file whose results only the cluster will hold keeps another name until the registry knows that it is replaced, since
   a concurrent deletion may have verified it. registry/retention/deletion.py has the argument.
 - The results of a lost packed table are *unlisted*: they are accepted, but the registry cannot describe them. They
-  count as lost, and the archive does not replace a file that holds them unless it has a listed result to add.
-  It then copies them to the new file.
-- While the archive's file lacks a result, it has a copy under another name, because further results are released and
-  the user may put an older file in its place. The next replacement merges the two. If only the file or only its index
-  is lost, the other is kept, and is paired with the one that is put back.
+  count as lost.
 - The export of one group holds no whole result. It is not recorded as a copy, and no result is taken from it.
 - The index never describes bytes that the file lacks: it is removed before a replacement, and written after an append.
   During a replacement the old pair has a backup name, at which readers and the next writer find it.
 """
 
 import contextlib
-import glob
 import heapq
-import itertools
 import logging
 import os
 import secrets
-import shutil
 import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -39,7 +31,6 @@ from wedgeline.archive import group_selection
 from wedgeline.archive.losses import OUTAGE_MESSAGE, LostRecords, iter_readable
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
-from wedgeline.client.lease import decode_frame_numbers
 from wedgeline.client.run import Run
 from wedgeline.errors import (
     IncompleteRunError,
@@ -52,9 +43,8 @@ from wedgeline.errors import (
 from wedgeline.formats.crystfel import BEGIN_CHUNK, InvalidStreamError, StreamJoiner
 from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
 from wedgeline.formats.json_checksum import encode_with_checksum
+from wedgeline.formats.result_batch import create_entry
 from wedgeline.formats.result_file import (
-    INDEX_SUFFIX,
-    ExportedResult,
     ResultFile,
     ResultFormat,
     ResultIndex,
@@ -78,7 +68,6 @@ logger = logging.getLogger(__name__)
 MIN_POLL_INTERVAL = 0.25  # Between these two, a following export pauses for as long as its last update took.
 MAX_POLL_INTERVAL = 5.0
 SUPERSEDED_INFIX = ".superseded-"
-COPY_INFIX = f"{SUPERSEDED_INFIX}copy-"
 COMPARISON_SIZE = 1 << 20
 
 
@@ -143,14 +132,6 @@ def _is_prefix(path: Path, other_path: Path) -> bool:
         return all(block == other_file.read(len(block)) for block in iter(partial(file.read, COMPARISON_SIZE), b""))
 
 
-def _iter_rejoined_files(paths: list[Path], creation_time: float) -> Iterator[ResultFile]:
-    """Pair each file of `paths` that lacks its own index with the other indexes, whose files may be corrupt."""
-    unpaired_paths = [path for path in paths if not ((index := read_index(path)) and index.size == path.stat().st_size)]
-    for path, other_path in itertools.product(unpaired_paths, paths):
-        if path != other_path:
-            yield ResultFile(path, creation_time, index_path=get_index_path(other_path))
-
-
 class ResultExporter:
     def __init__(
         self,
@@ -172,7 +153,6 @@ class ResultExporter:
         self._report_progress = report_progress
         self._joiner = StreamJoiner()
         self._index = ResultIndex(run_name=run.name)  # Of the file that this exporter wrote last.
-        self._generation: int | None = None  # Set in the archive.
         self._inode = 0  # Of that file.
         self._entries: list[AcceptedResult] = []  # In commit order.
         self._unlisted_wedges = BitMap()
@@ -186,30 +166,6 @@ class ResultExporter:
         update_file(self._path, partial(self._replace_file, allow_incomplete))
         self._record_location()
         return self._index
-
-    def update_archive(self, generation: int, validate_lease: Callable[[], None]) -> ResultIndex:
-        """Verify the file from the disk, and replace it unless it is intact and has `generation`."""
-
-        def replace_file(staging: Staging) -> None:
-            validate_lease()
-            self._replace_file(True, staging)
-
-        file = ResultFile(self._path, self._refresh_entries().creation_time)
-        if file.index and file.path == self._path:
-            is_current = file.index.generation == generation and len(file.index.results) == len(self._entries)
-            if is_current or self._unlisted_wedges.intersect(file.wedge_indexes):
-                evict_file(self._path)
-                if file.has_intact_index() and all(map(file.has_intact_result, self._entries)):
-                    return self._omit_unlisted_results(file.index)
-        self._generation = generation
-        update_file(self._path, replace_file)
-        return self._omit_unlisted_results(self._index) if self._unlisted_wedges else self._index
-
-    def _omit_unlisted_results(self, index: ResultIndex) -> ResultIndex:
-        """Return `index` with only the results that were verified, and with the unlisted wedges as lost."""
-        listed_wedges = BitMap(entry.wedge_index for entry in self._entries)
-        results = [part for part in index.results if part.wedge_index in listed_wedges]
-        return msgspec.structs.replace(index, results=results, lost_wedges=list_intervals(self._unlisted_wedges))
 
     def follow_run(self, allow_incomplete: bool) -> ResultIndex:
         """Append results as they arrive, through any outage. Once the run is drained, sort the file by wedge."""
@@ -274,21 +230,15 @@ class ResultExporter:
         old_file = ResultFile(self._path, status.creation_time)
         lost_records = LostRecords(self._client, self._run.info.run_id)
         read_old_result = self._create_old_result_reader(old_file)
-        if self._generation is not None:
-            read_old_result = self._create_archive_reader(old_file, status.creation_time)
-        elif old_file.index and old_file.index.generation is not None:
+        if old_file.index and old_file.index.generation is not None:
             raise PreconditionError(f"{self._path} belongs to the archive, and may be a last copy; choose another file")
         entries = sorted(self._entries, key=lambda entry: entry.wedge_index)
         kept_wedges = BitMap(entry.wedge_index for entry in entries if read_old_result(entry) is not None)
         self._joiner = StreamJoiner()
-        self._index = ResultIndex(
-            run_name=self._run.name, creation_time=status.creation_time, generation=self._generation, group=self._group
-        )
+        self._index = ResultIndex(run_name=self._run.name, creation_time=status.creation_time, group=self._group)
         readable_wedges = BitMap(entry.wedge_index for entry in entries if not lost_records.has_object(entry.pointer))
         self._describe_run(status, kept_wedges | readable_wedges, allow_incomplete)
-        has_unlisted_parts = self._generation is not None and old_file.index and old_file.index.format == "raw"
-        results: Iterable[tuple[AcceptedResult | ExportedResult, bytes]] = heapq.merge(
-            old_file.iter_parts(self._unlisted_wedges) if has_unlisted_parts and self._unlisted_wedges else (),
+        results = heapq.merge(
             (
                 (entry, payload)
                 for entry in entries
@@ -307,14 +257,7 @@ class ResultExporter:
             )
         written_wedges = self._write_index(status, allow_incomplete, staging)
         self._verify_file(temporary_path, status, written_wedges)
-        earlier_copies = list(self._path.parent.glob(f"{glob.escape(self._path.name)}{COPY_INFIX}*"))
-        if self._generation is not None and self._index.lost_wedges and self._index.results:
-            self._publish_copy(status, written_wedges, staging)
         self._publish_files(old_file, staging)
-        for path in earlier_copies:
-            if (index := read_index(path)) and _list_tokens(index) <= _list_tokens(self._index):
-                staging.remove_file(path)
-                staging.remove_file(get_index_path(path))
 
     def _verify_file(self, path: Path, status: RunStatus, wedge_indexes: BitMap) -> None:
         evict_file(path)
@@ -322,29 +265,19 @@ class ResultExporter:
         if any(file.read_part(entry) is None for entry in self._entries if entry.wedge_index in wedge_indexes):
             raise StorageError(f"{self._path} differs from what was written to it; check the file system")
 
-    def _publish_copy(self, status: RunStatus, wedge_indexes: BitMap, staging: Staging) -> None:
-        """Not a hard link, because `cp` writes to the inode that it replaces."""
-        path = self._path.with_name(f"{self._path.name}{COPY_INFIX}{secrets.token_hex(4)}")
-        pairs = (self._path, path), (get_index_path(self._path), get_index_path(path))
-        for source, target in pairs:
-            shutil.copyfile(staging.get_temporary_path(source), staging.get_temporary_path(target))
-        self._verify_file(staging.get_temporary_path(path), status, wedge_indexes)
-        for _, target in pairs:
-            staging.publish_file(target)
-
     def _publish_files(self, old_file: ResultFile, staging: Staging) -> None:
         path, backup_path = self._path, get_backup_path(self._path)
         old_path = old_file.path if old_file.index else path
         kept_path = path.with_name(f"{path.name}{SUPERSEDED_INFIX}{secrets.token_hex(4)}")
         problem, supplying_run = self._describe_last_copies(old_file.index)
-        if problem and self._generation is None:
+        if problem:
             raise PreconditionError(f"{path} {problem}; choose another file, or remove this one")
         is_unknown = old_file.index is None and path.exists()
         if old_file.index and self._index.lost_wedges:  # The user may be putting a file back, and its index next.
             is_unknown = old_path.stat().st_size != old_file.index.size
         if not self._index.lost_wedges:  # Otherwise a prefix can be an unfinished copy, which gets the lost results.
             is_unknown = is_unknown and not _is_prefix(old_path, staging.get_temporary_path(path))
-        if problem or supplying_run or is_unknown:
+        if supplying_run or is_unknown:
             _link_files(old_path, kept_path, staging)
         elif self._index.lost_wedges and get_index_path(path).exists() and not path.exists():
             staging.link_file(get_index_path(path), get_index_path(kept_path))
@@ -357,7 +290,7 @@ class ResultExporter:
         staging.publish_file(get_index_path(path))
         staging.remove_file(get_index_path(backup_path))
         staging.remove_file(backup_path)
-        if supplying_run and not problem:
+        if supplying_run:
             self._withdraw_export(supplying_run, kept_path)
 
     def _withdraw_export(self, run: control.RunInfo, kept_path: Path) -> None:
@@ -386,17 +319,6 @@ class ResultExporter:
                     return
         self._replace_file(True, staging)
 
-    def _create_archive_reader(
-        self, old_file: ResultFile, creation_time: float
-    ) -> Callable[[AcceptedResult], bytes | None]:
-        """Return a function that reads a result from `old_file`, or else from a file that it has superseded."""
-        matches = self._path.parent.glob(f"{glob.escape(self._path.name)}{SUPERSEDED_INFIX}*")
-        paths = sorted({path.with_name(path.name.removesuffix(INDEX_SUFFIX)) for path in matches})
-        files = [old_file, *(ResultFile(path, creation_time) for path in paths)]
-        files += _iter_rejoined_files([self._path, *paths], creation_time) if paths else ()
-        raw_files = [file for file in files if file.index and file.index.format == "raw"]
-        return lambda entry: next((part for file in raw_files if (part := file.read_part(entry)) is not None), None)
-
     def _create_old_result_reader(self, old_file: ResultFile) -> Callable[[AcceptedResult], bytes | None]:
         if not old_file.index or old_file.index.format == "raw":
             return old_file.read_part
@@ -418,15 +340,9 @@ class ResultExporter:
             self._awaits_receivers,
         )
 
-    def _write_results(
-        self, output_file: BinaryIO, results: Iterable[tuple[AcceptedResult | ExportedResult, bytes]]
-    ) -> None:
+    def _write_results(self, output_file: BinaryIO, results: Iterable[tuple[AcceptedResult, bytes]]) -> None:
         index = self._index
         for entry, payload in results:
-            if isinstance(entry, ExportedResult):
-                index.results.append(msgspec.structs.replace(entry, offset=index.size))
-                index.size += output_file.write(payload)
-                continue
             try:
                 if self._group is not None:
                     if self._format == "raw":
@@ -443,17 +359,8 @@ class ResultExporter:
                     f"{error}; reprocess the run, or export it with --format raw{remedy}"
                 ) from None
             index.results.append(
-                ExportedResult(
-                    entry.wedge_index,
-                    index.size,
-                    len(data),
-                    entry.pointer.object_id,
-                    entry.worker_id,
-                    entry.counters,
-                    format_checksum(data),
-                    None if entry.hit_frames is None else decode_frame_numbers(entry.hit_frames),
-                    decode_frame_numbers(entry.excluded_frames),
-                    entry.is_complete,
+                msgspec.structs.replace(
+                    create_entry(entry), offset=index.size, size=len(data), checksum=format_checksum(data)
                 )
             )
             index.size += output_file.write(data)

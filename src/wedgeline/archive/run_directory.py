@@ -12,6 +12,7 @@ import contextlib
 import dataclasses
 import os
 import secrets
+import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -33,7 +34,14 @@ from wedgeline.archive.write_once import (
 )
 from wedgeline.client.export_audit import read_attachment, read_intact_rows
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
-from wedgeline.formats.export_layout import BATCH_SUFFIX, MANIFEST_SUFFIX, ExportLayout
+from wedgeline.formats.export_layout import (
+    BATCH_SUFFIX,
+    MANIFEST_SUFFIX,
+    MARKER_NAME,
+    NAMES_DIRECTORY_NAME,
+    ExportLayout,
+    list_run_names,
+)
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, iter_manifests, read_manifest
@@ -74,7 +82,7 @@ class RunDirectory:
         self.descriptor = descriptor
         self._info = info = descriptor.to_run_info()
         self.layout = ExportLayout(path, run_name or descriptor.name, data_name or info.file_run_name)
-        origin = FileOrigin(descriptor.registry_id, descriptor.frame_set_id)
+        origin = FileOrigin(descriptor.registry_id, descriptor.frame_set_id) if descriptor.registry_id else None
         self._store = WedgeStore(self.layout, origin, file_wedge_size or info.file_wedge_size, None, None)
         self._manifest_path: Path | None = None  # The last one that was found to be this run's.
 
@@ -154,7 +162,40 @@ class RunDirectory:
                 self.path.mkdir(exist_ok=True)
                 update_file(self.layout.description_path, write_first_manifest)
             self._update_description()
+            self._reserve_name()
             sync_ancestors(self.path)
+
+    def validate_data_name(self) -> None:
+        """Refuse an export whose wedge files would have the names that files or results use for other frames."""
+        data_name, origin = self.layout.data_name, self._store.origin
+        with name_path_in_errors("read", self.path):
+            manifests = filter(
+                None, (read_manifest(ExportLayout(self.path, name)) for name in list_run_names(self.path))
+            )
+            others = [each.descriptor for each in manifests if each.data_name == data_name]
+            is_taken = any(each.registry_id and (each.registry_id, each.frame_set_id) != origin for each in others)
+            if not self.layout.has_own_wedge_files and all(each.name != data_name for each in others):
+                ExportLayout(self.path, data_name or self.layout.run_name).require_migrated()
+                is_taken |= read_origin(self.layout) not in (None, origin)
+        if is_taken:
+            raise PreconditionError(
+                f"in {self.path}, the names {data_name}_data_*.h5 belong to other frames; choose another directory"
+            )
+
+    def _reserve_name(self) -> None:
+        """Record outside the directory that this run has had its name in the archive. See `choose_run_directory`."""
+        archive_path, name = self.path.parent, self.layout.run_name
+        path = archive_path / NAMES_DIRECTORY_NAME / name
+
+        def publish_name(staging: Staging) -> None:
+            with contextlib.suppress(FileExistsError):
+                publish_once(write_staged_file(path, _encode_name_owner(self.descriptor), staging), path)
+
+        if self.path.name == name and (archive_path / MARKER_NAME).exists() and not path.exists():
+            create_subdirectory(archive_path, path.parent)
+            with contextlib.suppress(PermissionError):  # Another account can have created the directory.
+                shutil.copymode(archive_path, path.parent)
+            update_file(path, publish_name)
 
     def _update_description(self) -> None:
         path, payload = self.layout.description_path, encode_descriptor(self.descriptor)
@@ -325,6 +366,7 @@ class RunDirectory:
         history = history or LinkHistory()
         with name_path_in_errors("write to", self.path):
             self._update_description()
+            self._reserve_name()
             summaries = {
                 index: summary
                 for index in self.layout.list_wedge_indexes()
@@ -347,27 +389,44 @@ def choose_run_directory(
     descriptor: RunDescriptor,
     run_name: str | None = None,
     is_recorded: bool = False,
-    is_name_reused: bool = False,
 ) -> RunDirectory:
     """Return `RUN`, or `RUN@ID` if that name belongs to another run. No run has "@" in its name. Creates nothing.
 
-    `is_recorded` says that a registry has `RUN` for this run, and `is_name_reused` that it had it for another run,
-    whose backup may be copied there.
+    A name stays with its first run after that run's directory is removed, because a backup of it may be copied back.
+    `is_recorded` says that a registry has `RUN` for this run.
     """
     name = run_name or descriptor.name
     unique_path = archive_path / f"{name}@{descriptor.run_id}-{descriptor.creation_time:.0f}"
     named = RunDirectory(archive_path / name, descriptor, run_name=name)
     with name_path_in_errors("read", named.path):
         is_taken = unique_path.exists() or named.has_foreign_files(is_recorded)
-        if is_taken or (is_name_reused and not (is_recorded or named.is_claimed())):
+        if is_taken or not (is_recorded or named.is_claimed() or _is_name_free(archive_path, name, descriptor)):
             return RunDirectory(unique_path, descriptor, run_name=name)
     return named
+
+
+def _is_name_free(archive_path: Path, name: str, descriptor: RunDescriptor) -> bool:
+    """Return whether no other run has ever had the directory `name` in this archive."""
+    try:
+        return (archive_path / NAMES_DIRECTORY_NAME / name).read_bytes() == _encode_name_owner(descriptor)
+    except FileNotFoundError:
+        return True
+
+
+def _encode_name_owner(descriptor: RunDescriptor) -> bytes:
+    return b"%r\n" % descriptor.creation_time
 
 
 def read_origin(layout: ExportLayout) -> FileOrigin | None:
     """Return the origin of the first readable record file of a wedge."""
     paths = (path for index in layout.list_wedge_indexes() for path in list_record_paths(layout, index))
     return next((contents.origin for contents in map(read_contents, paths) if contents), None)
+
+
+def create_directory(path: Path) -> None:
+    with name_path_in_errors("create", path):
+        path.mkdir(parents=True, exist_ok=True)
+        sync_ancestors(path)
 
 
 def sync_ancestors(path: Path) -> None:

@@ -1,147 +1,222 @@
-"""Writes the files of one run in one directory.
-
-The master and results files carry a generation. They are written if it differs from that of the job, or if they are
-damaged, and are otherwise only verified.
-"""
+"""Brings the directory of one run up to date with the cluster: its attachments, results and manifest."""
 
 import contextlib
-import dataclasses
 import itertools
 import operator
-import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from wedgeline.archive import links
-from wedgeline.archive.directory import ExportDirectory, RunDescription
-from wedgeline.archive.earlier_files import EarlierFrames, require_responsive_objects
-from wedgeline.archive.master import MasterContents, MasterWriter
-from wedgeline.archive.results import ResultExporter
-from wedgeline.archive.wedges import WedgeExporter, WedgeOutcome
+from wedgeline.archive.losses import iter_readable
+from wedgeline.archive.run_directory import DerivedFiles, RunDirectory
+from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.archive.wedges import LocationFilter, WedgeExporter, WedgeOutcome
+from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
+from wedgeline.client.object_reader import ObjectReader
 from wedgeline.client.run import Run
-from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.errors import RunNotFoundError
+from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.result_batch import create_entry
+from wedgeline.formats.result_file import ExportedResult, ResultFile
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
-from wedgeline.protocol.records import RecordSet, Series, split_object_id
+from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, decode_bitmap, split_object_id
 from wedgeline.protocol.status import Gap, RunStatus
-from wedgeline.storage.fenced_file import name_path_in_errors
-from wedgeline.storage.files import open_descriptor
 
 UNREADABLE_REASON = "no receiver and no archive file returned a valid copy"
+EARLIER_ARCHIVE_REASON = "only in an earlier archive, at {}"
 
 
-def _create_run_directory(path: Path) -> None:
-    """Create `path` only beside a marker. With one descriptor for both steps, an unmount cannot come between them."""
-    with open_descriptor(path.parent, os.O_PATH | os.O_DIRECTORY) as descriptor:
-        os.stat(MARKER_NAME, dir_fd=descriptor)
-        with contextlib.suppress(FileExistsError):
-            os.mkdir(path.name, dir_fd=descriptor)
+@dataclass(frozen=True)
+class ArchivedResults:
+    objects: list[RecordSet]  # The results and attachments that were read back from the disk.
+    accepted_wedges: BitMap
+    earlier_wedges: BitMap  # Their results are only in an earlier archive.
+    is_complete: bool  # No other result or attachment is absent.
+
+
+def get_frame_extent(status: RunStatus) -> int:
+    """Return the frame count of a finished run, and one more than the highest known frame of an open one."""
+    return status.saved_frame_count + status.missing_frame_count if status.frame_count is None else status.frame_count
+
+
+def fetch_descriptor(client: Client, run: Run) -> RunDescriptor:
+    creation_time = run.get_status(0).creation_time  # First, because the client learns the id from a reply.
+    return RunDescriptor.create(client.registry.registry_id or "", run.info, creation_time)
+
+
+def _create_object_filter(objects: Iterable[RecordSet]) -> Callable[[ObjectPointer], bool]:
+    numbers = {records.series: records.decode_numbers() for records in objects}
+    return lambda pointer: pointer.row[0] in numbers.get(pointer.series, ())
 
 
 class RunFiles:
+    """`select_locations` picks the directories from which released records may be read. The default is all."""
+
     def __init__(
         self,
         client: Client,
         run: Run,
-        description: RunDescription,
-        directory: ExportDirectory,
-        is_archive: bool,
+        directory: RunDirectory,
+        select_locations: LocationFilter | None = None,
         awaits_receivers: bool = False,
     ) -> None:
-        self._awaits_receivers = awaits_receivers
-        self._is_archive = is_archive
         self.run = run
         self.directory = directory
+        self.lost_attachments: list[str] = []
+        self.exporter = WedgeExporter(client, run.info, directory, select_locations or list, awaits_receivers)
         self._client = client
-        self._description = description
+        self._select_locations = select_locations
+        self._awaits_receivers = awaits_receivers
         self._skipped_frames = BitMap()
-        self.earlier_frames = EarlierFrames(run, directory)
-        self.prepare_directory()
 
-    @property
-    def is_claimed(self) -> bool:
-        return self.directory.is_claimed_by(self._description)
+    def _create_object_reader(self, info: control.RunInfo) -> ObjectReader:
+        """A reader that leaves out directories reports no loss, because one of those may have the object."""
+        client = self._client
+        if (select_locations := self._select_locations) is None:
+            return Run(client.registry, client.records, info).objects
 
-    def prepare_directory(self) -> None:
-        with name_path_in_errors("create", self.directory.path):
-            if self._is_archive:
-                _create_run_directory(self.directory.path)
-                require_responsive_objects(self.run, self.directory, needs_results=False)
-            else:
-                self.directory.path.mkdir(exist_ok=True)
-        self.lost_attachments = self.directory.prepare(
-            self._client, self.run, self._description, self._awaits_receivers
-        )
-        self.exporter = WedgeExporter(
-            self._client, self.run.info, self.directory, self._is_archive, self._awaits_receivers
-        )
-        self.master_writer = MasterWriter(
-            self.directory, self.exporter.start, self.exporter.origin, self.exporter.fetch_expected_rows
+        def locate_objects(timeout: float) -> control.ArchivedObjects:
+            archived = client.registry.call(control.GetArchivedObjects(info.run_id), control.ArchivedObjects, timeout)
+            return replace(archived, locations=select_locations(archived.locations), result_files=[])
+
+        return ObjectReader(client.records, info, locate_objects)
+
+    def _fetch_attachments(self, info: control.RunInfo, names: list[str]) -> Iterator[tuple[str, bytes]]:
+        reader = self._create_object_reader(info)
+        return iter_readable(
+            self._client,
+            info.run_id,
+            names,
+            lambda names, timeout: (reader.read_attachment(name, timeout) for name in names),
+            lambda lost_records, name: lost_records.has_object(info.attachments[name]),
+            self._awaits_receivers,
         )
 
     def update_attachments(self) -> None:
-        """Also write the description again if it has changed, because it has the run's metadata."""
-        is_intact = self.directory.has_description(self._description) and not self.lost_attachments
-        if not is_intact or len(self.directory.read_attachments(self.run.info)) < len(self.run.attachments):
-            self.prepare_directory()
+        """Write the attachments that are absent or damaged, and list those that are lost."""
+        absent_names = sorted(self.run.info.attachments.keys() - self.directory.read_attachments().keys())
+        for name, payload in self._fetch_attachments(self.run.info, absent_names.copy()):
+            self.directory.add_attachment(name, payload)
+            absent_names.remove(name)
+        self.lost_attachments = absent_names
+
+    def load_original_start(self) -> None:
+        """Give the wedge files that are named after another run the geometry of that run, while it exists."""
+        with contextlib.suppress(RunNotFoundError):
+            info = self._client.get_run(self.directory.layout.data_name or self.run.name).info
+            if info.frame_set_id == self.run.info.frame_set_id and START_ATTACHMENT in info.attachments:
+                attachments = dict(self._fetch_attachments(info, [START_ATTACHMENT]))
+                store = self.directory.wedges
+                store.record_start = load_start_message(attachments, info.metadata_json) or store.record_start
 
     def add_outcome(self, outcome: WedgeOutcome) -> None:
         self._skipped_frames = (self._skipped_frames - outcome.verified_frames) | outcome.skipped_frames
-        if summary := outcome.summary:
-            # All slots of the archive must list the same frames for one file, and only this one has read it.
-            if not self._is_archive and (corrupt_frames := summary.frames - outcome.verified_frames):
-                summary = dataclasses.replace(
-                    summary,
-                    frames=summary.frames - corrupt_frames,
-                    image_frames=summary.image_frames - corrupt_frames,
-                    corrupt_frames=corrupt_frames,
-                )
-            self.master_writer.add_summary(outcome.wedge_index, summary)
+        if outcome.summary:
+            self.directory.wedges.add_summary(outcome.wedge_index, outcome.summary)
 
-    def list_outdated_frames(self) -> BitMap:
-        """Return the frames of the wedge files that the next job for them rewrites, as of the last scan."""
-        summaries = filter(self.exporter.is_outdated, self.master_writer.summaries)
-        return BitMap().union(*(summary.frames for summary in summaries))
+    def update_derived_files(
+        self,
+        job: control.RunJob,
+        history: LinkHistory,
+        validate_lease: Callable[[], None],
+        results: ArchivedResults | None,
+    ) -> DerivedFiles:
+        """Write a manifest unless the directory has one of the job's generation. An export passes no `results`."""
+        old_manifest = self.directory.read_manifest()
+        is_verification = old_manifest is not None and old_manifest.generation >= job.generation
+        if not is_verification:
+            self.directory.write_manifest(self._create_manifest(old_manifest, results), job.generation)
+        return self.directory.regenerate_derived_files(history, validate_lease, verifies_links=is_verification)
 
-    def link_absent_files(self, sources: Iterable[ExportDirectory], wedge_indexes: list[int] | None = None) -> None:
-        for source in sources:
-            if source.path != self.directory.path:
-                links.link_absent_files(source, self.directory, wedge_indexes or source.list_wedge_indexes())
-
-    def update_master(
-        self, generation: int, validate_lease: Callable[[], None]
-    ) -> tuple[MasterContents, RunStatus] | None:
-        """Return what the master file shows, if it was written."""
-        written = None
-        if self._is_archive and self.run.info.original_run:
-            links.replace_symbolic_links(self.directory)
-        if self._is_archive:
-            lost_frames = self.run.get_status().lost_frames if self.run.get_status(0).lost_frame_count else []
-            self.master_writer.update_corrupt_frames(get_gap_frames(lost_frames))
-        if self.master_writer.read_generation() == generation:
-            self.master_writer.scan_wedge_files()
-        else:
-            status, discarded_frames = self.run.get_status(), BitMap(self.run.get_discarded_frames())
-            unlisted_frames = self._skipped_frames - discarded_frames - get_gap_frames(status.lost_frames)
-            status.lost_frames += [Gap(*bounds, UNREADABLE_REASON) for bounds in list_intervals(unlisted_frames)]
-            contents = self.master_writer.write_master(status, discarded_frames, generation, validate_lease)
-            written = contents, status
-        links.write_linked_files(self.directory, self.master_writer.wedge_indexes, self.exporter.start, not written)
-        return written
-
-    def update_results(self, generation: int, validate_lease: Callable[[], None]) -> tuple[list[RecordSet], bool]:
-        """Return the results and attachments that were read back from the disk, and whether those are all."""
-        info = self.run.info
-        require_responsive_objects(self.run, self.directory, needs_results=True)
-        index = ResultExporter(self._client, self.run, self.directory.results_path).update_archive(
-            generation, validate_lease
+    def _create_manifest(self, old_manifest: Manifest | None, results: ArchivedResults | None) -> Manifest:
+        status, old = self.run.get_status(), old_manifest or Manifest(descriptor=self.directory.descriptor)
+        exports = self._client.registry.call(control.GetExports(self.run.info.run_id), control.ExportList)
+        discarded_frames = decode_bitmap(exports.discarded_frames)
+        unlisted_frames = self._skipped_frames - discarded_frames - get_gap_frames(status.lost_frames)
+        return Manifest(
+            descriptor=self.directory.descriptor,
+            frame_count=get_frame_extent(status),
+            is_finished=status.is_finished,
+            finish_reason=status.finish_reason,
+            is_frame_count_uncertain=status.is_frame_count_uncertain,
+            gaps=status.gaps,
+            lost_frames=status.lost_frames
+            + [Gap(*bounds, UNREADABLE_REASON) for bounds in list_intervals(unlisted_frames)],
+            earlier_frames=_list_earlier_frames(exports) if results else old.earlier_frames,
+            excluded_frames=status.excluded_frames,
+            discarded_frames=list_intervals(discarded_frames),
+            accepted_wedges=list_intervals(results.accepted_wedges) if results else old.accepted_wedges,
+            earlier_wedges=list_intervals(results.earlier_wedges) if results else old.earlier_wedges,
         )
-        names = self.directory.read_attachments(info)
-        object_ids = [part.token for part in index.results] + [info.attachments[name].object_id for name in names]
-        objects = [
-            RecordSet.create(Series(info.run_id, origin), BitMap(number for _, number in group))
-            for origin, group in itertools.groupby(map(split_object_id, sorted(object_ids)), operator.itemgetter(0))
-        ]
-        return objects, not index.lost_wedges and len(names) == len(info.attachments)
+
+    def update_results(self, earlier_objects: Sequence[RecordSet]) -> ArchivedResults:
+        """Add the results that no batch has, and read back all of them. `earlier_objects` stay in another archive."""
+        info, is_earlier = self.run.info, _create_object_filter(earlier_objects)
+        completed_count = self.run.get_status(0).completed_wedge_count
+        entries = self.run.list_accepted_results()
+        accepted_wedges = BitMap(entry.wedge_index for entry in entries)
+        if len(entries) < completed_count:  # The registry cannot describe the results of a packed table that is lost.
+            accepted_wedges.update(self.run.get_status().lost_result_wedges)
+        batches = self.directory.open_results()
+        absent_entries = [entry for entry in entries if batches.read_result(entry) is None]
+        self.directory.add_results(
+            self._fetch_results([each for each in absent_entries if not is_earlier(each.pointer)])
+        )
+        if absent_entries:
+            batches = self.directory.open_results()
+            absent_entries = [entry for entry in absent_entries if batches.read_result(entry) is None]
+        absent_wedges = BitMap(entry.wedge_index for entry in absent_entries)
+        earlier_wedges = BitMap(entry.wedge_index for entry in absent_entries if is_earlier(entry.pointer))
+        names = self.directory.read_attachments()
+        pointers = [entry.pointer for entry in entries if entry.wedge_index not in absent_wedges]
+        lacks_attachments = any(name not in names and not is_earlier(each) for name, each in info.attachments.items())
+        return ArchivedResults(
+            _group_objects(info.run_id, pointers + [info.attachments[name] for name in names]),
+            accepted_wedges,
+            earlier_wedges,
+            len(pointers) + len(earlier_wedges) == len(accepted_wedges) and not lacks_attachments,
+        )
+
+    def _fetch_results(self, entries: list[control.AcceptedResult]) -> Iterator[tuple[ExportedResult, bytes]]:
+        """The joined file comes first, because it can have a result whose batch is lost. Its checksum is compared."""
+        joined_file = ResultFile(self.directory.layout.results_path, self.directory.descriptor.creation_time)
+        remaining_entries, reader = [], self._create_object_reader(self.run.info)
+        for entry in entries:
+            if (payload := joined_file.read_part(entry)) is None:
+                remaining_entries.append(entry)
+            else:
+                yield create_entry(entry), payload
+        for entry, payload in iter_readable(
+            self._client,
+            self.run.info.run_id,
+            remaining_entries,
+            reader.iter_results,
+            lambda lost_records, entry: lost_records.has_object(entry.pointer),
+        ):
+            yield create_entry(entry), payload
+
+
+def _group_objects(run_id: int, pointers: list[ObjectPointer]) -> list[RecordSet]:
+    object_ids = map(split_object_id, sorted(pointer.object_id for pointer in pointers))
+    return [
+        RecordSet.create(Series(run_id, origin), BitMap(number for _, number in group))
+        for origin, group in itertools.groupby(object_ids, operator.itemgetter(0))
+    ]
+
+
+def _list_earlier_frames(exports: control.ExportList) -> list[Gap]:
+    paths: dict[int, Path] = {each.directory_id: get_layout(each).path for each in reversed(exports.frame_locations)}
+    gaps, listed_frames = [], BitMap()
+    for directory_id, frames in exports.earlier_frames.items():
+        reason = EARLIER_ARCHIVE_REASON.format(bytes(paths[directory_id]).decode(errors="replace"))
+        gaps += [Gap(*bounds, reason) for bounds in list_intervals(decode_bitmap(frames) - listed_frames)]
+        listed_frames |= decode_bitmap(frames)
+    return gaps

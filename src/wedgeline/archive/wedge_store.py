@@ -101,7 +101,7 @@ class UpdatedWedge:
 @dataclass
 class WedgeStore:
     layout: ExportLayout
-    origin: FileOrigin
+    origin: FileOrigin | None  # None for a directory from before 0.3.0, whose files name no cluster.
     wedge_size: int
     start: StartMessage | None  # Of the directory's run.
     record_start: StartMessage | None  # Of the run after which the record files are named.
@@ -143,7 +143,10 @@ class WedgeStore:
                         return files
 
     def _validate_origin(self, wedge_index: int, path: Path, contents: WedgeContents | None) -> None:
-        if contents and (contents.origin, contents.first_frame) != (self.origin, wedge_index * self.wedge_size):
+        if contents is None:
+            return
+        has_other_origin = contents.origin and self.origin and contents.origin != self.origin
+        if has_other_origin or contents.first_frame != wedge_index * self.wedge_size:
             raise ForeignFileError(
                 f"{path} holds frames that are not those of run {self.layout.run_name}; move it away"
             )
@@ -271,7 +274,8 @@ class WedgeStore:
         if may_be_primary and not (os.path.lexists(primary_path) or data_directory.exists()):
             return primary_path
         create_subdirectory(self.layout.path, data_directory)
-        return data_directory / (name or create_unique_name(WEDGE_SUFFIX))
+        is_name_free = name and not (data_directory / name).exists()
+        return data_directory / (name if name and is_name_free else create_unique_name(WEDGE_SUFFIX))
 
     def add_shared_file(self, wedge_index: int, source_path: Path, is_primary: bool, history: LinkHistory) -> None:
         """Give this directory the record file `source_path` of another run over the same frames."""
@@ -436,4 +440,8 @@ def summarize_file(file: RecordFile) -> WedgeSummary:
 
 
 def _iter_file_frames(path: Path, rows: frozenset[Row]) -> Iterator[tuple[int, bytes]]:
-    return ((row[0], bytes(view)) for row, view in iter_intact_views(path, {row[0] for row in rows}) if row in rows)
+    return (
+        (row[0], bytes(view))
+        for row, view in iter_intact_views(path, {row[0] for row in rows}, verifies_chunks=False)
+        if row in rows
+    )

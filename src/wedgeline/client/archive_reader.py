@@ -3,14 +3,14 @@
 import contextlib
 import os
 import socket
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-import msgspec
 from pyroaring import BitMap
 
-from wedgeline.errors import UnavailableError, WedgelineError
-from wedgeline.formats.export_layout import COPY_SUFFIX, ExportLayout, list_copy_paths, read_marker
+from wedgeline.errors import PreconditionError, UnavailableError, WedgelineError
+from wedgeline.formats.export_layout import ExportLayout, read_marker
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
 from wedgeline.rpc.registry_client import RegistryClient
@@ -67,9 +67,38 @@ def is_mounted(location: control.FrameLocation) -> bool:
     return False
 
 
-def can_confirm_loss(location: control.FrameLocation, path: Path) -> bool:
-    """Whether a failed read of `path` shows a loss, and not a missing mount or permission on this host."""
-    return bool(location.marker_id) and is_mounted(location) and _is_readable_or_absent(path)
+def can_confirm_loss(location: control.FrameLocation, *paths: Path) -> bool:
+    """Whether a failed read of `paths` shows a loss, and not a missing mount, permission or migration."""
+    if not (location.marker_id and is_mounted(location) and all(map(_is_readable_or_absent, paths))):
+        return False
+    return describe_unmigrated_directory(location) is None
+
+
+def describe_unmigrated_directory(location: control.FrameLocation) -> str | None:
+    """Return the error that names `wedgeline migrate`, if the directory needs it."""
+    with contextlib.suppress(OSError):
+        try:
+            get_layout(location).require_migrated()
+        except PreconditionError as error:
+            return str(error)
+    return None
+
+
+def list_wedge_files(location: control.FrameLocation, wedge_index: int) -> list[Path]:
+    """Return the record files of a wedge. If there are none, or they cannot be listed, return where they belong."""
+    layout = get_layout(location)
+    data_directory, primary_path = layout.get_data_directory(wedge_index), layout.get_wedge_path(wedge_index)
+    with contextlib.suppress(OSError):
+        if paths := list_record_paths(layout, wedge_index):
+            return paths
+        if primary_path.is_file():
+            return [data_directory / "*.h5"]
+    return [primary_path if _is_readable_or_absent(data_directory) else data_directory]
+
+
+def describe_unusable_wedge(location: control.FrameLocation, wedge_index: int) -> str:
+    path = list_wedge_files(location, wedge_index)[0]
+    return describe_unmigrated_directory(location) or describe_unusable_file(path, location.directory.host)
 
 
 def _is_readable_or_absent(path: Path) -> bool:
@@ -95,38 +124,22 @@ def restore_lost_rows(saved_rows: Iterable[Row], file_rows: Iterable[Row]) -> li
     return [row if row[1] else by_number.get(row[0], row) for row in saved_rows]
 
 
-class _StoredRunId(msgspec.Struct):
-    run_id: int
-
-
 def select_trusted_rows(location: control.FrameLocation, saved_rows: list[Row]) -> list[Row]:
     """Omit the rows without a checksum if the directory of `location` now belongs to another run of the same name."""
     if not all(row[1] for row in saved_rows):
-        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            description = get_layout(location).description_path.read_bytes()
-            if msgspec.json.decode(description, type=_StoredRunId).run_id != location.run_id:
+        with contextlib.suppress(OSError):
+            if (identity := get_layout(location).read_identity()) and identity.run_id != location.run_id:
                 return [row for row in saved_rows if row[1]]
     return saved_rows
 
 
-def iter_archived_frames(
-    archived: control.ArchivedFrames,
-    rows: list[Row],
-    report_loss: Callable[[ArchiveReadError], None] = lambda _: None,
-) -> Iterator[tuple[int, bytes]]:
-    """Yield the number and the verified payload for each of the sorted `rows`.
-
-    `report_loss` gets the first frame of each read from a copy, because the wedge file lacks that frame.
-    """
+def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
+    """Yield the number and the verified payload for each of the sorted `rows`."""
     read_count = 0
     while read_count < len(rows):
         first_count = read_count
         for location, path in _iter_source_files(archived, rows[read_count][0]):
             for frame in _iter_file_frames(location, path, rows, read_count):
-                if read_count == first_count and path.suffix == COPY_SUFFIX:
-                    wedge_path = get_layout(location).get_wedge_path(frame[0] // location.wedge_size)
-                    directory_ids = [location.directory_id] if can_confirm_loss(location, wedge_path) else []
-                    report_loss(ArchiveReadError(f"{wedge_path} lacks frame {frame[0]}", [frame[0]], directory_ids))
                 read_count += 1
                 yield frame
             if read_count > first_count:
@@ -136,11 +149,13 @@ def iter_archived_frames(
 
 
 def _iter_source_files(archived: control.ArchivedFrames, number: int) -> Iterator[tuple[control.FrameLocation, Path]]:
-    """Yield each file that can hold frame `number`. A copy has it after a backup has overwritten the wedge file."""
+    """Yield each file that can hold frame `number`, including one that has superseded a file since it was yielded."""
     for location in archived.locations:
-        path = get_layout(location).get_wedge_path(number // location.wedge_size)
-        yield location, path
-        yield from ((location, copy_path) for copy_path in list_copy_paths(path))
+        seen_paths: list[Path] = []
+        wedge_index = number // location.wedge_size
+        while paths := [path for path in list_wedge_files(location, wedge_index) if path not in seen_paths]:
+            seen_paths += paths
+            yield from ((location, path) for path in paths)
 
 
 def _iter_file_views(location: control.FrameLocation, path: Path, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:
@@ -150,7 +165,7 @@ def _iter_file_views(location: control.FrameLocation, path: Path, rows: list[Row
     if not os.path.isfile(path):
         return
     expected_rows = {row[0]: row for row in select_trusted_rows(location, rows)}
-    for row, view in iter_intact_views(path, expected_rows):
+    for row, view in iter_intact_views(path, expected_rows, verifies_chunks=False):
         if restore_lost_rows([expected_rows[row[0]]], [row]) == [row]:
             yield row, view
 
@@ -183,9 +198,8 @@ def _create_error(archived: control.ArchivedFrames, rows: list[Row], start: int)
         return ArchiveReadError(f"frame {number} was discarded by `wedgeline archive --keep hits`", [number])
     problems, directory_ids = [], []
     for location in archived.locations:
-        path = get_layout(location).get_wedge_path(number // location.wedge_size)
-        problems.append(describe_unusable_file(path, location.directory.host))
-        if can_confirm_loss(location, path):
+        problems.append(describe_unusable_wedge(location, wedge_index := number // location.wedge_size))
+        if can_confirm_loss(location, *list_wedge_files(location, wedge_index)):
             directory_ids.append(location.directory_id)
     message = f"frame {number} is only in the archive, but {'; '.join(dict.fromkeys(problems))}"
     return ArchiveReadError(message, _find_unreadable_frames(archived, rows, start), directory_ids)

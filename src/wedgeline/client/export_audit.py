@@ -6,31 +6,38 @@ import socket
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import msgspec
 from pyroaring import BitMap
 
 from wedgeline.client.archive_reader import (
     can_confirm_loss,
+    describe_unmigrated_directory,
     describe_unusable_file,
+    describe_unusable_wedge,
     get_layout,
     is_mounted,
+    list_wedge_files,
     restore_lost_rows,
     select_trusted_rows,
     send_reports,
 )
 from wedgeline.client.run_reader import RunReader
-from wedgeline.errors import PreconditionError, ProtocolError, RunNotFoundError, StorageError, UnavailableError
-from wedgeline.formats.continuation import get_first_image_id
+from wedgeline.errors import (
+    PreconditionError,
+    RunNotFoundError,
+    UnavailableError,
+    WedgelineError,
+)
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
-from wedgeline.formats.file_checksum import ChecksumState
-from wedgeline.formats.json_checksum import verify_json_checksum
-from wedgeline.formats.legacy_files import is_complete_file, is_complete_master
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.link_stamp import list_record_paths
+from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ResultFile
-from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
@@ -43,16 +50,13 @@ from wedgeline.protocol.records import (
     format_numbers,
     unpack_rows,
 )
+from wedgeline.protocol.status import RunStatus
 from wedgeline.storage.disk_reader import DiskReader, evict_file, limit_page_cache
 
 MAX_LISTED_PROBLEM_COUNT = 3
 
 # `map`, or the `map` of a process pool. Threads would not help: h5py holds one lock for every call into HDF5.
-FileMapper = Callable[[Callable[[Path], set[Row] | str], Iterable[Path]], Iterator[set[Row] | str]]
-
-
-class _StoredDescription(msgspec.Struct):
-    metadata: dict[str, Any]
+FileMapper = Callable[[Callable[[int], set[Row] | str], Iterable[int]], Iterator[set[Row] | str]]
 
 
 def create_host_path(path: Path) -> control.HostPath:
@@ -74,17 +78,20 @@ def read_attachment(path: Path, pointer: ObjectPointer) -> bytes | None:
     return payload if ObjectPointer.create(pointer.collection_id, pointer.object_id, payload) == pointer else None
 
 
-def _read_rows_or_error(attachments: dict[str, bytes], path: Path) -> set[Row] | str:
-    """A file whose metadata is damaged, or lacks the start message of `attachments`, holds no frame for its readers."""
+def _read_rows_or_error(layout: ExportLayout, requires_start: bool, wedge_index: int) -> set[Row] | str:
+    """Return the union of the wedge's record files. One whose metadata is damaged holds no frame for its readers."""
     try:
-        rows = read_intact_rows(path) if path.is_file() else set()
-        if not rows or (contents := read_contents(path)) is None:
-            return set()
-        has_corrupt_frames = rows != set(contents.rows)
-        return (
-            rows if has_corrupt_frames or is_complete_file(path, contents, load_start_message(attachments)) else set()
-        )
-    except (OSError, StorageError, ProtocolError) as error:
+        while True:
+            paths, rows = list_record_paths(layout, wedge_index), set[Row]()
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    file_rows = read_intact_rows(path)
+                    if file_rows and (contents := read_contents(path)):
+                        lacks_start = requires_start and contents.channels and contents.has_start_message is False
+                        rows |= set() if lacks_start else file_rows
+            if paths == list_record_paths(layout, wedge_index):  # Otherwise a writer has superseded one meanwhile.
+                return rows
+    except (OSError, WedgelineError) as error:
         return str(error)
 
 
@@ -98,11 +105,12 @@ def _is_hard_link(path: Path, other_path: Path) -> bool:
 def _find_unlinked_frames(
     frames: BitMap, location: control.FrameLocation, others: list[control.FrameLocation]
 ) -> BitMap:
-    """Return those of `frames` whose wedge file is at `location`, and has no hard link at any of `others`."""
+    """Return those of `frames` for which `location` has a record file without a hard link at any of `others`."""
     unlinked_frames, size = BitMap(), location.wedge_size
     for index in find_wedges(frames, size):
-        path, *other_paths = (get_layout(each).get_wedge_path(index) for each in (location, *others))
-        if os.path.exists(path) and not any(_is_hard_link(path, other_path) for other_path in other_paths):
+        paths = list_record_paths(get_layout(location), index)
+        other_paths = [path for each in others for path in list_record_paths(get_layout(each), index)]
+        if not all(any(_is_hard_link(path, other_path) for other_path in other_paths) for path in paths):
             unlinked_frames.add_range(index * size, (index + 1) * size)
     return frames & unlinked_frames
 
@@ -130,14 +138,22 @@ class ExportAudit:
         request = control.PlanDeletion(self._run.run_id)
         contents = self._registry.call(request, control.RunContents, self._timeout)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
-        frames = self._verify_directories(decode_bitmap(contents.frames), exports.frame_locations)
+        frames = self._verify_directories(decode_bitmap(contents.frames), exports)
         self._require_shared_files(exports)
+        self._require_no_outdated_master(exports)
         # Again, because reading the frames can take hours, and a takeover invalidates the `verification_id`.
         contents = self._registry.call(request, control.RunContents, self._timeout)
         return control.RunContents(
             frames.serialize(),
-            self._verify_results(decode_bitmap(contents.result_wedges), exports.result_files).serialize(),
-            [name for name in contents.attachments if self._verify_attachment(name, exports.frame_locations)],
+            self._verify_results(
+                decode_bitmap(contents.result_wedges), exports.result_files, exports.frame_locations
+            ).serialize(),
+            # All of them, because another run's copy of an attachment can be released before the deletion arrives.
+            [
+                name
+                for name in self._run.attachments
+                if self._verify_attachment(name, exports.frame_locations, name in contents.attachments)
+            ],
             self.verify_stubs(decode_bitmap(contents.non_hits), exports.frame_locations).serialize(),
             contents.has_metadata and any(map(self._verify_metadata, exports.frame_locations)),
             contents.verification_id,
@@ -167,6 +183,21 @@ class ExportAudit:
                     "`wedgeline archive` links them"
                 )
 
+    def _require_no_outdated_master(self, exports: control.ExportList) -> None:
+        """Raise if a backup has brought back an earlier master file, which no job would replace after the deletion.
+
+        This also covers a directory that the deletion does not rely on, because another one has the frames.
+        """
+        for location in exports.frame_locations:
+            if location.marker_id and location.run_id == self._run.run_id and is_mounted(location):
+                layout = get_layout(location)
+                lists, manifest = read_frame_lists(layout.master_path), self._read_manifest(location)
+                if lists and manifest and lists.generation != manifest.generation:
+                    raise PreconditionError(
+                        f"run {self._run.name} is not deleted without --force: {layout.master_path} is out of date; "
+                        f"an archiver writes it again, and so does `wedgeline migrate {layout.path}`"
+                    )
+
     def _has_run(self, run_id: int) -> bool:
         try:
             self._registry.call(control.GetRun(run_id), control.RunInfo, self._timeout)
@@ -174,12 +205,17 @@ class ExportAudit:
             return False
         return True
 
-    def _verify_directories(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
-        """Return those of `frames` that are in the files which results name, and in a current master file."""
-        if not frames:
-            return frames
-        run, verified_frames = self._run, BitMap()
-        attachments = self._read_start_attachment(locations)
+    def _verify_directories(self, frames: BitMap, exports: control.ExportList) -> BitMap:
+        """Return those of `frames` that are in the files which results name, with current derived files.
+
+        No job regenerates the derived files after the deletion. Those of an earlier archive are exempt if the run's
+        directory in the present one is current, because no job writes there either.
+        """
+        run, verified_frames, locations = self._run, BitMap(), exports.frame_locations
+        has_start = bool(frames) and load_start_message(self._read_start_attachment(locations)) is not None
+        has_current_directory = bool(frames and exports.earlier_frames) and any(
+            self._read_current_manifest(each) for each in locations if each.marker_id and each.run_id == run.run_id
+        )
         for location in locations:
             layout = get_layout(location)
             has_result_names = (location.data_name, location.wedge_size) == (run.file_run_name, run.file_wedge_size)
@@ -188,45 +224,14 @@ class ExportAudit:
             if START_ATTACHMENT in run.attachments and not has_result_names:
                 self._problems.append(f"{layout.path} lacks the files {run.file_run_name}_data_*.h5 that results name")
                 continue
-            own_attachments = attachments if location.run_id == run.run_id else {}
-            file_attachments = own_attachments if layout.has_own_wedge_files else {}
-            if found_frames := self.verify_frames(frames - verified_frames, [location], file_attachments):
-                listed_frames = self._list_master_frames(location, load_start_message(own_attachments))
-                if found_frames - listed_frames:
-                    self._problems.append(f"{layout.master_path} is absent, damaged or out of date")
-                # Only the original run's jobs convert the files, also those that another run's directory links.
-                if load_start_message(file_attachments if run.original_run else attachments) and (
-                    paths := [
-                        path
-                        for each in self._list_converted_locations(location, locations)
-                        if (path := self._find_other_time_origin(each, found_frames))
-                    ]
-                ):
-                    self._problems.append(f"{paths[0]} has the time and angles of image 0, unlike the other files")
-                    continue
-                verified_frames |= found_frames & listed_frames
+            requires_start = has_start and location.run_id == run.run_id
+            found_frames = self.verify_frames(
+                frames - verified_frames, [location], requires_start and layout.has_own_wedge_files
+            )
+            if found_frames and not (has_current_directory and location.directory_id in exports.earlier_frames):
+                found_frames = self._select_derived_frames(found_frames, location, requires_start)
+            verified_frames |= found_frames
         return verified_frames
-
-    def _list_converted_locations(
-        self, location: control.FrameLocation, locations: list[control.FrameLocation]
-    ) -> list[control.FrameLocation]:
-        """Return `location`, and for an original run the other runs' directories in that archive."""
-        if self._run.original_run or not location.marker_id:
-            return [location]
-        others = (each for each in locations if each != location and each.marker_id == location.marker_id)
-        return [location, *(each for each in others if self._has_run(each.run_id))]
-
-    def _find_other_time_origin(self, location: control.FrameLocation, frames: BitMap) -> Path | None:
-        """Return a file of a continuation from before 0.3.0, if the directory also has one of a later version."""
-        if not get_first_image_id(self._run.metadata_json):
-            return None
-        layout = get_layout(location)
-        lists = read_frame_lists(layout.master_path)
-        paths = {lists.data_name is None: layout.master_path} if lists else {}  # By whether the file is that old.
-        for path in map(layout.get_wedge_path, find_wedges(frames, location.wedge_size)):
-            if (contents := read_contents(path)) and contents.channels:
-                paths.setdefault(contents.origin is None, path)
-        return paths[True] if len(paths) == 2 else None
 
     def _read_start_attachment(self, locations: list[control.FrameLocation]) -> dict[str, bytes]:
         pointer = self._run.attachments.get(START_ATTACHMENT)
@@ -237,39 +242,62 @@ class ExportAudit:
                     return {START_ATTACHMENT: payload}
         return {}
 
-    def _list_master_frames(self, location: control.FrameLocation, start: StartMessage | None) -> BitMap:
-        """The master file of another run over the frames has that run's exclusions, and may never be written again."""
-        path = get_layout(location).master_path
+    def _read_manifest(self, location: control.FrameLocation) -> Manifest | None:
+        """Return the newest manifest, read from the disk, if it is that of the location's run."""
+        with contextlib.suppress(OSError, WedgelineError):
+            for path in get_layout(location).list_manifest_paths():
+                with contextlib.suppress(FileNotFoundError):
+                    evict_file(path)
+            if manifest := read_manifest(get_layout(location)):
+                descriptor = manifest.descriptor
+                is_same_run = (descriptor.registry_id, descriptor.run_id) == (
+                    self._registry.registry_id,
+                    location.run_id,
+                )
+                return manifest if is_same_run or not descriptor.registry_id else None
+        return None
+
+    def _read_current_manifest(self, location: control.FrameLocation) -> Manifest | None:
+        """The manifest of another run over the frames has that run's exclusions, and may never be written again."""
+        manifest = self._read_manifest(location)
+        if manifest is None or location.run_id != self._run.run_id:
+            return manifest
+        status = self._reader.get_status(timeout=self._timeout)
+        is_current = (
+            manifest.frame_count >= (status.frame_count or 0)
+            and get_gap_frames(manifest.excluded_frames) == get_gap_frames(status.excluded_frames)
+            and (manifest.is_finished or not status.is_finished)
+            and (manifest.is_frame_count_uncertain == status.is_frame_count_uncertain or not status.is_finished)
+        )
+        return manifest if is_current else None
+
+    def _select_derived_frames(self, frames: BitMap, location: control.FrameLocation, requires_start: bool) -> BitMap:
+        """Return those of `frames` that a current master file lists, and that their primary paths lead to."""
+        layout, manifest = get_layout(location), self._read_current_manifest(location)
         with contextlib.suppress(OSError):
-            if path.is_file():
-                evict_file(path)
-        lists = read_frame_lists(path)
-        if lists is None or not is_complete_master(get_layout(location), lists, start):
-            return BitMap()
-        if location.run_id == self._run.run_id:
-            status = self._reader.get_status(timeout=self._timeout)
-            excluded_frames = BitMap().union(*lists.excluded_frames.values())
-            if lists.frame_count < (status.frame_count or 0) or excluded_frames != get_gap_frames(
-                status.excluded_frames
-            ):
-                return BitMap()
-            if status.is_finished and not (
-                lists.is_finished and lists.is_frame_count_uncertain == status.is_frame_count_uncertain
-            ):
-                return BitMap()
-        return lists.exported_frames
+            evict_file(layout.master_path)
+        lists, listed_frames = read_frame_lists(layout.master_path), BitMap()
+        if manifest and lists and (lists.generation, lists.data_name) == (manifest.generation, location.data_name):
+            listed_frames = lists.exported_frames if lists.has_start_message or not requires_start else BitMap()
+        if frames - listed_frames:
+            path = layout.master_path if layout.list_manifest_paths() else layout.manifest_directory
+            self._problems.append(f"{path} is absent, damaged or out of date")
+        frames = frames & listed_frames
+        for index in filter(layout.list_data_paths, find_wedges(frames, location.wedge_size)):
+            contents = read_contents(path := layout.get_wedge_path(index))
+            wedge_frames = frames & BitMap(range(index * location.wedge_size, (index + 1) * location.wedge_size))
+            if unlinked_frames := wedge_frames - BitMap(row[0] for row in (contents.rows if contents else ())):
+                self._problems.append(f"{path} is absent, damaged or out of date")
+                frames -= unlinked_frames
+        return frames
 
     def _verify_metadata(self, location: control.FrameLocation) -> bool:
-        path = get_layout(location).description_path
-        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            if path.is_file():
-                evict_file(path)
-                metadata = msgspec.json.decode(payload := path.read_bytes(), type=_StoredDescription).metadata
-                is_intact = verify_json_checksum(payload) is not ChecksumState.INVALID
-                if is_intact and metadata == msgspec.json.decode(self._run.metadata_json):
-                    return True
+        manifest = self._read_manifest(location)
+        if manifest and manifest.descriptor.metadata == msgspec.json.decode(self._run.metadata_json):
+            return True
         if location.run_id == self._run.run_id:
-            self._add_problem(path, location.directory.host, None)
+            path, host = get_layout(location).manifest_directory, location.directory.host
+            self._problems.append(describe_unmigrated_directory(location) or describe_unusable_file(path, host))
         return False
 
     def verify_stubs(self, frames: BitMap, locations: list[control.FrameLocation]) -> BitMap:
@@ -277,13 +305,14 @@ class ExportAudit:
         missing_frames = frames.copy()
         for location in locations:
             for index in find_wedges(missing_frames, location.wedge_size):
-                path = get_layout(location).get_wedge_path(index)
-                with contextlib.suppress(OSError):
-                    evict_file(path)
-                if contents := read_contents(path):
-                    missing_frames -= self._match_rows(location, index, {stub.row for stub in contents.stubs.values()})
+                for path in list_wedge_files(location, index):
+                    with contextlib.suppress(OSError):
+                        evict_file(path)
+                    if contents := read_contents(path):
+                        rows = {stub.row for stub in contents.stubs.values()}
+                        missing_frames -= self._match_rows(location, index, rows)
                 if missing_frames.range_cardinality(index * location.wedge_size, (index + 1) * location.wedge_size):
-                    self._add_problem(path, location.directory.host, None)
+                    self._problems.append(describe_unusable_wedge(location, index))
         return frames - missing_frames
 
     def count_lost_objects(
@@ -301,12 +330,12 @@ class ExportAudit:
             entries = self._reader.list_accepted_results(self._timeout)
             wedge_indexes = BitMap(entry.wedge_index for entry in entries if is_released(entry.pointer))
             lost_wedges = wedge_indexes - self._verify_results(
-                wedge_indexes, archived.result_files, compares_index=False
+                wedge_indexes, archived.result_files, archived.locations, compares_index=False
             )
         for location in archived.locations if reports_loss else ():
             layout = get_layout(location)
             paths = [layout.attachment_directory / name for name in lost_names]
-            paths += [layout.results_path] if lost_wedges else []
+            paths += [layout.batch_directory] if lost_wedges else []
             if any(can_confirm_loss(location, path) for path in paths):
                 empty = control.EMPTY_BITMAP
                 report = control.ReportFiles(self._run.run_id, location.directory_id, empty, empty, lacks_objects=True)
@@ -320,24 +349,30 @@ class ExportAudit:
         return "; ".join(self._problems[:MAX_LISTED_PROBLEM_COUNT] + ending)
 
     def verify_frames(
-        self, frames: BitMap, locations: list[control.FrameLocation], attachments: dict[str, bytes] | None = None
+        self, frames: BitMap, locations: list[control.FrameLocation], requires_start: bool = False
     ) -> BitMap:
         """Also tell the registry what the directories of an archive hold and lack."""
-        verified_frames, read_rows = BitMap(), partial(_read_rows_or_error, attachments or {})
+        verified_frames = BitMap()
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
         released_frames = decode_bitmap(exports.released_frames)
         for location in locations:
             wedge_size, found_frames, absent_frames = location.wedge_size, BitMap(), BitMap()
             read_position = self._registry.seen_position
             wedge_indexes = find_wedges(frames - verified_frames, wedge_size)
-            paths = list(map(get_layout(location).get_wedge_path, wedge_indexes))
-            for index, path, rows in zip(wedge_indexes, paths, self._map_files(read_rows, paths), strict=True):
+            if wedge_indexes and (problem := describe_unmigrated_directory(location)):
+                self._problems.append(problem)
+                continue
+            read_rows = partial(_read_rows_or_error, get_layout(location), requires_start)
+            for index, rows in zip(wedge_indexes, self._map_files(read_rows, list(wedge_indexes)), strict=True):
                 if rows and not isinstance(rows, str):
                     found_frames |= self._match_rows(location, index, rows)
                 wedge_frames = frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size))
                 if wedge_frames - verified_frames - found_frames:
-                    self._add_problem(path, location.directory.host, rows if isinstance(rows, str) else None)
-                    if not isinstance(rows, str) and can_confirm_loss(location, path):
+                    if isinstance(rows, str):
+                        self._add_problem(get_layout(location).get_wedge_path(index), location.directory.host, rows)
+                        continue
+                    self._problems.append(describe_unusable_wedge(location, index))
+                    if can_confirm_loss(location, *list_wedge_files(location, index)):
                         absent_frames |= wedge_frames - found_frames
             verified_frames |= found_frames
             if location.marker_id and is_mounted(location) and (found_frames or absent_frames):
@@ -366,41 +401,71 @@ class ExportAudit:
         return BitMap(row[0] for row in restore_lost_rows(saved_rows, rows) if row in rows)
 
     def _verify_results(
-        self, wedge_indexes: BitMap, files: list[control.HostPath], compares_index: bool = True
+        self,
+        wedge_indexes: BitMap,
+        files: list[control.HostPath],
+        locations: list[control.FrameLocation],
+        compares_index: bool = True,
     ) -> BitMap:
-        """Return those of `wedge_indexes` whose result one of `files` holds. Only a deletion needs `compares_index`."""
+        """Return those of `wedge_indexes` whose result one of `files` holds. Only a deletion needs `compares_index`.
+
+        The joined file of an archive among `locations` is no evidence. Its batches are, and a deletion needs both.
+        """
         missing_wedges, status = wedge_indexes.copy(), self._reader.get_status(0, self._timeout)
+        archive_locations = {get_layout(each).results_path: each for each in locations if each.marker_id}
         for file in files:
             if not missing_wedges:
                 break
             path = Path(os.fsdecode(file.path))
+            entries = self._reader.list_accepted_results(self._timeout)
+            entries = [entry for entry in entries if entry.wedge_index in missing_wedges]
             try:
-                result_file = ResultFile(path, status.creation_time)
-                if result_file.index:
-                    evict_file(path)
-                    if compares_index and not result_file.has_intact_index():
-                        self._add_problem(path, file.host, "no valid index")
-                        continue
-                entries = [
-                    entry
-                    for entry in self._reader.list_accepted_results(self._timeout)
-                    if entry.wedge_index in missing_wedges
-                    and (
-                        result_file.has_intact_result(entry, status.frame_count)
-                        if compares_index
-                        else result_file.read_part(entry) is not None
-                    )
-                ]
-                missing_wedges -= BitMap(entry.wedge_index for entry in entries) - self._find_false_parts(
-                    result_file, entries
-                )
-                if missing_wedges:
-                    self._add_problem(
-                        path, file.host, None if result_file.index or not path.exists() else "no valid index"
-                    )
+                if location := archive_locations.get(path):
+                    entries = self._select_batched_results(entries, location, status.creation_time)
+                if compares_index or not location:
+                    entries = self._select_exported_results(entries, path, file.host, status, compares_index)
             except OSError as error:
                 self._add_problem(path, file.host, str(error))
+            else:
+                missing_wedges -= BitMap(entry.wedge_index for entry in entries)
         return wedge_indexes - missing_wedges
+
+    def _select_batched_results(
+        self, entries: list[control.AcceptedResult], location: control.FrameLocation, creation_time: float
+    ) -> list[control.AcceptedResult]:
+        layout = get_layout(location)
+        for path in (paths := layout.list_batch_paths()):
+            evict_file(path)
+        batches = ResultBatches(paths, creation_time)
+        found_entries = [entry for entry in entries if batches.read_result(entry) is not None]
+        if len(found_entries) < len(entries):
+            problem = describe_unusable_file(layout.batch_directory, location.directory.host)
+            self._problems.append(describe_unmigrated_directory(location) or problem)
+        return found_entries
+
+    def _select_exported_results(
+        self, entries: list[control.AcceptedResult], path: Path, host: str, status: RunStatus, compares_index: bool
+    ) -> list[control.AcceptedResult]:
+        file = ResultFile(path, status.creation_time)
+        if file.index:
+            evict_file(path)
+            if compares_index and not file.has_intact_index():
+                self._add_problem(path, host, "no valid index")
+                return []
+        found_entries = [
+            entry
+            for entry in entries
+            if (
+                file.has_intact_result(entry, status.frame_count)
+                if compares_index
+                else file.read_part(entry) is not None
+            )
+        ]
+        false_wedges = self._find_false_parts(file, found_entries)
+        found_entries = [entry for entry in found_entries if entry.wedge_index not in false_wedges]
+        if len(found_entries) < len(entries):
+            self._add_problem(path, host, None if file.index or not path.exists() else "no valid index")
+        return found_entries
 
     def _find_false_parts(self, file: ResultFile, entries: list[control.AcceptedResult]) -> BitMap:
         """Only its own index describes a part of a stream, so compare it with each result that can still be read."""
@@ -412,16 +477,17 @@ class ExportAudit:
                         wedge_indexes.add(entry.wedge_index)
         return wedge_indexes
 
-    def _verify_attachment(self, name: str, locations: list[control.FrameLocation]) -> bool:
+    def _verify_attachment(self, name: str, locations: list[control.FrameLocation], is_required: bool = True) -> bool:
         for location in locations:
             path = get_layout(location).attachment_directory / name
             try:
                 if read_attachment(path, self._run.attachments[name]) is not None:
                     return True
-                if location.run_name == self._run.name:
+                if is_required and location.run_name == self._run.name:
                     self._add_problem(path, location.directory.host, None)
             except OSError as error:
-                self._add_problem(path, location.directory.host, str(error))
+                if is_required:
+                    self._add_problem(path, location.directory.host, str(error))
         return False
 
     def _add_problem(self, path: Path, host: str, error: str | None) -> None:

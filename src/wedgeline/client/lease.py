@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.archive_reader import ArchiveReadError, iter_archived_frames, report_losses, send_reports
+from wedgeline.client.archive_reader import iter_archived_frames, report_losses
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
 from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
@@ -71,16 +71,8 @@ def iter_table_frames(
     timeout: float,
     check_missing: Callable[[list[Row]], None] | None = None,
     prefetch_bytes: int = PREFETCH_BYTES,
-    registry: RegistryClient | None = None,
 ) -> Iterator[Frame]:
-    """Yield the frames of `source.table`, released ones included. Receivers serve a lower `priority` first.
-
-    `registry` is told if only the copy of an archive file has a frame.
-    """
-
-    def report_loss(error: ArchiveReadError) -> None:
-        if registry:
-            send_reports(registry, error.create_reports(run.run_id))
+    """Yield the frames of `source.table`, released ones included. Receivers serve a lower `priority` first."""
 
     def fetch_records(table: bytes) -> Iterator[tuple[int, bytes]]:
         options = priority, timeout, check_missing, prefetch_bytes
@@ -94,7 +86,7 @@ def iter_table_frames(
         parts = ((is_archived, pack_rows(rows)) for is_archived, rows in groups)
     for is_archived, table in parts:
         if archived and is_archived:
-            frames = iter_archived_frames(archived, unpack_rows(table), report_loss)
+            frames = iter_archived_frames(archived, unpack_rows(table))
         else:
             frames = iter_with_prefetch_retry(fetch_records, table, convert_timeout(timeout))
         yield from itertools.starmap(Frame, frames)
@@ -177,9 +169,7 @@ class Lease:
 
         while source.table:
             read_count = 0
-            frames = iter_table_frames(
-                self._records, run, source, self.token, timeout, check_missing, registry=self._registry
-            )
+            frames = iter_table_frames(self._records, run, source, self.token, timeout, check_missing)
             try:
                 with report_losses(self._registry, run.run_id):
                     for frame in self.read_timer.iter_timed(frames):

@@ -4,19 +4,23 @@ import contextlib
 import functools
 import itertools
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from pyroaring import BitMap
 
 from wedgeline.client.archive_reader import ArchiveReadError, can_confirm_loss, describe_unusable_file, get_layout
 from wedgeline.errors import UnavailableError
+from wedgeline.formats.export_layout import list_batch_paths
+from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ResultFile
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
 from wedgeline.protocol.records import ObjectPointer, Row, Series, pack_rows
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+
+_ResultReader = Callable[[control.AcceptedResult], bytes | None]
 
 
 class _ReleasedError(Exception):
@@ -126,14 +130,13 @@ def _read_archived_attachment(archived: control.ArchivedObjects, name: str, poin
 
 
 def _iter_archived_results(archived: control.ArchivedObjects, entries: list[control.AcceptedResult]) -> Iterator[bytes]:
-    """A file is opened again when it lacks a result, because an archiver may have replaced it since."""
+    """The files are opened again when they lack a result, because an archiver may have added a batch since."""
     paths = {Path(os.fsdecode(file.path)): file.host for file in archived.result_files}
-    current_file: ResultFile | None = None
+    current_readers: list[_ResultReader] = []
     for entry in entries:
-        opened_files = (ResultFile(path, archived.creation_time) for path in paths if os.access(path, os.R_OK))
-        for file in itertools.chain(filter(None, [current_file]), opened_files):
-            if file.index and file.index.format == "raw" and (payload := _read_result(file, entry)) is not None:
-                current_file = file
+        for read_result in itertools.chain(current_readers, _iter_result_readers(paths, archived.creation_time)):
+            if (payload := _read_result(read_result, entry)) is not None:
+                current_readers = [read_result]
                 yield payload
                 break
         else:
@@ -141,13 +144,23 @@ def _iter_archived_results(archived: control.ArchivedObjects, entries: list[cont
             directory_ids = [
                 location.directory_id
                 for location in archived.locations
-                if can_confirm_loss(location, get_layout(location).results_path)
+                if can_confirm_loss(location, get_layout(location).results_path, get_layout(location).batch_directory)
             ]
             message = f"the result of wedge {entry.wedge_index} is only in the archive, but {problems}"
             raise ArchiveReadError(message, (), directory_ids)
 
 
-def _read_result(file: ResultFile, entry: control.AcceptedResult) -> bytes | None:
+def _iter_result_readers(paths: Iterable[Path], creation_time: float) -> Iterator[_ResultReader]:
+    """A joined file serves too, because each result is compared with the registry's checksum."""
+    for path in paths:
+        with contextlib.suppress(OSError):
+            yield ResultBatches(list_batch_paths(path), creation_time).read_result
+        with contextlib.suppress(OSError):
+            if (file := ResultFile(path, creation_time)).index and file.index.format == "raw":
+                yield file.read_part
+
+
+def _read_result(read_result: _ResultReader, entry: control.AcceptedResult) -> bytes | None:
     with contextlib.suppress(OSError):
-        return file.read_part(entry)
+        return read_result(entry)
     return None

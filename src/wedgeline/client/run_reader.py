@@ -284,9 +284,7 @@ class RunReader:
             if omitted_frames:
                 table = pack_rows(row for row in unpack_rows(page.table) if row[0] not in omitted_frames)
                 page = msgspec.structs.replace(page, table=table)
-            frames = iter_table_frames(
-                self._records, self.info, page, BULK_READ_PRIORITY, timeout, check_missing, registry=self.registry
-            )
+            frames = iter_table_frames(self._records, self.info, page, BULK_READ_PRIORITY, timeout, check_missing)
             try:
                 with contextlib.suppress(_OutdatedTableError), report_losses(self.registry, self.info.run_id):
                     for frame in frames:

@@ -4,7 +4,6 @@ A *record file* holds frames, results, an attachment or a manifest, and is writt
 from the record files, and is replaced freely. docs/archive.md lists both kinds.
 """
 
-import contextlib
 import os
 import re
 from dataclasses import dataclass
@@ -13,19 +12,31 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.errors import PreconditionError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.protocol.control import RunInfo
 
 DATA_DIRECTORY_NAME = "data"
 WEDGE_SUFFIX = ".h5"
 BATCH_SUFFIX = ".batch"
 MANIFEST_SUFFIX = ".json"
 MARKER_NAME = ".wedgeline-archive"
+NAMES_DIRECTORY_NAME = ".wedgeline-names"
 MAX_MARKER_LENGTH = 256
 DRAFT_SUFFIX = ".draft"
-COPY_SUFFIX = ".rewritten"
 
 
 def get_wedge_file_name(run_name: str, wedge_index: int) -> str:
     return f"{run_name}_data_{wedge_index:06d}.h5"
+
+
+def get_export_file_names(run: RunInfo, is_in_archive: bool) -> tuple[str, int]:
+    """Return the name and the wedge size of the wedge files in an export of `run`.
+
+    The results of every run over a set of images name the wedge files of the original run.
+    """
+    if is_in_archive or START_ATTACHMENT in run.attachments:
+        return run.file_run_name, run.file_wedge_size
+    return run.name, run.wedge_size
 
 
 def get_draft_path(wedge_path: Path, token: int | None = None) -> Path:
@@ -33,21 +44,13 @@ def get_draft_path(wedge_path: Path, token: int | None = None) -> Path:
     return wedge_path.with_name(f"{wedge_path.name}{'' if token is None else f'.{token}'}{DRAFT_SUFFIX}")
 
 
-def get_copy_directory(wedge_path: Path) -> Path:
-    """Each version of a copy has its own name there, so a backup of the run's directory overwrites no newer one."""
-    return wedge_path.with_name(f"{wedge_path.name}.copies")
-
-
-def list_copy_paths(wedge_path: Path) -> list[Path]:
-    """Return the copies that an archiver has made of `wedge_path`. Version 0.3.2 wrote one beside it."""
-    paths = [wedge_path.with_name(f"{wedge_path.name}{COPY_SUFFIX}")]
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-        paths += sorted(path for path in get_copy_directory(wedge_path).iterdir() if path.suffix == COPY_SUFFIX)
-    return list(filter(os.path.exists, paths))
-
-
 def get_results_file_name(run_name: str) -> str:
     return f"{run_name}_results.bin"
+
+
+def list_batch_paths(results_path: Path) -> list[Path]:
+    """Return the batches from which the joined results `RUN_results.bin` are derived."""
+    return _list_files(results_path.with_suffix(""), BATCH_SUFFIX)
 
 
 def read_marker(archive_directory: Path) -> str:
@@ -104,10 +107,6 @@ class ExportLayout:
         return self.path / f"{self.run_name}_attachments"
 
     @property
-    def earlier_frames_path(self) -> Path:
-        return self.path / f"{self.run_name}_earlier.json"
-
-    @property
     def results_path(self) -> Path:
         return self.path / get_results_file_name(self.run_name)
 
@@ -141,7 +140,7 @@ class ExportLayout:
         return _list_files(self.manifest_directory, MANIFEST_SUFFIX)
 
     def list_batch_paths(self) -> list[Path]:
-        return _list_files(self.batch_directory, BATCH_SUFFIX)
+        return list_batch_paths(self.results_path)
 
     def list_wedge_indexes(self) -> list[int]:
         """Return the wedges that have a primary path or a data directory."""

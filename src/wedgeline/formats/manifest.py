@@ -38,8 +38,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     excluded_frames: list[Gap] = []
     discarded_frames: list[tuple[int, int]] = []
     accepted_wedges: list[tuple[int, int]] = []  # The wedges that are known to have an accepted result.
+    earlier_wedges: list[tuple[int, int]] = []  # Those whose result was released into an earlier archive.
 
     def describes_run(self, descriptor: RunDescriptor) -> bool:
+        """A directory from before 0.3.0 names no registry, so the creation time identifies its run."""
+        if not (self.descriptor.registry_id and descriptor.registry_id):
+            return self.descriptor.creation_time == descriptor.creation_time
         return (self.descriptor.registry_id, self.descriptor.run_id) == (descriptor.registry_id, descriptor.run_id)
 
 

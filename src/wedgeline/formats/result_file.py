@@ -1,6 +1,5 @@
 """The results of a run as one file, and the index that separates and identifies them."""
 
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -41,9 +40,8 @@ class ResultIndex(msgspec.Struct, kw_only=True):
     is_finished: bool = False
     wedge_count: int = 0
     missing_wedges: list[tuple[int, int]] = []  # Without an accepted result.
-    lost_wedges: list[
-        tuple[int, int]
-    ] = []  # With an accepted result that is on no reachable receiver, nor in the file.
+    lost_wedges: list[tuple[int, int]] = []  # Their accepted result is on no reachable receiver, nor in the file.
+    earlier_wedges: list[tuple[int, int]] = []  # In the archive: their results stay in an earlier archive.
     gaps: list[Gap] = []
     excluded_frames: list[Gap] = []  # No result covers them.
     size: int = 0
@@ -69,9 +67,9 @@ def get_backup_path(path: Path) -> Path:
     return path.with_name(f".{path.name}.backup")
 
 
-def read_index(path: Path, index_path: Path | None = None) -> ResultIndex | None:
+def read_index(path: Path) -> ResultIndex | None:
     """Return the index of the result file `path`, or None if either file is absent or the index is invalid."""
-    index_path = index_path or get_index_path(path)
+    index_path = get_index_path(path)
     if not (path.is_file() and index_path.is_file()):
         return None
     try:
@@ -86,12 +84,10 @@ class ResultFile:
     Nor does a file of another `group`, so the export of one group never counts as a copy of a result.
     """
 
-    def __init__(
-        self, path: Path, creation_time: float, group: str | None = None, index_path: Path | None = None
-    ) -> None:
-        self.path = path if index_path or get_index_path(path).exists() else get_backup_path(path)
-        self._index_path = index_path or get_index_path(self.path)
-        self.index = index = read_index(self.path, self._index_path)
+    def __init__(self, path: Path, creation_time: float, group: str | None = None) -> None:
+        self.path = path if get_index_path(path).exists() else get_backup_path(path)
+        self._index_path = get_index_path(self.path)
+        self.index = index = read_index(self.path)
         parts = index.results if index and index.creation_time in (None, creation_time) and index.group == group else []
         self._parts = {(part.wedge_index, part.token): part for part in parts}
         self.wedge_indexes = BitMap(part.wedge_index for part in parts)
@@ -112,13 +108,6 @@ class ResultFile:
         if self.index.format == "raw" and self.index.group is None:
             return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
         return data if format_checksum(data) == part.checksum else None
-
-    def iter_parts(self, wedge_indexes: BitMap) -> Iterator[tuple[ExportedResult, bytes]]:
-        """Yield the parts of `wedge_indexes` that match the checksums of the index, in wedge order."""
-        for _, part in sorted(self._parts.items()):
-            data = self._read_bytes(part) if part.wedge_index in wedge_indexes else None
-            if data is not None and format_checksum(data) == part.checksum:
-                yield part, data
 
     def _read_bytes(self, part: ExportedResult) -> bytes | None:
         if not 0 <= part.offset <= part.offset + part.size <= self.path.stat().st_size:

@@ -9,9 +9,8 @@ from wedgeline.protocol.status import Finding, Health, RunStatus
 def check_archived_objects(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.lacks_archived_objects:
         detail = (
-            "the archive has lost the only copy of results, attachments or the metadata of discarded frames; restore "
-            f"{run.name}_results.bin with its index, {run.name}_attachments and the wedge files, which an archiver "
-            "then verifies"
+            "the archive has lost the only copy of results, attachments or the metadata of discarded frames; copy a "
+            "backup of the run's directory over it, which an archiver then verifies"
         )
         yield Finding(Health.CRITICAL, "Archive file lost", detail)
     if run.unreadable_directory:

@@ -336,11 +336,11 @@ class OpenExport(Message, frozen=True):
     run_id: Identifier
     directory: HostPath
     partition: Partition | None = None
+    is_in_archive: bool = False  # The directory is beside an archive's marker.
 
 
 class ExportOpened(Message, frozen=True):
     directory_id: int
-    data_name: str  # The run after which the wedge files are named.
 
 
 class ReportFiles(Message, frozen=True):
@@ -463,6 +463,7 @@ class ExportSettings(Message, frozen=True):
     follows: bool
     allows_incomplete: bool  # Wedges with gaps are due too.
     is_final: bool = False  # Only the run job is due.
+    is_in_archive: bool = False  # The directory is beside an archive's marker.
 
 
 class ForgetArchive(Message, frozen=True):
@@ -483,14 +484,6 @@ class ExportEnded(Message, frozen=True):
     pass
 
 
-class FileHistory(msgspec.Struct, frozen=True):
-    """What one wedge file of an archive directory has ever held, as roaring bitmaps."""
-
-    frames: bytes = EMPTY_BITMAP
-    stub_frames: bytes = EMPTY_BITMAP
-    has_recorded_loss: bool = False  # One of `frames` was once found to be absent.
-
-
 class WedgeJob(Message, frozen=True):
     """Add to the wedge's file in the directory of the first run, verify it, and link it into those of the others."""
 
@@ -502,16 +495,18 @@ class WedgeJob(Message, frozen=True):
     frames: bytes  # Roaring bitmap.
     non_hits: bytes  # Roaring bitmap of the frames of which the file needs only the metadata.
     sources: list[FrameLocation]  # Directories of the archive from which an absent file can be linked.
-    histories: dict[int, FileHistory] = {}  # By run id. Empty for an export.
+    linked_frames: bytes = EMPTY_BITMAP  # Not empty if the wedge's primary path may ever have been a link file.
 
 
 class RunJob(Message, frozen=True):
-    """Link absent wedge files. Verify the master and results files, and write them unless they have `generation`."""
+    """Link absent wedge files, add results, write a manifest unless one has `generation`, and derive the rest."""
 
     token: int
     run_id: int
     generation: int
     sources: list[FrameLocation]
+    linked_frames: bytes = EMPTY_BITMAP  # A frame of each wedge whose primary path may ever have been a link file.
+    earlier_objects: list[RecordSet] = []  # The results and attachments that were released into other archives.
 
 
 class RenewArchiveJob(Message, frozen=True):
@@ -519,6 +514,7 @@ class RenewArchiveJob(Message, frozen=True):
 
     token: Identifier
     replaces_file: bool = False  # The job is about to replace a file. Those of a run job are outdated until its commit.
+    linked_frames: bytes = EMPTY_BITMAP  # A frame of each wedge whose primary path is about to become a link file.
 
 
 class FailArchiveJob(Message, frozen=True):
@@ -531,15 +527,13 @@ class CommitArchiveJob(Message, frozen=True):
 
     token: Identifier
     marker_id: Text  # As read after the job. Empty for an export.
-    directory_names: dict[int, DirectoryName]  # In the archive, by run id.
+    directory_names: dict[int, DirectoryName]  # In the archive, by run id. A wedge job omits a further run that failed.
     frames: bytes = EMPTY_BITMAP
     stub_frames: bytes = EMPTY_BITMAP  # The files have only their metadata.
-    unsaved_table: bytes = b""  # The rows of those frames of a wedge job that the registry did not have.
     objects: list[RecordSet] = []  # The results and attachments that were read back from disk during this lease.
     is_complete: bool = True  # False if lost records were skipped.
     has_written_wedge: bool = False
-    outdated_frames: bytes = EMPTY_BITMAP  # Those of a run job whose files are readable, but need a wedge job.
-    corrupt_frames: bytes = EMPTY_BITMAP  # Listed in a wedge file, but unverified, or masked by the master file.
+    corrupt_frames: bytes = EMPTY_BITMAP  # Of a run job: listed in a wedge file, but masked by the master file.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):

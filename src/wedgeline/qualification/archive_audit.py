@@ -25,7 +25,7 @@ def _read_archived_frames(context: Context, run: Run, wedge_indexes: Iterable[in
     from wedgeline.formats.wedge_file import iter_intact_frames  # Importing h5py would slow the start of each client.
 
     layout = ExportLayout(context.archive_directory / run.name, run.name)
-    paths = map(layout.get_wedge_path, wedge_indexes)
+    paths = map(layout.get_wedge_path, wedge_indexes)  # Like a user, it follows link files.
     return history.digest_frames(frame for path in paths if path.exists() for frame in iter_intact_frames(path))
 
 

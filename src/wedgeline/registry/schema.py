@@ -221,6 +221,7 @@ class DirectoryRecord(Record):
     version: FileVersion | None = None
     lacks_objects: bool = False  # A read has not found a released result or attachment.
     is_unreadable: bool = False  # The scrub of an earlier archive cannot tell its loss from a missing mount.
+    earlier_objects: list[RecordSet] = []  # The results and attachments that were released into other archives.
 
     def has_names_of(self, run: RunInfo) -> bool:
         return (self.data_name, self.wedge_size) == (run.file_run_name, run.file_wedge_size)

@@ -46,8 +46,13 @@ class Staging:
         sync_directory(path.parent)
 
     def link_file(self, source: Path, path: Path) -> None:
-        """Replace `path` with a hard link to the synced file `source`."""
-        os.link(source, self.get_temporary_path(path))
+        """Replace `path` with a hard link to the synced file `source`. BeeGFS links only within one directory."""
+        link_path = source.with_name(f".{source.name}.{self.directory.name}")
+        os.link(source, link_path)
+        try:
+            link_path.rename(self.get_temporary_path(path))
+        finally:
+            link_path.unlink(missing_ok=True)
         self.publish_file(path)
 
     def remove_file(self, path: Path) -> None:

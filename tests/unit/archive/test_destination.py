@@ -1,10 +1,12 @@
 """What the mount tables show about the file system of the archive."""
 
+import errno
+import os
 from types import SimpleNamespace
 
 import pytest
 
-from wedgeline.archive.destination import Destination, open_archive
+from wedgeline.archive.destination import Destination, check_file_system, open_archive
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
@@ -46,3 +48,20 @@ def test_host_that_lacks_the_mount_of_the_marker_is_no_conflict(mount_point):
     assert destination.find_marker_conflict() == ""
     mounts.MOUNTS_PATH.write_text((mount_point.parent / "fstab").read_text())
     assert f"lacks the file {MARKER_NAME}" in destination.find_marker_conflict()
+
+
+@pytest.mark.parametrize("has_local_links", [False, True])
+def test_start_tests_the_hard_links_of_the_file_system(tmp_path, monkeypatch, caplog, has_local_links):
+    def create_link(source, target, create_real_link=os.link):
+        if not has_local_links or source.parent != target.parent:
+            raise PermissionError(errno.EPERM, os.strerror(errno.EPERM))
+        create_real_link(source, target)
+
+    monkeypatch.setattr(os, "link", create_link)
+    if has_local_links:
+        check_file_system(tmp_path)
+        assert "no hard links between directories" in caplog.text
+    else:
+        with pytest.raises(StorageError, match="has no hard links"):
+            check_file_system(tmp_path)
+    assert list(tmp_path.iterdir()) == []

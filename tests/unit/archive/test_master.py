@@ -8,15 +8,19 @@ import os
 import resource
 import subprocess
 import sys
-from types import SimpleNamespace
 
 import cbor2
 import h5py
+import msgspec
 import numpy as np
 import pytest
+from pyroaring import BitMap
 
-from wedgeline.archive.directory import ExportDirectory
-from wedgeline.archive.master import MasterWriter
+from tests.support.run_directories import create_descriptor
+from wedgeline.archive.master_writer import MasterWriter
+from wedgeline.archive.wedge_union import WedgeSummary
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.stream_v2 import parse_start
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
@@ -58,28 +62,23 @@ def read_values(request):
 
 def write_export(path, wedge_indexes, dtype="uint16", start_fields=None, user_data=None, warnings=None):
     """Every pixel of frame `n` is `n`. `user_data` is by frame number. `warnings` gets those of the master file."""
-    directory, series = ExportDirectory(path, "run"), SyntheticSeries(1, SHAPE, channels=("one", "two"))
+    directory, series = ExportLayout(path, "run"), SyntheticSeries(1, SHAPE, channels=("one", "two"))
     start = None if start_fields is None else parse_start(series.encode_start(**start_fields))
+    summaries = {}
     for wedge_index in wedge_indexes:
         numbers, frames = range(wedge_index * WEDGE_SIZE, (wedge_index + 1) * WEDGE_SIZE), []
         for number in numbers:
             data = dict.fromkeys(series.channels, encode_array(np.full(SHAPE, number, dtype), None))
             frames.append((number, series.encode_image(number, data=data, user_data=(user_data or {}).get(number))))
-        write_wedge_file(directory.get_wedge_path(wedge_index), "run", numbers, frames, start)
-    status = SimpleNamespace(
-        name="run",
-        creation_time=86400.0,
-        wedge_size=WEDGE_SIZE,
+        wedge_contents = write_wedge_file(path := directory.get_wedge_path(wedge_index), "run", numbers, frames, start)
+        summaries[wedge_index] = WedgeSummary.create(path, (0, 0, 0), wedge_contents)
+    manifest = Manifest(
+        descriptor=msgspec.structs.replace(create_descriptor(), creation_time=86400.0, wedge_size=WEDGE_SIZE),
+        data_name="run",
         frame_count=(max(wedge_indexes) + 1) * WEDGE_SIZE,
-        expected_frame_count=None,
         is_finished=True,
-        finish_reason=None,
-        is_frame_count_uncertain=False,
-        gaps=[],
-        lost_frames=[],
-        excluded_frames=[],
     )
-    contents = MasterWriter(directory, start).write_master(status)
+    contents = MasterWriter(directory, start, manifest, summaries, BitMap()).write_master()
     if warnings is not None:
         warnings += contents.warnings
     return directory
@@ -131,7 +130,7 @@ def test_fill_value_of_an_intermediate_dataset_is_unreadable(tmp_path, monkeypat
 def test_renamed_master_file_still_gives_right_pixels_or_an_error(tmp_path, read_values):
     directory = write_export(tmp_path, range(2))
     directory.get_wedge_path(1).unlink()
-    renamed_directory = ExportDirectory(tmp_path, "renamed")
+    renamed_directory = ExportLayout(tmp_path, "renamed")
     directory.master_path.rename(renamed_directory.master_path)
     assert read_values(renamed_directory, [(0, 2), (2, 3)]) == [[0, 1], None]
 
@@ -231,11 +230,3 @@ def test_image_metadata_becomes_datasets_indexed_by_frame_number(tmp_path):
         assert metadata["motor.x%2Fy"][0] == 0.5
     with h5py.File(directory.get_wedge_path(2)) as file:
         assert file["/entry/metadata/pulse_id"][()].tolist() == [0, 2**40 + 5]
-
-
-@pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, reason="HDF5 keeps each source file of a virtual dataset open until that is closed")
-def test_one_open_dataset_reads_more_wedge_files_than_descriptors(tmp_path, read_values):
-    directory, frame_count = write_export(tmp_path, range(2 * DESCRIPTOR_LIMIT)), 2 * DESCRIPTOR_LIMIT * WEDGE_SIZE
-    selections = [(number, number + 1) for number in range(frame_count)]
-    assert read_values(directory, selections) == [[number] for number in range(frame_count)]

@@ -19,6 +19,7 @@ from tests.support.run_directories import (
 )
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory
 from wedgeline.errors import PreconditionError, StorageError
+from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_file import read_index
 from wedgeline.formats.wedge_file import iter_intact_frames
@@ -153,6 +154,13 @@ def test_directory_of_another_run_is_never_written_to(directory, tmp_path):
     with pytest.raises(PreconditionError, match="not an export of this run"):
         RunDirectory(directory.path, descriptor).claim()
     assert choose_run_directory(tmp_path, descriptor).path.name == "run@7-86407"
+    assert choose_run_directory(tmp_path, directory.descriptor).path == directory.path
+
+
+def test_name_of_a_removed_directory_stays_with_its_run(tmp_path):
+    (tmp_path / MARKER_NAME).write_text("marker")
+    shutil.rmtree((directory := create_directory(tmp_path / "run")).path)
+    assert choose_run_directory(tmp_path, create_descriptor(run_id=7)).path.name == "run@7-86407"
     assert choose_run_directory(tmp_path, directory.descriptor).path == directory.path
 
 

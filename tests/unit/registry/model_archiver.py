@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from wedgeline.protocol import control
-from wedgeline.protocol.records import decode_bitmap, pack_rows, unpack_rows
+from wedgeline.protocol.records import decode_bitmap, unpack_rows
 
 
 @dataclass
@@ -70,8 +70,7 @@ class ModelArchiver:
             rows.pop(number, None)
         rows |= {number: saved_rows[number] for number in BitMap(frames) - absent_frames}
         stub_rows |= {number: saved_rows[number] for number in decode_bitmap(job.non_hits) - absent_frames}
-        unsaved_rows = [row for number, row in (stub_rows | rows).items() if number in numbers - BitMap(saved_rows)]
-        return {"unsaved_table": pack_rows(unsaved_rows), "is_complete": BitMap(frames) <= BitMap(rows)}
+        return {"is_complete": BitMap(frames) <= BitMap(rows)}
 
     def commit_job(self, job, frames=None, **fields):
         self.client.wait_for_reply(self.write_files(job, frames, **fields))

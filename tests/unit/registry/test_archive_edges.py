@@ -31,7 +31,7 @@ def test_archiver_that_was_paused_during_a_move_to_a_copy_gets_no_job(harness, a
     )
 
 
-def test_nothing_is_released_into_the_successor_of_a_lost_wedge_file(harness, admin):
+def test_lost_wedge_file_blocks_no_release_of_its_wedge(harness, admin):
     run = admin.create_run(processor=None)
     admin.save_frames(run, range(5))
     files = release_frames(harness).files
@@ -39,8 +39,8 @@ def test_nothing_is_released_into_the_successor_of_a_lost_wedge_file(harness, ad
     report_files(admin, run, absent_frames=range(5))
     admin.save_frames(run, range(5, 10))
     release_frames(harness)
-    assert list_held_frames(harness) == list(range(5, 10))
-    files.rows[run.frame_set_id] = lost_rows
+    assert list_held_frames(harness) == []
+    files.rows[run.frame_set_id] |= lost_rows
     report_files(admin, run, frames=range(5))
     complete_all_jobs(harness, release_frames(harness))
     assert sorted(files.rows[run.frame_set_id]) == list(range(10))

@@ -268,22 +268,6 @@ def test_failing_run_jobs_leave_the_slot_to_new_wedges(harness, admin):
     assert admin.get_status(run).is_archived and failing_ids <= archiver.files.masters.keys()
 
 
-def test_run_is_not_archived_until_a_run_job_finds_no_outdated_file(harness, admin):
-    run, archiver = create_finished_run(admin), ModelArchiver(harness)
-    run_job_count = 0
-    for _ in range(40):
-        if isinstance(job := archiver.claim_job(), control.RunJob):
-            archiver.commit_job(job, outdated_frames=BitMap([0]).serialize())
-            run_job_count += 1
-        elif job:
-            archiver.commit_job(job)
-        assert not admin.get_status(run).is_archived
-    assert 1 < run_job_count < 10  # The repeats have a backoff.
-    harness.advance_time(MAX_BACKOFF)
-    complete_all_jobs(harness, archiver)
-    assert admin.get_status(run).is_archived
-
-
 @pytest.mark.parametrize("is_job_needed", [True, False])
 def test_job_that_loses_each_lease_is_a_stall_although_others_commit(harness, admin, is_job_needed):
     run, idle_archiver = create_finished_run(admin, frame_count=0), ModelArchiver(harness)

@@ -86,7 +86,8 @@ def test_reprocessed_run_replaces_a_lost_result(harness, admin, run):
     assert (admin.get_status(successor).is_complete, admin.get_status(run).is_complete) == (True, False)
 
 
-@pytest.mark.xfail(strict=True, reason="a second computation could differ from the result that readers have seen")
-def test_wedge_of_a_lost_result_is_granted_without_an_operator(harness, admin, run):
+def test_wedge_of_a_lost_result_is_not_granted_again(harness, admin, run):
+    """A second computation could differ from the result that readers have seen."""
     lose_result(harness, admin, run)
-    assert isinstance(admin.claim_wedge(wait_seconds=30), control.Grant)
+    assert not isinstance(admin.claim_wedge(wait_seconds=30), control.Grant)
+    assert not admin.get_status(run).is_complete

@@ -18,19 +18,18 @@ def create_run_with_a_gap(admin):
     return run
 
 
-def test_nothing_is_released_into_a_file_that_lacks_released_stubs(harness, admin):
+def test_lost_stubs_block_no_release_of_new_frames(harness, admin):
     run = create_run_with_a_gap(admin)
     archiver = release_frames(harness, keeps_only_hits=True)
     assert list_held_frames(harness) == []
     stub_rows = archiver.files.stub_rows[run.frame_set_id]
-    lost_rows = {number: stub_rows.pop(number) for number in range(10, 15)}
+    for number in range(10, 15):
+        del stub_rows[number]
     admin.save_frames(run, range(15, 20))
-    for expected_frames in (list(range(15, 20)), []):
-        for _ in range(3):
-            harness.advance_time(10)
-            release_frames(harness, keeps_only_hits=True)
-        assert list_held_frames(harness) == expected_frames
-        stub_rows |= lost_rows
+    for _ in range(3):
+        harness.advance_time(10)
+        release_frames(harness, keeps_only_hits=True)
+    assert list_held_frames(harness) == []
 
 
 def test_released_frames_are_lost_with_the_replacement_of_a_moved_archive(harness, admin):
@@ -42,13 +41,9 @@ def test_released_frames_are_lost_with_the_replacement_of_a_moved_archive(harnes
     assert admin.get_status(run).lost_frame_count == 20
 
 
-@pytest.mark.parametrize(
-    ("repeat_count", "is_replaced", "is_released"),
-    [(1, False, True), (2, False, False), (1, True, True), (2, True, True)],
-)
-def test_lost_stubs_block_only_releases_that_a_returned_file_would_erase(
-    harness, admin, repeat_count, is_replaced, is_released
-):
+@pytest.mark.parametrize("repeat_count", [1, 2])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_lost_stubs_block_no_release_of_repeats(harness, admin, repeat_count, is_replaced):
     run = admin.create_run()
     admin.save_frames(run, range(10))
     admin.finish_run(run)
@@ -59,8 +54,8 @@ def test_lost_stubs_block_only_releases_that_a_returned_file_would_erase(
     archiver.client.disconnect()
     if is_replaced:
         admin.call(control.ForgetArchive(control.HostPath("host", b"/archive")))
-    admin.save_frames(run, numbers := [1, 2][:repeat_count])  # The lost hit, and a discarded frame.
+    admin.save_frames(run, [1, 2][:repeat_count])  # The lost hit, and a discarded frame.
     for _ in range(3):
         harness.advance_time(10)
         release_frames(harness, keeps_only_hits=True, files=files)
-    assert list_held_frames(harness) == ([] if is_released else numbers)
+    assert list_held_frames(harness) == []

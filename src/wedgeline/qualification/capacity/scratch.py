@@ -16,10 +16,11 @@ from pathlib import Path
 from typing import Any
 
 from wedgeline.archive.destination import DESCRIPTION_PATTERN
-from wedgeline.archive.directory import read_description
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import PreconditionError, StorageError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.manifest import read_manifest
 from wedgeline.protocol.control import RunInfo
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, ReceiverHealth
@@ -71,12 +72,11 @@ class ScratchRuns:
         """Delete what a killed command has left, which includes the directory of a run that it had deleted."""
         run_names = {run.name for run in self._client.list_runs()}
         for path in self.archive_directory.glob(RUN_PREFIX + DESCRIPTION_PATTERN) if self.archive_directory else ():
-            description = read_description(path)
+            manifest = read_manifest(ExportLayout(path.parent, path.name.removesuffix("_run.json")))
             if (
-                description
-                and description.info
-                and _is_trial(description.info, description.metadata)
-                and description.registry_id == self._client.registry.registry_id
+                manifest
+                and _is_trial(manifest.descriptor.to_run_info(), manifest.descriptor.metadata)
+                and manifest.descriptor.registry_id == self._client.registry.registry_id
                 and path.parent.name not in run_names
             ):
                 self._names.add(path.parent.name)

@@ -12,13 +12,13 @@ from collections import deque
 from typing import NamedTuple
 
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.export_layout import get_export_file_names
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.records import RecordSet, decode_bitmap
+from wedgeline.protocol.records import RecordSet, Series, decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.model.copies import NO_FRAMES, FrameCopies
 from wedgeline.registry.model.run import Run
@@ -85,17 +85,37 @@ class Destinations:
                 if other.run_id == run.run_id:  # Format 2 gave its wedge files other names. The master file is shared.
                     self._save_record(replace(other, version=None))
             directory = self._create_directory(run, info.archive_name, info.file_run_name, info.file_wedge_size)
+            directory.earlier_objects = self.list_earlier_objects(run, archive_id)
         if directory.name != name:
             directory = replace(directory, archive_id=archive_id, name=name, version=None)
             self._save_record(directory)
         return directory
 
+    def list_earlier_objects(self, run: Run, archive_id: int) -> list[RecordSet]:
+        """Return the results and attachments of `run` that were released into other archives than `archive_id`."""
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        if not any(other.run_id == run.run_id for other in copies.list_other_directories(archive_id)):
+            return []
+        if directory := copies.find_directory(run.info, archive_id):
+            return directory.earlier_objects
+        return [RecordSet.create(*item) for item in self._state.locations.get_released_objects(run.run_id).items()]
+
+    def record_earlier_objects(self, run: Run, archive_id: int, objects: dict[Series, BitMap]) -> None:
+        """Tell the run's directories in other archives that `objects` were released into `archive_id`."""
+        for other in self._state.copies.get_frame_copies(run.info.frame_set_id).list_other_directories(archive_id):
+            if other.run_id == run.run_id and any(objects.values()):
+                earlier = {records.series: records.decode_numbers() for records in other.earlier_objects}
+                for series, numbers in objects.items():
+                    bitmaps.add_numbers(earlier, series, numbers)
+                other.earlier_objects = [RecordSet.create(*item) for item in earlier.items()]
+                self._state.batches.put_record(other)
+
     # Exports
 
-    def open_export(self, run: Run, path: control.HostPath) -> schema.DirectoryRecord:
+    def open_export(self, run: Run, path: control.HostPath, is_in_archive: bool) -> schema.DirectoryRecord:
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
         exports = [record for record in copies.directories.values() if record.archive_id is None]
-        data_name, wedge_size = self._choose_wedge_files(run)
+        data_name, wedge_size = get_export_file_names(run.info, is_in_archive)
         for record in exports:
             is_same_export = (record.run_id, record.data_name) == (run.run_id, data_name)
             if is_same_export and record.export_path and record.export_path.path == path.path:
@@ -107,19 +127,13 @@ class Destinations:
         self._save_record(directory)
         return directory
 
-    def _choose_wedge_files(self, run: Run) -> tuple[str, int]:
-        """Results name the wedge files of the original run, so its successors export those once it is deleted."""
-        has_original = any(other.info.original_run is None for other in self._state.list_runs(run.frame_set))
-        if has_original or START_ATTACHMENT not in run.info.attachments:
-            return run.info.name, run.info.wedge_size
-        return run.info.file_run_name, run.info.file_wedge_size
-
     def _forget_directory(self, copies: FrameCopies, record: schema.DirectoryRecord) -> None:
         batches = self._state.batches
         del copies.directories[record.directory_id]
-        copies.stored_bitmaps.pop(record.directory_id, None)
         batches.delete_key(record.key)
-        batches.delete_prefix(schema.BitmapBlockRecord.format_key(record.frame_set_id, record.directory_id))
+        for bitmap_id in (record.directory_id, copies.get_links(record).bitmap_id):
+            copies.stored_bitmaps.pop(bitmap_id, None)
+            batches.delete_prefix(schema.BitmapBlockRecord.format_key(record.frame_set_id, bitmap_id))
         batches.end_group()
 
     def record_result_export(self, _: PendingCall, request: control.RecordResultExport) -> control.Reply:
@@ -148,9 +162,6 @@ class Destinations:
         """A frame in both `frames` and `absent_frames` is present."""
         state, frame_set = self._state, self._state.frame_sets[directory.frame_set_id]
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
-        if directory.archive_id:  # First, so that the stored state always shows what the directory has held.
-            removed_frames = copies.get_frames(directory) & (absent_frames - frames)
-            copies.get_losses(directory).update_numbers(state.batches, removed_frames)
         copies.get_bitmap(directory.directory_id).update_numbers(state.batches, frames & frame_set.saved, absent_frames)
         lost_frames = ((absent_frames - frames) & copies.released.numbers) - copies.discarded.numbers
         if lost_frames and directory.archive_id:
@@ -160,10 +171,7 @@ class Destinations:
         for other in copies.list_archive_directories() if directory.export_path and frames else ():
             paths = [location.directory.path for location in copies.locate_directory(other)]
             if directory.export_path and directory.export_path.path in paths and other.data_name == directory.data_name:
-                # A frame that a lost file lacked needs an archiver's job, which alone keeps a copy of the new file.
-                losses = copies.get_losses(other).numbers
-                lost_wedges = bitmaps.find_overlapping_blocks(losses, other.wedge_size)
-                self.record_frames(other, frames - (bitmaps.expand_blocks(lost_wedges, other.wedge_size) - losses))
+                self.record_frames(other, frames)
 
     def record_object_loss(self, directory: schema.DirectoryRecord) -> None:
         """Keep every read that has already begun from clearing `lacks_objects` of the run of `directory`."""

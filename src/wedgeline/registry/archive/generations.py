@@ -52,34 +52,28 @@ def is_archived(state: State, run: Run) -> bool:
 
 
 def _has_archived_files(state: State, run: Run) -> bool:
-    """An earlier archive may be gone, so the present one must be current too, and hold all that is not released."""
+    """Without a present archive, any earlier one can have the run's current directory."""
     archive, copies = state.copies.archive, state.copies.get_frame_copies(run.info.frame_set_id)
     if copies.lacks_objects(run.run_id) or copies.find_unreadable_directory():
         return False
-    if not (run.is_drained and has_whole_directory(state, run)):
+    if not (run.is_drained and run.frame_set.is_closed):
         return False
-    if archive is None:
-        return True
-    directory = copies.find_directory(run.info, archive.archive_id)
-    held_frames = run.frame_set.saved - copies.released.numbers - copies.discarded.numbers
-    if directory is None or not directory.generation:  # No run job has converted the files of format 2.
-        return False
-    return has_current_files(state, run, directory) and held_frames <= copies.get_frames(directory)
+    directories = copies.list_archive_directories(archive.archive_id if archive else None)
+    return any(_is_whole_directory(state, run, each) for each in directories if each.run_id == run.run_id)
 
 
-def has_whole_directory(state: State, run: Run) -> bool:
-    """Whether the run is closed, and one of its archive directories is whole and current.
+def _is_whole_directory(state: State, run: Run, directory: schema.DirectoryRecord) -> bool:
+    """Whether it is current, and has every frame that was not released into another archive.
 
-    In a directory of format 2, which has no generation, a reprocessed run can have symbolic links for wedge files.
+    A directory of format 2 has no generation until a run job has seen it.
     """
     copies = state.copies.get_frame_copies(run.info.frame_set_id)
-    return run.frame_set.is_closed and any(
-        directory.run_id == run.run_id
-        and (directory.generation or run.info.original_run is None)
+    frames = run.frame_set.saved - copies.discarded.numbers - copies.find_frames_elsewhere(directory.archive_id)
+    return (
+        bool(directory.generation)
         and not copies.find_absent_stubs(directory)
-        and run.frame_set.saved - copies.discarded.numbers <= copies.get_frames(directory)
+        and frames <= copies.get_frames(directory)
         and has_current_files(state, run, directory)
-        for directory in copies.list_archive_directories()
     )
 
 

@@ -1,5 +1,6 @@
 """What each kind of job asks of a slot, and what its commit changes."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -7,13 +8,12 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.records import RecordSet, Series, decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.generations import compute_version, has_current_files, has_master_version
 from wedgeline.registry.archive.planning import JobKey, Planner
 from wedgeline.registry.model.copies import compute_bitmap_checksum
-from wedgeline.registry.model.frame_set import parse_rows, sort_unique_rows
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.retention.policy import FilePlan, Retention
 from wedgeline.registry.state import State
@@ -27,6 +27,7 @@ class Job:
     message: control.WedgeJob | control.RunJob
     start_time: float
     ends_in_release: bool = False
+    is_in_archive: bool = True  # False for an export to any other directory.
     is_last_attempt: bool = False  # Its export does not try the wedge again, whatever the file then lacks.
     plan: FilePlan | None = None  # This and the next two are for a wedge job.
     is_copy: bool = False  # Its run is not the oldest over the frames.
@@ -62,11 +63,13 @@ class Jobs:
 
     # Grants
 
-    def create_job(self, key: JobKey, ends_in_release: bool) -> Job:
+    def create_job(self, key: JobKey, ends_in_release: bool, is_in_archive: bool) -> Job:
         """May raise `PartMissError`."""
         token = self._state.allocate_id()
         run = self._state.runs[key.run_id]
-        job = Job(key, control.RunJob(token, key.run_id, token, []), self._state.clock.service, ends_in_release)
+        job = Job(
+            key, control.RunJob(token, key.run_id, token, []), self._state.clock.service, ends_in_release, is_in_archive
+        )
         if key.wedge_index is None:
             job.message = self._plan_run_job(job, run)
         else:
@@ -96,7 +99,10 @@ class Jobs:
             job.plan = self._retention.plan_file(frame_set, numbers)
             job.has_new_frames = bool(job.plan.frames - copies.find_archived_frames(self._archive.archive_id))
             runs = self._planner.list_sharing_runs(run)
-            frames = job.plan.frames | ((numbers & copies.released.numbers) - copies.discarded.numbers)
+            released_frames = (numbers & copies.released.numbers) - copies.find_frames_elsewhere(
+                self._archive.archive_id
+            )
+            frames = job.plan.frames | (released_frames - copies.discarded.numbers)
         return control.WedgeJob(
             job.message.token,
             [run.run_id for run in runs],
@@ -106,35 +112,28 @@ class Jobs:
             bitmaps.serialize_bitmap(frames),
             bitmaps.serialize_bitmap(job.plan.non_hits | ((numbers & copies.discarded.numbers) - frames)),
             self._list_sources(run, job.key),
-            {} if job.key.export_id else {each.run_id: self._get_file_history(each, numbers) for each in runs},
+            bitmaps.serialize_bitmap(numbers & self._find_linked_frames(job, run)),
         )
 
-    def _get_file_history(self, run: Run, numbers: BitMap) -> control.FileHistory:
+    def _find_linked_frames(self, job: Job, run: Run) -> BitMap:
+        """The exports of several runs can share a directory, and the wedge files in it."""
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
-        # The file that another run has lost, even a deleted one, can be put into this run's directory.
-        lost_frames = bitmaps.compute_union(
-            numbers & copies.get_losses(each).numbers
-            for each in copies.list_archive_directories(self._archive.archive_id)
-            if each.has_names_of(run.info)
+        if job.is_in_archive:
+            return copies.get_links(None).numbers
+        export = self.get_export(run, job.key.export_id)
+        return bitmaps.compute_union(
+            copies.get_links(each).numbers
+            for each in copies.directories.values()
+            if each.export_path and export.export_path and each.export_path.path == export.export_path.path
+            if each.data_name == export.data_name
         )
-        # So can a file of an archive that had the same path, whose file system was replaced, if its frames were
-        # released. A repeat moves a frame from `released` to `protected`.
-        for each in copies.list_archive_directories():
-            archive = self._state.copies.archives[each.archive_id or 0]
-            if archive.is_forgotten and each.has_names_of(run.info) and any(map(archive.has_path, self._archive.paths)):
-                for frames in (
-                    copies.get_frames(each),
-                    copies.get_stubs(each).numbers,
-                    copies.get_losses(each).numbers,
-                ):
-                    lost_frames |= numbers & frames & (copies.released.numbers | copies.protected.numbers)
-        if (directory := copies.find_directory(run.info, self._archive.archive_id)) is None:
-            return control.FileHistory(bitmaps.serialize_bitmap(lost_frames), has_recorded_loss=bool(lost_frames))
-        return control.FileHistory(
-            bitmaps.serialize_bitmap(lost_frames | (numbers & copies.get_frames(directory))),
-            bitmaps.serialize_bitmap(numbers & copies.get_stubs(directory).numbers),
-            bool(lost_frames),
-        )
+
+    def record_links(self, job: Job, frames: BitMap) -> None:
+        """The reply waits until this is durable, and the slot publishes the link files only then."""
+        run = self._state.get_run(job.key.run_id)
+        export = None if job.is_in_archive else self.get_export(run, job.key.export_id)
+        links = self._state.copies.get_frame_copies(run.info.frame_set_id).get_links(export)
+        links.update_numbers(self._state.batches, frames & bitmaps.create_range(0, run.frame_set.extent))
 
     def _plan_run_job(self, job: Job, run: Run) -> control.RunJob:
         """The generation is the token, unless the archive's files are current and are only to be verified."""
@@ -147,7 +146,14 @@ class Jobs:
             job.recorded_stubs = copies.get_stubs(directory).numbers & copies.discarded.numbers
         job.frame_set_version = run.frame_set.version
         job.version, job.recorded_frames = compute_version(state, run, directory), copies.get_frames(directory).copy()
-        return control.RunJob(token, run.run_id, generation, self._list_sources(run, job.key))
+        return control.RunJob(
+            token,
+            run.run_id,
+            generation,
+            self._list_sources(run, job.key),
+            bitmaps.serialize_bitmap(self._find_linked_frames(job, run)),
+            [] if job.key.export_id else self._destinations.list_earlier_objects(run, self._archive.archive_id),
+        )
 
     # Commits
 
@@ -168,24 +174,19 @@ class Jobs:
         state = self._state
         run = state.get_run(job.key.run_id)
         frames, stub_frames = decode_bitmap(request.frames), decode_bitmap(request.stub_frames)
-        outdated_frames = (
-            BitMap() if job.key.export_id else decode_bitmap(request.outdated_frames) & run.frame_set.saved
-        )
         directories = self._open_directories(job, run, request.directory_names)
         if job.plan:
             is_resolved = self._commit_wedge_job(job, job.plan, run, directories, request, ends_in_release)
         else:
-            is_complete = request.is_complete and not outdated_frames
             corrupt_frames = decode_bitmap(request.corrupt_frames) & run.frame_set.saved
-            is_resolved = self._commit_run_job(
-                job, run, directories[0], frames, stub_frames, corrupt_frames, is_complete
-            )
+            self._commit_run_job(job, run, directories[0], frames, corrupt_frames, request.is_complete)
+            is_resolved = True
+            if job.key.export_id and job.is_in_archive and state.copies.archive:
+                self.invalidate_run_files(run)  # An archiver's run job then records what the export has added.
             if not job.key.export_id:
-                self._planner.add_suspects(run, outdated_frames)
-                is_resolved &= not outdated_frames
                 lost_stubs = self._retention.restore_discards(run.frame_set, job.recorded_stubs - frames - stub_frames)
-                self._planner.add_suspects(run, lost_stubs)  # Another directory or an export may have them.
-                self._record_objects(run, request, ends_in_release, bool(lost_stubs))
+                self._planner.add_suspects(run, lost_stubs)  # Another directory may have them.
+                self._record_objects(run, directories[0], request, ends_in_release, bool(lost_stubs))
         for directory in () if job.key.export_id else directories:
             copies = state.copies.get_frame_copies(directory.frame_set_id)
             copies.get_stubs(directory).update_numbers(state.batches, stub_frames & copies.discarded.numbers)
@@ -196,9 +197,9 @@ class Jobs:
         if job.key.export_id:
             return [self.get_export(run, job.key.export_id)]
         run_ids = job.message.run_ids if isinstance(job.message, control.WedgeJob) else [run.run_id]
-        if names.keys() != set(run_ids):
+        if run_ids[0] not in names or not names.keys() <= set(run_ids):
             raise InvalidRequestError(f"directory_names has the runs {list(names)!s:.200}, expected {run_ids}")
-        runs = filter(None, map(self._state.runs.get, run_ids))
+        runs = filter(None, (self._state.runs.get(run_id) for run_id in run_ids if run_id in names))
         return [self._destinations.open_directory(each, self._archive.archive_id, names[each.run_id]) for each in runs]
 
     def _commit_wedge_job(
@@ -210,30 +211,18 @@ class Jobs:
         request: control.CommitArchiveJob,
         ends_in_release: bool,
     ) -> bool:
-        frame_set, unsaved_rows = run.frame_set, sort_unique_rows(parse_rows(request.unsaved_table))
-        numbers = _select_existing_numbers(run, plan.numbers)
+        frame_set, numbers = run.frame_set, _select_existing_numbers(run, plan.numbers)
         frames, stub_frames = decode_bitmap(request.frames) & numbers, decode_bitmap(request.stub_frames) & numbers
-        # The slot could not compare these with the registry's checksums. One that was saved since may differ.
-        unchecked_frames = bitmaps.convert_to_bitmap(unsaved_rows["number"]) & frame_set.saved
-        frames, stub_frames = frames - unchecked_frames, stub_frames - unchecked_frames
         for directory in directories:
             self._destinations.record_frames(directory, frames, numbers)
         if job.key.export_id:
             if job.is_last_attempt and job.key.wedge_index is not None:
                 bitmaps.add_numbers(self._planner.ended_wedges, job.key.export_id, BitMap([job.key.wedge_index]))
             return True
-        copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         if job.is_copy:
             return not numbers.intersect(self._planner.find_absent_frames(run, self._archive))
-        # A file that lacks released stubs is replaced when the user puts the lost one back. That would erase the new
-        # frames, but not those that were sent again and had been archived whole.
-        recorded_stubs = bitmaps.compute_union(copies.get_stubs(each).numbers & numbers for each in directories)
-        lost_stubs = (recorded_stubs & copies.find_released_stubs()) - stub_frames - frames
-        new_frames = (frames | stub_frames) - copies.released.numbers - (copies.protected.numbers - recorded_stubs)
-        is_blocked = ends_in_release and bool(lost_stubs and new_frames)
-        ends_in_release &= not is_blocked
         self._retention.finish_wedge_job(frame_set, plan, frames & frame_set.saved, stub_frames, ends_in_release)
-        return not (is_blocked or self._planner.needs_repair(frame_set, self._archive, numbers))
+        return not self._planner.needs_repair(frame_set, self._archive, numbers)
 
     def _commit_run_job(
         self,
@@ -241,15 +230,13 @@ class Jobs:
         run: Run,
         directory: schema.DirectoryRecord,
         frames: BitMap,
-        stub_frames: BitMap,
         corrupt_frames: BitMap,
         is_complete: bool,
-    ) -> bool:
-        """`frames` and `stub_frames` are in the indexes of the wedge files, which a run job does not verify."""
+    ) -> None:
+        """`frames` are in the indexes of the wedge files, which a run job does not verify."""
         assert job.version is not None and isinstance(job.message, control.RunJob)
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
-        frames |= stub_frames - frame_set.saved
-        frames = frames & frame_set.saved if job.key.export_id else _select_existing_numbers(run, frames)
+        frames &= frame_set.saved
         # A file that has become a hard link since is as verified as its source.
         sources = (
             copies.directories[source.directory_id] for source in job.message.sources if source.run_id != run.run_id
@@ -267,26 +254,40 @@ class Jobs:
         # A verification that finds other frames leaves it unknown which of them the master file lists.
         directory.version = None if is_verification and not has_master_version(directory, version) else version
         directory.generation = job.message.generation
-        unrecorded_frames = frames - copies.get_frames(directory)
         self._state.batches.put_record(directory)
-        if job.key.export_id:
-            return True
-        self._planner.add_suspects(run, unrecorded_frames | corrupt_frames)
-        return not unrecorded_frames - frame_set.saved
+        if not job.key.export_id:
+            self._planner.add_suspects(run, (frames - copies.get_frames(directory)) | corrupt_frames)
 
     def _record_objects(
-        self, run: Run, request: control.CommitArchiveJob, ends_in_release: bool, lacks_stubs: bool
+        self,
+        run: Run,
+        directory: schema.DirectoryRecord,
+        request: control.CommitArchiveJob,
+        ends_in_release: bool,
+        lacks_stubs: bool,
     ) -> None:
+        """A loss in another archive is cleared only if this directory has every released object."""
+        state, archive_id = self._state, self._archive.archive_id
         if ends_in_release:
+            old = {series: each.copy() for series, each in state.locations.get_released_objects(run.run_id).items()}
             self._retention.release_objects(run, request.objects)
-        verified = {records.series: records.decode_numbers() for records in request.objects}
-        released = self._state.locations.get_released_objects(run.run_id)
-        lacks_objects = lacks_stubs or any(
-            numbers - verified.get(series, BitMap()) for series, numbers in released.items()
-        )
-        for other in self._state.copies.get_frame_copies(run.info.frame_set_id).list_archive_directories():
-            if other.run_id == run.run_id and lacks_objects:
-                self._destinations.record_object_loss(other)
-            if other.run_id == run.run_id and other.lacks_objects != lacks_objects:
+            new = _subtract_objects(state.locations.get_released_objects(run.run_id), old)
+            self._destinations.record_earlier_objects(run, archive_id, new)
+        absent = _subtract_objects(state.locations.get_released_objects(run.run_id), _decode_objects(request.objects))
+        earlier = _decode_objects(self._destinations.list_earlier_objects(run, archive_id))
+        lacks_objects = lacks_stubs or bool(_subtract_objects(absent, earlier))
+        if lacks_objects:
+            self._destinations.record_object_loss(directory)
+        for other in state.copies.get_frame_copies(run.info.frame_set_id).list_archive_directories():
+            is_decided = other is directory or (other.run_id == run.run_id and not (absent or lacks_objects))
+            if is_decided and other.lacks_objects != lacks_objects:
                 other.lacks_objects = lacks_objects
-                self._state.batches.put_record(other)
+                state.batches.put_record(other)
+
+
+def _decode_objects(objects: list[RecordSet]) -> dict[Series, BitMap]:
+    return {records.series: records.decode_numbers() for records in objects}
+
+
+def _subtract_objects(objects: Mapping[Series, BitMap], others: Mapping[Series, BitMap]) -> dict[Series, BitMap]:
+    return {series: rest for series, numbers in objects.items() if (rest := numbers - others.get(series, BitMap()))}

@@ -6,7 +6,8 @@ has one. Run jobs that have failed follow the others, and are last before the sc
 
 - A wedge waits while its worker writes a draft. So does the next wedge of each such worker. A longer backlog is
   archived at once, and workers then read it from the archive. Releases wait for neither.
-- A *repair* is a wedge that a run's directory lacks, although it is released or another directory has it.
+- A *repair* is a wedge that a run's directory lacks, although another directory of this archive has it, or
+  although it was released and no archive has it.
 - A *suspect* is a job that is due once: a file with frames that the registry has not recorded, one whose released
   frames have an unreadable repeat, or the scrub's next.
 - One scrub checks each run's other files, which also lists its wedge files. Another reads each archived wedge. Each has
@@ -24,7 +25,7 @@ from pyroaring import BitMap
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import SCRUB_PAUSE_FACTOR
 from wedgeline.registry import bitmaps, schema
-from wedgeline.registry.archive.generations import has_current_files, has_whole_directory, is_archived
+from wedgeline.registry.archive.generations import has_current_files, is_archived
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.retention.policy import Retention, WedgePlan
@@ -135,26 +136,23 @@ class Planner:
         return sorted(runs, key=lambda other: other.run_id)
 
     def find_stored_frames(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> BitMap:
-        """Return the frames that each directory of `archive` needs, because they are archived or released."""
+        """Return the frames that each directory of `archive` needs: those that it has, or has lost after a release."""
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
-        return (copies.released.numbers | copies.find_archived_frames(archive.archive_id)) - copies.discarded.numbers
+        frames = copies.released.numbers - copies.find_frames_elsewhere(archive.archive_id)
+        return (frames | copies.find_archived_frames(archive.archive_id)) - copies.discarded.numbers
 
     def find_absent_frames(self, owner: Run, archive: schema.ArchiveRecord) -> BitMap:
         """Return the frames and stubs that a directory with the wedge files of `owner` lacks.
 
-        A run that is archived in an earlier archive stays there. A first run job links files in bulk.
+        What was released into an earlier archive stays there. A first run job links files in bulk.
         """
         copies = self._state.copies.get_frame_copies(owner.info.frame_set_id)
         frames, stored_frames = BitMap(), self.find_stored_frames(owner.frame_set, archive)
         for run in self.list_sharing_runs(owner):
             directory = copies.find_directory(run.info, archive.archive_id)
-            if directory is None or not directory.generation:
-                continue
-            if not has_whole_directory(self._state, run):
+            if directory and directory.generation:
                 frames |= stored_frames - copies.get_frames(directory)
                 frames |= copies.find_absent_stubs(directory)
-            elif owner is not self.get_owner(owner.frame_set):  # No other job writes its unreleased frames.
-                frames |= stored_frames - copies.released.numbers - copies.get_frames(directory)
         return frames
 
     def needs_repair(self, frame_set: FrameSet, archive: schema.ArchiveRecord, numbers: BitMap) -> bool:

@@ -30,6 +30,7 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.errors import PreconditionError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.protocol.status import ArchiveStatus
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.archive.destinations import Destinations
@@ -149,7 +150,7 @@ class ArchiveScheduler:
 
     def open_export(self, _: PendingCall, request: control.OpenExport) -> control.Reply:
         run = self._state.get_run(request.run_id)
-        directory = self._destinations.open_export(run, request.directory)
+        directory = self._destinations.open_export(run, request.directory, request.is_in_archive)
         if request.partition:  # Its frames count as absent, and so are due, until they are verified again.
             wedges = bitmaps.select_partition(
                 bitmaps.find_overlapping_blocks(run.frame_set.saved, directory.wedge_size), request.partition
@@ -159,7 +160,7 @@ class ArchiveScheduler:
             self._failures = {
                 key: each for key, each in self._failures.items() if key.export_id != directory.directory_id
             }
-        return control.ExportOpened(directory.directory_id, directory.data_name)
+        return control.ExportOpened(directory.directory_id)
 
     # Grants
 
@@ -184,6 +185,7 @@ class ArchiveScheduler:
             )
         self._slots[call.client_id] = slot
         leased_keys, is_due = self._list_leased_keys(), False
+        is_in_archive = isinstance(settings, control.ArchiveSettings) or settings.is_in_archive
         for key in keys:
             is_due = True
             if key not in leased_keys and not (
@@ -192,7 +194,7 @@ class ArchiveScheduler:
                 if key.wedge_index is None:
                     needs_release &= self._retention.needs_object_release(self._planner.plans.values())
                 try:
-                    slot.job = self._jobs.create_job(key, needs_release)
+                    slot.job = self._jobs.create_job(key, needs_release, is_in_archive)
                 except PartMissError:
                     break  # The results of this run are packed, and are being read.
                 slot.job.is_last_attempt = not self._is_following(settings)
@@ -263,6 +265,8 @@ class ArchiveScheduler:
 
     def renew_job(self, call: PendingCall, request: control.RenewArchiveJob) -> control.Reply:
         _, job = self._renew_lease(call, request.token)
+        if linked_frames := decode_bitmap(request.linked_frames):
+            self._jobs.record_links(job, linked_frames)
         if request.replaces_file and isinstance(job.message, control.RunJob) and not job.key.export_id:
             self._jobs.invalidate_run_files(self._state.get_run(job.key.run_id))
         return control.Done()

@@ -22,8 +22,9 @@ NO_FRAMES = FrozenBitMap()
 RELEASED_BITMAP_ID = 0
 DISCARDED_BITMAP_ID = 1
 PROTECTED_BITMAP_ID = 2
+ARCHIVE_LINK_BITMAP_ID = 5  # Format 3 had other bitmaps with the ids 3 and 4.
 STUB_BITMAP_OFFSET = 1 << 62  # This and the next are added to the id of a directory.
-LOSS_BITMAP_OFFSET = 1 << 61
+LINK_BITMAP_OFFSET = 1 << 60
 
 
 def compute_bitmap_checksum(numbers: BitMap) -> int:
@@ -92,9 +93,27 @@ class FrameCopies:
         """The frames of which the directory has ever held only the metadata. Version 0.2.0 kept none."""
         return self.get_bitmap(directory.directory_id + STUB_BITMAP_OFFSET)
 
-    def get_losses(self, directory: schema.DirectoryRecord) -> StoredBitmap:
-        """The frames that an archive directory has ever lacked after their verification there."""
-        return self.get_bitmap(directory.directory_id + LOSS_BITMAP_OFFSET)
+    def get_links(self, export: schema.DirectoryRecord | None) -> StoredBitmap:
+        """A frame of each wedge whose primary path has ever been a link file, in `export` or else in any archive.
+
+        All archive directories share one bitmap, because a user can copy any of them over any other.
+        """
+        return self.get_bitmap(export.directory_id + LINK_BITMAP_OFFSET if export else ARCHIVE_LINK_BITMAP_ID)
+
+    def list_other_directories(self, archive_id: int | None) -> list[schema.DirectoryRecord]:
+        """Return the directories in other archives, except in a forgotten one whose path a later archive has taken."""
+
+        def is_replaced(archive: schema.ArchiveRecord) -> bool:
+            others = (other for other in self.archives.values() if other.archive_id > archive.archive_id)
+            return archive.is_forgotten and any(other.has_path(archive.paths[0]) for other in others)
+
+        records = (record for record in self.list_archive_directories() if record.archive_id != archive_id)
+        return [record for record in records if not is_replaced(self.archives[record.archive_id or 0])]
+
+    def find_frames_elsewhere(self, archive_id: int | None) -> BitMap:
+        """Return the released frames that only other archives hold. They stay there."""
+        frames = bitmaps.compute_union(map(self.get_frames, self.list_other_directories(archive_id)))
+        return frames and (frames & self.released.numbers) - self.find_archived_frames(archive_id)
 
     def list_archive_directories(self, archive_id: int | None = None) -> list[schema.DirectoryRecord]:
         """Return the directories in one archive, or in any."""
@@ -136,8 +155,11 @@ class FrameCopies:
         return stubs & self.discarded.numbers & self.released.numbers
 
     def find_absent_stubs(self, directory: schema.DirectoryRecord) -> BitMap:
-        """Return the released frames whose metadata has only been written to other archive directories."""
-        return self.find_released_stubs() - self.get_stubs(directory).numbers - self.get_frames(directory)
+        """Return the released frames whose metadata `directory` lacks, except those that stay in another archive."""
+        frames = self.find_released_stubs() - self.get_stubs(directory).numbers - self.get_frames(directory)
+        for other in self.list_other_directories(directory.archive_id) if frames else ():
+            frames -= self.get_stubs(other).numbers
+        return frames
 
     def find_run_stubs(self, run_id: int) -> BitMap:
         """Return the released stubs in the archive directories of one run."""

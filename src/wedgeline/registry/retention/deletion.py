@@ -101,7 +101,9 @@ class Deleter:
             return None
         return (
             f"only its archive directory holds frames {format_numbers(frames)}, which run "
-            f"{self._state.runs[other_ids[0]].info.name} needs too; `wedgeline archive` links them"
+            f"{self._state.runs[other_ids[0]].info.name} needs too; `wedgeline archive` links them. "
+            "If they are in an earlier archive, "
+            "`wedgeline export frames` of that run into its directory in the present archive copies them"
         )
 
     def _list_last_copies(self, run: Run) -> tuple[BitMap, list[str]]:

@@ -8,7 +8,6 @@ Rules:
   space. Unprocessed wedges and those with gaps go last, because their workers then need the archive.
 - A leased wedge is released only as a last resort, so that workers which hang cannot stop acquisition. An attempt
   that has yet to read it may fail, and the next one reads the archive.
-- Nothing is released into a wedge file that lacks released frames, because putting the lost one back replaces it.
 - With `--keep hits`, a wedge waits for its results before it is archived. The release of an unprocessed wedge does
   not wait, and archives it whole.
 """
@@ -21,8 +20,9 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
-from wedgeline.protocol.records import RecordSet, Series
+from wedgeline.protocol.records import ObjectPointer, RecordSet, Series
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
@@ -188,17 +188,23 @@ class Retention:
         locations = self._state.locations
         result_count = len(run.completed) - count_records(locations.get_released_objects(run.run_id))
         attachment_bytes = 0
+        releasable_pointers = self._list_releasable_attachments(run)
         for pointer in run.info.attachments.values():
             if locations.is_object_released(pointer):
                 result_count += 1
-            elif self._may_release_attachments(run):
+            elif pointer in releasable_pointers:
                 attachment_bytes += pointer.size
         return attachment_bytes + run.result_bytes * result_count // max(len(run.completed), 1)
 
-    def _may_release_attachments(self, run: Run) -> bool:
-        """Every wedge needs them, so they stay until no wedge can be processed without the archive anyway."""
+    def _list_releasable_attachments(self, run: Run) -> list[ObjectPointer]:
+        """Every wedge needs them, so they stay until no wedge can be processed without the archive anyway.
+
+        The start message stays as long as a frame does, because the wedge files of another archive would need it.
+        """
         released_frames = self._state.locations.get_released_frames(run.info.frame_set_id)
-        return run.is_drained or (run.frame_set.is_closed and not run.leased and run.frame_set.saved <= released_frames)
+        if run.frame_set.is_closed and not run.leased and run.frame_set.saved <= released_frames:
+            return list(run.info.attachments.values())
+        return [each for name, each in run.info.attachments.items() if run.is_drained and name != START_ATTACHMENT]
 
     def plan_file(self, frame_set: FrameSet, numbers: BitMap) -> FilePlan:
         """`numbers` are those of one wedge file. May raise `PartMissError`."""
@@ -267,11 +273,10 @@ class Retention:
         frame_set = run.frame_set
         if not wedge_indexes or self._guard.find_obstacle(frame_set, BitMap()):
             return
-        lost_frames = self._state.copies.get_frame_copies(frame_set.frame_set_id).find_lost_frames()
         for wedge_index in wedge_indexes:
             numbers = bitmaps.expand_blocks(BitMap([wedge_index]), run.info.file_wedge_size)
             frames = self._select_idle_frames(frame_set, numbers, grace_seconds)
-            if frames and not numbers.intersect(lost_frames) and not self._guard.find_obstacle(frame_set, numbers):
+            if frames and not self._guard.find_obstacle(frame_set, numbers):
                 yield run.run_id, wedge_index
 
     def _select_idle_frames(self, frame_set: FrameSet, numbers: BitMap, grace_seconds: float) -> BitMap:
@@ -323,7 +328,7 @@ class Retention:
         removable_frames = self._guard.select_removable_records(frame_set, plan.numbers, frames, evidence)
         copies.discarded.update_numbers(state.batches, removable_frames - verified_frames, frames | verified_frames)
         state.locations.release_unreadable_repeats(frame_set.frame_set_id, verified_frames)
-        if ends_in_release and not plan.numbers.intersect(copies.find_lost_frames()):
+        if ends_in_release:
             if not self._needs_unprocessed_wedges:
                 removable_frames -= self._select_unprocessed(frame_set, removable_frames)
             grace_seconds = LEASE_GRACE_SECONDS if self.is_lagging else math.inf
@@ -353,7 +358,7 @@ class Retention:
     def release_objects(self, run: Run, verified_objects: list[RecordSet]) -> None:
         """Release the results and attachments of `run` that were just read back from the archive."""
         locations = self._state.locations
-        attachments = index_objects(run.info.attachments.values() if self._may_release_attachments(run) else ())
+        attachments = index_objects(self._list_releasable_attachments(run))
         for records in verified_objects:
             if (series := records.series) in locations.list_series(run.run_id):
                 kept_numbers = locations.metadata.get(series, BitMap()) - attachments.get(series, BitMap())
