@@ -55,6 +55,9 @@ The new registry knows no disk, so it would take an empty mount point for a firs
 Receivers already store their list of known disks, and the new registry inherits it. If the present disks are exactly those, no
 operator is needed, which is what lets a new run start within a minute. Otherwise a placeholder stays among the known disks: new
 directories are refused, status is critical, and the receiver's drain waits, until the disks return or `accept-disks` gives them up.
+An outdated copy of a directory below its mount point, whose list names only itself, cannot be told from the current disk by a registry
+that has never seen either. So mount every disk before a reset.
+
 The member list, the archive and the ids of deleted runs served only the restore, and have left the metadata. Removing the retired names
 with them was a mistake: a retired receiver that still ran became active under the new id, and took frames although its operator was about to remove it. Each
 receiver now stores its own retirement. One that was retired as dead while it was down has not learned of that, and joins as active.
@@ -71,6 +74,13 @@ have taken its parent's run id to the new registry. The id reaches every data co
 A receiver stored the registry's position every 5 s. A registry that was rolled back by less could forget a deletion that receivers had executed,
 and show that run with unreachable frames. The position is now synced first. One directory suffices, and a full one
 takes the space from its filler file: requiring every directory would let one full disk block the deletion that frees it.
+
+## A trial under load
+
+Four receivers and two workers took 40 frames/s of 2 MB and 15,000 frames/s of 2 kB for 8 s, on a busy shared machine. Every registry node
+was then killed and its disk emptied. In two trials, a new run of 200 frames was complete 6.6 and 6.5 s after the start of `registry reset`,
+and a receiver's restart took 0.6 s. One thread then listed 309,654 copies in 0.17 s, and read 148,000 small copies a second, or
+569 MB/s of large ones. The first trial showed that `simulate` went on emitting frames that could only fail; it now ends at a reset.
 
 ## The cost for ingest
 

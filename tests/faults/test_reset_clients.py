@@ -13,7 +13,7 @@ import wedgeline
 from tests.support import wait_until
 from tests.support.dashboard import send_request, start_dashboard
 from tests.support.etcd import EtcdMembers
-from tests.support.monitoring import start_command
+from tests.support.monitoring import read_until, start_command
 from tests.support.resets import read_stored_frames, reset_registry
 from tests.support.workers import WorkerPool
 
@@ -104,3 +104,17 @@ def test_new_run_is_served_within_a_minute_of_a_reset_under_load(cluster, tmp_pa
 
         assert wait_until(get_shown_frame_count) == len(payloads)
         assert (worker.poll(), archiver.poll()) == (None, None)
+
+
+def test_simulate_ends_at_a_reset_and_the_watch_of_the_cluster_goes_on(cluster):
+    options = ("--frames", 1_000_000, "--frame-size", "1kB", "--rate", 100)
+    with (
+        start_command("simulate", "old-run", *options, config_path=cluster.config_path) as simulation,
+        start_command("status", "--watch", "--json", config_path=cluster.config_path) as watch,
+    ):
+        read_until(watch.stdout, "old-run")
+        with wedgeline.connect(cluster.config_path) as client:
+            wait_until(lambda: client.get_run("old-run").get_status().saved_frame_count)
+        read_until(watch.stdout, reset_registry(cluster))
+        assert "`wedgeline registry reset` has replaced registry" in simulation.communicate(timeout=60)[0]
+        assert simulation.returncode == 1

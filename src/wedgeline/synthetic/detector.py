@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, RegistryResetError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.sender.api import Sender
 from wedgeline.synthetic.frames import FrameSource
@@ -118,6 +118,8 @@ class Detector:
                 self._elapsed_seconds = elapsed_seconds
             else:
                 self.failed_frames.add(self.frame_numbers[index])
+                if isinstance(future.exception(), RegistryResetError):  # Every later frame would fail too.
+                    self.stop()
             if self._is_emission_done and self._has_every_outcome():
                 self._outcome_recorded.notify()
 
