@@ -56,10 +56,7 @@ def reset_registry(config: ClusterConfig) -> str:
         raise
     except CONNECTION_ERRORS as error:
         raise UnavailableError(f"the reset is incomplete: {describe_error(error)}; repeat the command") from None
-    receiver_names = [
-        name for name, report in receiver_reports.items() if report.health.problem != f"{name} is retired"
-    ]
-    waiting_names = _wait_for_nodes(config, nodes, receiver_names, head.registry_id)
+    waiting_names = _wait_for_nodes(config, nodes, list(receiver_reports), head.registry_id)
     lines = [f"Started the empty registry {head.registry_id}.", *_describe_dumps(nodes, replies)]
     absent_names = [node.name for node in config.registry_nodes if node not in nodes]
     absent_names += [receiver.name for receiver in config.receivers if receiver.name not in receiver_reports]

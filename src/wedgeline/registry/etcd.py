@@ -20,7 +20,7 @@ import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
-from wedgeline.errors import ConfigurationError, InvalidRequestError, UnavailableError
+from wedgeline.errors import ConfigurationError, InvalidRequestError, RegistryMismatchError, UnavailableError
 from wedgeline.registry.etcd_space import MemberSpace, SpaceReport
 from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored, is_corrupt
 from wedgeline.registry.store import HeadValue, Page, ReadPage, Transaction
@@ -223,7 +223,7 @@ class EtcdStore:
         for entry in response.responses[0].response_range.kvs if len(response.responses) == 1 else ():
             if is_corrupt(entry.value):  # The member has then also evaluated the comparison wrongly.
                 return "its database has a corrupt head"
-            with contextlib.suppress(msgspec.DecodeError):  # The caller reports that.
+            with contextlib.suppress(msgspec.DecodeError, RegistryMismatchError):  # The caller reports these.
                 generation = decode_stored(entry.value, Head).generation
                 if generation < self.generation:
                     return "it holds a registry that a reset has replaced"
