@@ -324,7 +324,7 @@ MUTATIONS = {
     ),
     "reuse-names-of-wedge-files": Mutation(
         "tests/unit/archive/test_random_schedules.py::test_no_schedule_loses_a_released_frame",
-        "copy_snapshot",
+        "copy_snapshot|no copy of .* is reachable",
         [
             Replacement(
                 "archive/wedge_store.py",

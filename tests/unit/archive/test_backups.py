@@ -1,6 +1,7 @@
 """Copying any earlier snapshot over an archive loses no record, and leaves no wrong derived file.
 
-An operator takes snapshots, copies them back and deletes files, while a run and its stage get frames and results.
+A run and its stage get frames and results, while an operator deletes files and copies snapshots back. There is a
+snapshot of every step, and in the end each of them is copied over the archive.
 """
 
 import random
@@ -25,7 +26,14 @@ from wedgeline.formats.wedge_file import FrameStub
 
 WEDGE_COUNT = 2
 FRAME_COUNT = WEDGE_COUNT * WEDGE_SIZE
-STEP_COUNT = 40
+SEQUENCE_COUNT = 12
+STEP_SEQUENCES = (
+    ["add_frames"],
+    ["add_frames", "add_result", "run_job"],
+    ["add_frames", "copy_snapshot"],
+    ["delete_files", "add_frames", "copy_snapshot"],
+    ["delete_files", "copy_snapshot", "run_job"],
+)
 # `cp` writes through the inode of an existing name. With `--remove-destination` it replaces names, as rsync does.
 COPY_OPTIONS = (["-Rf"], ["-af"], ["-a", "--remove-destination"])
 
@@ -71,13 +79,13 @@ class Archive:
         self.snapshot_paths.append(self.root / f"snapshot-{len(self.snapshot_paths)}")
         subprocess.run(["cp", "-a", self.path, self.snapshot_paths[-1]], check=True)
 
-    def copy_snapshot(self):
+    def copy_snapshot(self, path=None):
         if self.snapshot_paths:
-            source = f"{self.random.choice(self.snapshot_paths)}/."
+            source = f"{path or self.random.choice(self.snapshot_paths)}/."
             subprocess.run(["cp", *self.random.choice(COPY_OPTIONS), source, self.path], check=True)
 
     def delete_files(self):
-        path = self.random.choice([self.run.path, self.stage.path])
+        path = self.random.choice([self.run.path, self.run.path, self.stage.path])
         if self.random.random() < 0.5:
             shutil.rmtree(path)
         else:
@@ -110,17 +118,9 @@ def read_values(path):
 @pytest.mark.parametrize("seed", range(12))
 def test_copying_any_earlier_snapshot_loses_no_record(tmp_path, seed):
     archive = Archive(tmp_path, seed)
-    weights = {
-        "add_frames": 5,
-        "add_result": 1,
-        "take_snapshot": 3,
-        "copy_snapshot": 4,
-        "delete_files": 2,
-        "run_job": 1,
-    }
     # A record that a snapshot has brought back after its loss counts once a job has seen it.
     expected_records = set()
-    for step in archive.random.choices(list(weights), list(weights.values()), k=STEP_COUNT):
+    for step in [step for steps in archive.random.choices(STEP_SEQUENCES, k=SEQUENCE_COUNT) for step in steps]:
         previous_records = archive.list_records()
         getattr(archive, step)()
         records = archive.list_records()
@@ -132,5 +132,9 @@ def test_copying_any_earlier_snapshot_loses_no_record(tmp_path, seed):
             expected_records = records
         elif step != "copy_snapshot":
             expected_records |= records - previous_records
+        archive.take_snapshot()
+    for path in archive.snapshot_paths:
+        archive.copy_snapshot(path)
+        assert expected_records <= archive.list_records(), "copy_snapshot"
     archive.run_job()
     assert expected_records <= archive.list_records()
