@@ -2,10 +2,12 @@
 
 import secrets
 
+import msgspec
+import numpy as np
 import pytest
 
 from tests.support import run_cli
-from wedgeline import ImageFormat, InvalidRequestError, RunExistsError, RunNotFoundError, Stage
+from wedgeline import Geometry, ImageFormat, InvalidRequestError, RunExistsError, RunNotFoundError, Stage
 
 
 @pytest.fixture
@@ -77,3 +79,50 @@ def test_simulate_creates_a_stage_that_waits_for_its_parent(shared_cluster, clie
     assert "stage of" in run_cli("status", f"{name}.index", cluster=shared_cluster).stdout
     result = run_cli(*arguments, "--stage", "other=a", cluster=shared_cluster, expected_status=None)
     assert result.returncode and "without the stage other" in result.stderr
+
+
+def commit_frames(client, processor, select_hits):
+    """Process one wedge, and return its run and its frame numbers."""
+    lease = client.claim_wedge(processor, timeout=30)
+    numbers = [frame.number for frame in lease.iter_frames()]
+    lease.commit(b"result", hit_frames=select_hits(numbers))
+    return lease.run_name, numbers
+
+
+@pytest.mark.parametrize("hits_only", [False, True])
+def test_reprocessed_run_has_the_stages_with_the_same_corrections(shared_cluster, client, name, hits_only):
+    geometry = Geometry(wavelength=1.3, distance=0.08, pixel_size=75e-6, sensor_thickness=320e-6, beam_center=(2, 2))
+    stage = Stage(
+        "index", f"{name}-index", attachments={"cell": b"old", "phil": b"own"}, metadata={"own": 1, "shared": 2}
+    )
+    image_format = ImageFormat((4, 4), "uint16", geometry=geometry)
+    run = client.create_run(name, name, 4, {"shared": 1}, image_format=image_format, stages=[stage])
+    with run.open_sender() as sender:
+        for number in range(8):
+            sender.send_image(number, np.zeros((4, 4), "uint16"))
+    run.finish()
+    for _ in range(2):
+        commit_frames(client, name, lambda numbers: [number for number in numbers if number in (1, 2)])
+    commit_frames(client, stage.processor, list)
+
+    new = run.reprocess(
+        f"{name}-b",
+        metadata={"shared": 3},
+        attachments={"cell": b"new"},
+        geometry=msgspec.structs.replace(geometry, distance=0.066),
+        hits_only=hits_only,
+    )
+    for _ in range(1 if hits_only else 2):
+        commit_frames(client, name, lambda numbers: [number for number in numbers if number == 2])
+    assert commit_frames(client, stage.processor, list) == (f"{new.name}.index", [2])
+    new_stage = client.get_run(f"{new.name}.index")
+    assert new_stage.wait_until_complete(30).watermark == 2
+    assert new_stage.image_format.geometry.distance == 0.066
+    assert (new_stage.attachments["cell"], new_stage.attachments["phil"]) == (b"new", b"own")
+    assert (new_stage.metadata, new_stage.info.file_run_name) == ({"own": 1, "shared": 3}, name)
+
+    output = run_cli("run", "reprocess", name, f"{name}-c", cluster=shared_cluster).stdout
+    assert f"its stage {name}-c.index waits" in output
+    run_cli("run", "reprocess", name, f"{name}-d", "--no-stages", cluster=shared_cluster)
+    assert client.get_run(f"{name}-d").get_status().stages == []
+    assert run.reprocess(f"{name}-e", stage.processor).get_status().stages == []

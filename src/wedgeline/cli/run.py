@@ -230,6 +230,7 @@ def reprocess_run(
     metadata: Sequence[str] = (),
     wedge_size: int | None = None,
     hits_only: bool = False,
+    no_stages: bool = False,
     distance: float | None = None,
     beam_center: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
     wavelength: float | None = None,
@@ -255,6 +256,8 @@ def reprocess_run(
         The number of frames in a wedge of the new run.
     hits_only
         Exclude the frames that the results of RUN have so far shown not to be hits.
+    no_stages
+        Create none of the stages of RUN. By default the new run has them, with the same overrides.
     distance
         The corrected detector distance, in meters.
     beam_center
@@ -274,7 +277,9 @@ def reprocess_run(
         if corrections != (None, None, None):
             start = attachments.get(START_ATTACHMENT) or source.attachments.get(START_ATTACHMENT)
             attachments[START_ATTACHMENT] = adjust_geometry(start, *corrections)
-        new_run = source.reprocess(new, processor, wedge_size, overrides, attachments, timeout, hits_only=hits_only)
+        new_run = source.reprocess(
+            new, processor, wedge_size, overrides, attachments, timeout, hits_only=hits_only, keeps_stages=not no_stages
+        )
         status = new_run.get_status(GAP_LIMIT, timeout)
     for warning in issued_warnings:
         print_diagnostic(f"warning: {escape_text(str(warning.message))}")
@@ -283,6 +288,8 @@ def reprocess_run(
         return
     frames = format_count(status.saved_frame_count, "frame")
     print(f"run {new} shares the {frames} of run {run}, and waits for processor {escape_text(str(status.processor))}")
+    for stage in status.stage_statuses:
+        print(f"its stage {stage.name} waits for processor {escape_text(str(stage.processor))}")
     if status.excluded_frame_count:
         print(f"it excludes {format_count(status.excluded_frame_count, 'frame')}")
     for name in new_run.attachments:

@@ -1,10 +1,12 @@
-"""What a reprocessed run takes from its source: the frames that are not hits, and metadata that is not geometry."""
+"""What a reprocessed run takes from its source: non-hits, stages, and metadata that is not geometry."""
 
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from pyroaring import BitMap
 
+from wedgeline.client.run_reader import RunReader
+from wedgeline.client.stage import Stage
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
@@ -38,6 +40,24 @@ def find_non_hits(status: RunStatus, wedge_size: int, results: Iterable[control.
             stacklevel=3,
         )
     return non_hits | get_gap_frames(gap for gap in status.excluded_frames if gap.reason == control.NON_HIT_REASON)
+
+
+def describe_stage(
+    parent: RunReader, stage: RunReader, replaced_keys: Collection[str], replaced_attachments: Collection[str]
+) -> Stage:
+    """Return what `stage` adds to `parent`, less the metadata keys and attachments that the new run replaces."""
+    assert stage.processor is not None
+    checksums = {name: pointer.row[1:] for name, pointer in parent.info.attachments.items()}
+    return Stage(
+        stage.name.removeprefix(control.format_stage_run_name(parent.name, "")),
+        stage.processor,
+        attachments={
+            name: stage.attachments[name]
+            for name, pointer in stage.info.attachments.items()
+            if checksums.get(name) != pointer.row[1:] and name not in replaced_attachments
+        },
+        metadata={key: value for key, value in stage.metadata.items() if key not in replaced_keys},
+    )
 
 
 def warn_about_geometry_keys(metadata: Mapping[str, object]) -> None:

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from wedgeline.client.creation import build_run_request, merge_metadata, register_run
-from wedgeline.client.reprocessing import find_non_hits, warn_about_geometry_keys
+from wedgeline.client.creation import build_run_request, build_stage_requests, merge_metadata, register_run
+from wedgeline.client.reprocessing import describe_stage, find_non_hits, warn_about_geometry_keys
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.validation import encode_frame_numbers
 from wedgeline.errors import (
@@ -141,11 +141,13 @@ class Run(RunReader):
         *,
         hits_only: bool = False,
         geometry: "Geometry | None" = None,
+        keeps_stages: bool = True,
     ) -> "Run":
         """Create a run over the same frames. `metadata` and `attachments` add to and override those of this run.
 
         `hits_only` excludes the frames that this run's results have so far shown not to be hits. `geometry` replaces
-        the one in the start message.
+        the one in the start message. With `keeps_stages`, the new run has the stages of this one, with the same
+        overrides, except for a stage whose processor is `processor`.
         """
         from wedgeline.formats.geometry_correction import replace_geometry  # Imports NumPy, as does the next line.
         from wedgeline.formats.stream_v2 import START_ATTACHMENT
@@ -153,6 +155,7 @@ class Run(RunReader):
         validate_optional_mappings(attachments=attachments, metadata=metadata)
         if not (processor or self.processor):
             raise InvalidRequestError(f"run {self.name} has no processor to inherit; name one for run {name!s:.200}")
+        replaced_attachments = {*(attachments or {}), *([] if geometry is None else [START_ATTACHMENT])}
         inherited = {key: self.attachments[key] for key in self.attachments if key not in (attachments or {})}
         attachments = {**inherited, **(attachments or {})}
         if geometry is not None:
@@ -170,13 +173,24 @@ class Run(RunReader):
             frames = find_non_hits(status, self.wedge_size, self.list_accepted_results(timeout))
             non_hits = encode_frame_numbers("non_hits", frames)
         wedge_size = self.wedge_size if wedge_size is None else wedge_size
+        stages = [
+            describe_stage(self, stage, merge_metadata({}, metadata), replaced_attachments)
+            for stage in (self._list_stages(timeout) if keeps_stages else [])
+            if stage.processor != processor
+        ]
         metadata = merge_metadata(self.metadata, metadata)
         request = build_run_request(
             name, processor or self.processor, wedge_size, metadata, self.info.expected_frame_count
         )
         request = msgspec.structs.replace(request, non_hit_frames=non_hits)
-        info = register_run(self.registry, self._records, request, attachments, timeout, source=self.info)
+        stage_requests = build_stage_requests(request, attachments, stages)
+        info = register_run(self.registry, self._records, request, attachments, timeout, stage_requests, self.info)
         return Run(self.registry, self._records, info)
+
+    def _list_stages(self, timeout: float) -> list["Run"]:
+        names = self.get_status(0, timeout).stages if self.info.stage_names else []
+        infos = [self._call(control.GetRun(name), control.RunInfo, timeout) for name in names]
+        return [Run(self.registry, self._records, info) for info in infos]
 
     def set_priority(self, priority: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Set the weight of this run in the share of grants, from 1 to 1000."""

@@ -175,7 +175,7 @@ class CreateRun(Message, frozen=True):
     on_gap: GapPolicy = "wait"
     non_hit_frames: bytes | None = None  # Roaring bitmap of frames of the source run, which the new run excludes.
     group_by: str | None = None
-    stages: list[NewStage] = []  # Created in the same transaction. Not with `source_run_id`.
+    stages: list[NewStage] = []  # Created in the same transaction.
     reserved_frame_set_id: Identifier | None = None  # This and the next are from the reservation.
     creation_time: float | None = None
     descriptors: list[ObjectPointer] = []  # Of the run and its stages.
@@ -206,7 +206,7 @@ class CreateRun(Message, frozen=True):
                 processor=stage.processor,
                 metadata_json=stage.metadata_json,
                 attachments=stage.attachments,
-                original_run=(self.name, self.wedge_size),
+                original_run=(info.file_run_name, info.file_wedge_size),
                 parent_run_id=self.run_id,
                 stage_names=[],
             )

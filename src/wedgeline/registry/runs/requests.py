@@ -111,11 +111,10 @@ class RunRequests:
         if not request.stages and frame_set_id is None:
             return
         limits.validate_stage_names([stage.name for stage in request.stages], request.processor)
-        if request.stages and request.source_run_id is not None:
-            raise InvalidRequestError(f"run {request.name} has a source_run_id, so it cannot have stages")
-        ids = [request.run_id, frame_set_id or 0, *(stage.run_id for stage in request.stages)]
+        frame_set_ids = [frame_set_id or 0] if request.source_run_id is None else []
+        ids = [request.run_id, *frame_set_ids, *(stage.run_id for stage in request.stages)]
         is_used = frame_set_id in state.runs or frame_set_id in state.frame_sets or frame_set_id in state.tombstones
-        if is_used or ids[1] >= state.next_id or ids != sorted(set(ids)):
+        if is_used or ids[-1] >= state.next_id or ids != sorted(set(ids)):
             raise InvalidRequestError(f"the ids {ids} were not reserved for run {request.name}, its frames and stages")
         for stage in request.stages:
             name = control.format_stage_run_name(request.name, stage.name)
