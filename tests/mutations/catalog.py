@@ -362,6 +362,11 @@ MUTATIONS = {
         "assert 'stale",
         [Replacement("storage/fenced_file.py", "                _fence_writers(staging)\n", "")],
     ),
+    "recover-from-a-minority": Mutation(
+        "tests/faults/test_registry_recovery.py::test_recover_refuses_a_minority_of_the_logs_and_changes_nothing[empty]",
+        "exit status 0, expected 1",
+        [Replacement("cluster/launch_policy.py", "if len(empty_urls) * 2 > len(voters) or (", "if (")],
+    ),
     "delete-unverified-run": Mutation(
         "tests/unit/registry/test_deletion.py::test_change_during_the_verification_blocks_the_deletion",
         "DID NOT RAISE",

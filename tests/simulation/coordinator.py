@@ -29,6 +29,7 @@ class Coordinator(Process):
     def continue_process(self, earlier):
         """Take the core of `earlier`, a coordinator of a world that has ended. Its connections and requests fail."""
         self.core, self._clock_offset = earlier.core, earlier.core.clock.monotonic
+        self.core._settings = self.world.registry_settings  # Each world draws other receivers.
         for connection_id in earlier._connections:
             self.core.close_connection(connection_id)
         for request in earlier._store_requests:

@@ -100,10 +100,11 @@ class RollbackWorld(World):
 
 
 class RecordingWorld(World):
-    """Runs until a random moment, and keeps the calls that its clients have made."""
+    """Issues the same ids as a `ResetWorld`, runs until a random moment, and keeps the calls of its clients."""
 
     def __init__(self, seed):
         super().__init__(seed)
+        self.store.data = Revisions([(encode_stored(create_reset_head("first reset", generation=1)), {})])
         self.calls = []
         Process(self, "registry operator").call_later(self.scheduler.random.uniform(1, 8), self._stop)
 
@@ -126,7 +127,8 @@ class ResetWorld(World):
         earlier_world = RecordingWorld(seed + 1)
         earlier_world.run()
         super().__init__(seed, **options)
-        self.store.data = Revisions([(encode_stored(create_reset_head("reset", generation=1)), {})])
+        self._reset_head = create_reset_head("second reset", generation=2)
+        self.store.data = Revisions([(encode_stored(self._reset_head), {})])
         for coordinator, earlier in zip(list_coordinators(self), list_coordinators(earlier_world), strict=False):
             if coordinator.name == earlier.name:
                 coordinator.continue_process(earlier)
@@ -137,6 +139,11 @@ class ResetWorld(World):
         if earlier_world.calls:
             client = Process(self, "client of the earlier registry")
             client.start_task(self._repeat_calls(client, earlier_world.calls))
+
+    def is_output_dropped(self, coordinator, output):
+        """A real receiver refuses the connection of another registry. A simulated one does not get the registry id."""
+        is_part_request = isinstance(output, ReadPart | WritePart)
+        return is_part_request and coordinator.core.machine.state.head.registry_id != self._reset_head.registry_id
 
     def _accept_new_disks(self, operator):
         """After a reset, the empty disk of an added receiver is refused too."""

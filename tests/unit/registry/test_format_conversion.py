@@ -45,7 +45,7 @@ def test_head_of_format_3_is_of_no_reset(recovery_epoch, expected_epoch):
 @pytest.fixture
 def conflicting_series(harness, admin, run):
     """Frames 0 to 9 are saved. A session that a restore has forgotten holds another frame 3, and frame 10."""
-    admin.save_frames(run, range(10))
+    admin.save_frames(run, range(10), holders=(1, 2))
     head = decode_head(harness.store.values[schema.HEAD_KEY])
     fields = head.registry_id, Position(RESTORE_EPOCH, 0), 0, "writer", None, RESTORE_EPOCH, None, head.digest
     harness.store.values[schema.HEAD_KEY] = encode_format_3(*fields)
