@@ -165,7 +165,7 @@ def purge_earlier_records(
     from wedgeline.cluster_export.purge import purge_cluster  # Imports h5py, which no other cluster command needs.
 
     disable_blas_threads()
-    with show_progress("runs") as report_progress:
+    with show_progress("wedges") as report_progress:
         purge = purge_cluster(load_config(cluster), directory, drop_corrupt, jobs, report_progress)
     if json:
         print_json(purge)

@@ -212,7 +212,7 @@ def write_cluster(
     from wedgeline.cluster_export.export import export_cluster  # Imports the registry, which no other export needs.
 
     disable_blas_threads()
-    with show_progress("runs") as report_progress:
+    with show_progress("wedges") as report_progress:
         export = export_cluster(load_config(cluster), directory, registry_id, dump, jobs, report_progress)
     if json:
         print_json(export)

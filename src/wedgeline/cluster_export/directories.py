@@ -34,4 +34,6 @@ def find_run_directories(root: Path) -> defaultdict[str, list[RunDirectory]]:
                 if read_manifest(ExportLayout(path, run_name)):
                     directory = RunDirectory.open(path, run_name)
                     directories[directory.descriptor.registry_id.partition(VERSION_INFIX)[0]].append(directory)
+    for group in directories.values():  # A user's copy of a run's directory comes after the directory itself.
+        group.sort(key=lambda directory: directory.path.name.partition("@")[0] != directory.layout.run_name)
     return directories

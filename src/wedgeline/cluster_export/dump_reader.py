@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from pyroaring import BitMap
 
-from wedgeline.cluster_export.knowledge import RELEASED_REASON, RunKnowledge
+from wedgeline.cluster_export.knowledge import RELEASED_REASON, RunKnowledge, select_reasons
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.formats.run_descriptor import RunDescriptor
@@ -47,6 +47,7 @@ class DumpReader:
         if (run := self._state.runs.get(run_id)) is None:
             return RunKnowledge()
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
+        omissions = {each.reason: each.frames for each in run.classify_exclusions()}
         return RunKnowledge(
             frame_set.extent,
             frame_set.is_finished and not frame_set.is_frame_count_uncertain,
@@ -55,7 +56,8 @@ class DumpReader:
             copies.discarded.numbers,
             frame_set.failures,
             {RELEASED_REASON: copies.released.numbers},
-            {each.reason: each.frames for each in run.classify_exclusions()},
+            select_reasons(omissions, frame_set.saved | run.excluded),
+            omissions,
             run.completed,
         )
 

@@ -22,7 +22,6 @@ from wedgeline.cluster_export.directories import VERSION_INFIX, find_run_directo
 from wedgeline.cluster_export.dump_reader import DumpReader
 from wedgeline.cluster_export.frames import WedgePool, WedgeProcessor, WriteTask
 from wedgeline.cluster_export.knowledge import (
-    NO_VERSION_REASON,
     FoundFrames,
     RunKnowledge,
     create_manifest,
@@ -39,6 +38,8 @@ from wedgeline.protocol.gaps import get_interval_numbers, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
 from wedgeline.protocol.tables import RecordArray, get_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
+
+NO_VERSION_REASON = "it has no further version"
 
 WedgeCopies = Iterable[tuple[int, RecordArray]]  # With the wedge index, in ascending order.
 
@@ -69,9 +70,12 @@ def export_cluster(
     report, problems = ClusterExport(registry_ids=registry_ids, is_archive=is_archive), survey.problems
     problems |= dict.fromkeys(dump.list_problems(config) if dump else ())
     for each_id in registry_ids:
-        with RecordSource(config, each_id, survey.failed_indexes) as source, WedgePool(source, job_count) as pool:
+        with (
+            RecordSource(config, each_id, survey.failed_indexes) as source,
+            WedgePool(source, job_count, report_progress) as pool,
+        ):
             own_dump = dump if dump and dump.registry_id == each_id else None
-            _RegistryExporter(source, pool, root, own_dump, report, report_progress).export_runs(directories[each_id])
+            _RegistryExporter(source, pool, root, own_dump, report).export_runs(directories[each_id])
         problems |= source.problems
     report.problems = list(problems)
     return report
@@ -132,12 +136,10 @@ class _RegistryExporter:
     root: Path
     dump: DumpReader | None
     report: ClusterExport
-    report_progress: Callable[[int, int], None]
 
     def export_runs(self, directories: Sequence[RunDirectory]) -> None:
         catalog = read_catalog(self.source, directories, self.dump.list_descriptors() if self.dump else ())
-        for index, entry in enumerate(catalog.frame_sets):
-            self.report_progress(index, len(catalog.frame_sets))
+        for entry in catalog.frame_sets:
             try:
                 self._export_frame_set(entry)
             except (StorageError, PreconditionError) as error:
@@ -228,7 +230,7 @@ class _RegistryExporter:
             found, deferred = self._write_frames(directory, deferred, None, None)
             found.conflicting_frames = BitMap()
             every_frame = {NO_VERSION_REASON: BitMap(range(MAX_FRAME_COUNT))}
-            knowledge = [RunKnowledge(gap_reasons=every_frame, excludes_gaps=True)]
+            knowledge = [RunKnowledge(gap_reasons=every_frame, gap_exclusions=every_frame)]
             self._finish_directory(directory, knowledge, knowledge, found)
 
     def _finish_directory(

@@ -154,7 +154,10 @@ class WedgePool:
     The processes are spawned, so a calling script needs an `if __name__ == "__main__"` guard, unless it uses one job.
     """
 
-    def __init__(self, source: RecordSource, job_count: int) -> None:
+    def __init__(self, source: RecordSource, job_count: int, report_progress: Callable[[int, int], None]) -> None:
+        """`report_progress` gets the number of completed wedges, and the number that `source` has listed so far."""
+        self._report_progress = report_progress
+        self._completed_count = 0
         self._processor = WedgeProcessor(source)
         self._job_count = job_count
         context, arguments = multiprocessing.get_context("spawn"), (source.config, source.registry_id)
@@ -170,6 +173,15 @@ class WedgePool:
         self, method: Callable[[WedgeProcessor, _Task], _Outcome], tasks: Iterable[_Task]
     ) -> Iterator[_Outcome]:
         """Yield the outcomes in the order of `tasks`, of which only a few are consumed ahead."""
+        for outcome in self._iter_outcomes(method, tasks):
+            self._completed_count += 1
+            listed_count = self._processor.source.listed_wedge_count
+            self._report_progress(self._completed_count, max(listed_count, self._completed_count))
+            yield outcome
+
+    def _iter_outcomes(
+        self, method: Callable[[WedgeProcessor, _Task], _Outcome], tasks: Iterable[_Task]
+    ) -> Iterator[_Outcome]:
         if self._job_count == 1:
             yield from (method(self._processor, task) for task in tasks)
             return

@@ -21,7 +21,6 @@ LOST_REASON = "it was saved, but no receiver holds it: it was released to an arc
 RELEASED_REASON = "it was released to an archive other than this directory"
 UNREADABLE_REASON = "no receiver returned an intact copy"
 CONFLICT_REASON = "the receivers hold other versions of it, and it is unknown which was saved"
-NO_VERSION_REASON = "it has no further version"
 
 Reasons = dict[str, BitMap]  # Frame numbers by reason.
 
@@ -31,6 +30,10 @@ def group_gaps(gaps: Iterable[Gap]) -> Reasons:
     for gap in gaps:
         reasons.setdefault(gap.reason, BitMap()).add_range(gap.first_frame, gap.last_frame + 1)
     return reasons
+
+
+def select_reasons(reasons: Reasons, frames: BitMap) -> Reasons:
+    return {reason: numbers & frames for reason, numbers in reasons.items()}
 
 
 def assign_reasons(frames: BitMap, candidates: Iterable[Reasons]) -> list[Gap]:
@@ -57,21 +60,24 @@ class RunKnowledge:
     gap_reasons: Reasons = field(default_factory=dict)  # Of frames that were never saved.
     released_frames: Reasons = field(default_factory=dict)
     exclusions: Reasons = field(default_factory=dict)
+    gap_exclusions: Reasons = field(default_factory=dict)  # They end if the frame was saved later, and is found.
     accepted_wedges: BitMap = field(default_factory=BitMap)
-    excludes_gaps: bool = False  # True for a version directory, which is not meant to have every frame.
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
         final_gaps = [gap for gap in manifest.gaps if not gap.is_pending and gap.reason != CONFLICT_REASON]
+        saved_frames = BitMap(range(manifest.frame_count)) - get_gap_frames(manifest.gaps)
+        exclusions = group_gaps(manifest.excluded_frames)
         return cls(
             manifest.frame_count,
             manifest.is_finished and not manifest.is_frame_count_uncertain,
             manifest.finish_reason,
-            BitMap(range(manifest.frame_count)) - get_gap_frames(manifest.gaps),
+            saved_frames,
             get_interval_numbers(manifest.discarded_frames),
             group_gaps(gap for gap in final_gaps if gap.reason != UNREADABLE_REASON),
             group_gaps(manifest.earlier_frames),
-            group_gaps(manifest.excluded_frames),
+            select_reasons(exclusions, saved_frames),
+            exclusions,
             get_interval_numbers(manifest.accepted_wedges),
         )
 
@@ -113,8 +119,8 @@ def create_manifest(
     gap_reasons = [observed_reasons, *(each.gap_reasons for each in shared), {ABSENT_REASON: absent_frames}]
     finish_reasons = [each.finish_reason for each in shared if each.finish_reason not in (None, FINISH_REASON)]
     exclusions = [each.exclusions for each in own]
-    if any(each.excludes_gaps for each in own):
-        exclusions.append({NO_VERSION_REASON: absent_frames - found.unreadable_frames})
+    unsaved_frames = absent_frames - saved_frames - found.unreadable_frames - found.conflicting_frames
+    exclusions += [select_reasons(each.gap_exclusions, unsaved_frames) for each in own]
     return Manifest(
         descriptor=descriptor,
         frame_count=frame_count,

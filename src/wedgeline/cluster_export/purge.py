@@ -58,11 +58,13 @@ def purge_cluster(
     registry_ids = list(dict.fromkeys(key for reply in replies for key in reply.earlier_registry_ids))
     report, problems = ClusterPurge(registry_ids=registry_ids), survey.problems
     for registry_id in registry_ids:
-        with RecordSource(config, registry_id, survey.failed_indexes) as source, WedgePool(source, job_count) as pool:
+        with (
+            RecordSource(config, registry_id, survey.failed_indexes) as source,
+            WedgePool(source, job_count, report_progress) as pool,
+        ):
             purger = _RegistryPurger(source, pool, root, drops_corrupt_records, report)
             catalog = read_catalog(source, directories[registry_id])
-            for index, entry in enumerate(catalog.frame_sets):
-                report_progress(index, len(catalog.frame_sets))
+            for entry in catalog.frame_sets:
                 purger.purge_frame_set(entry)
             for collection_id in catalog.other_collection_ids:
                 purger.purge_objects(collection_id, f"collection {collection_id:#x}", None)

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Self, TypeVar
 
 import numpy as np
+from pyroaring import BitMap
 
 from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.errors import UnavailableError
@@ -70,6 +71,7 @@ class RecordSource:
         self.registry_id = registry_id
         self.problems: dict[str, None] = {}  # An ordered set of the reasons why a listing or a read may be incomplete.
         self.failed_indexes = set(failed_indexes)  # Of `config.receivers`.
+        self.listed_wedge_count = 0  # Of all calls of `iter_wedge_copies` that have ended their listing.
         self._client = StoredRecordClient(config.load_credential())
         self._holder_indexes: dict[int, list[int]] = {}  # By collection id.
 
@@ -144,10 +146,13 @@ class RecordSource:
         """
         block_size = max(BLOCK_FRAME_COUNT // wedge_size, 1) * wedge_size
         extents: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)  # Offsets and sizes, by block index.
+        wedge_indexes = BitMap()
         with tempfile.SpooledTemporaryFile(MAX_SPOOL_SIZE) as file:
             for copies in map(select_frame_copies, self.iter_copies(frame_set_id)):
+                wedge_indexes.update(np.unique(copies["number"] // wedge_size).tolist())
                 for block_index, block in split_copies(copies, copies["number"] // block_size):
                     extents[block_index].append((file.tell(), file.write(block.tobytes())))
+            self.listed_wedge_count += len(wedge_indexes)
             for block_index in sorted(extents):
                 parts = []
                 for offset, size in extents[block_index]:

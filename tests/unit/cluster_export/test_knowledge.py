@@ -1,0 +1,67 @@
+"""The manifest that follows from the frames found, and from what a dump or an earlier manifest knows."""
+
+import pytest
+from pyroaring import BitMap
+
+from wedgeline.cluster_export import knowledge
+from wedgeline.cluster_export.knowledge import FoundFrames, RunKnowledge, create_manifest
+from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.control import RunInfo
+from wedgeline.protocol.status import Gap
+
+DESCRIPTOR = RunDescriptor.create("registry", RunInfo(1, 2, "run", "processor", 4, [], b"{}", {}), 0.0)
+
+
+def create_stable_manifest(known, found):
+    """Also check that a repeated export, which starts from the result, changes nothing."""
+    manifest = create_manifest(DESCRIPTOR, known, known, found)
+    repeated = [RunKnowledge.from_manifest(manifest)]
+    assert create_manifest(DESCRIPTOR, repeated, repeated, found) == manifest
+    return manifest
+
+
+@pytest.mark.parametrize(
+    ("known", "expected"),
+    [
+        ([], (6, True)),
+        ([RunKnowledge(8, is_count_declared=True)], (8, False)),
+        ([RunKnowledge(8)], (8, True)),
+        ([RunKnowledge(4, is_count_declared=True)], (6, True)),
+        ([RunKnowledge(6, is_count_declared=True), RunKnowledge(9, saved_frames=BitMap([8]))], (9, True)),
+    ],
+)
+def test_count_is_final_only_if_it_was_declared_and_no_frame_lies_beyond_it(known, expected):
+    manifest = create_stable_manifest(known, FoundFrames(BitMap(range(6))))
+    assert (manifest.frame_count, manifest.is_frame_count_uncertain) == expected
+
+
+def test_each_absent_frame_gets_the_reason_that_is_known():
+    known = RunKnowledge(
+        saved_frames=BitMap([0, 1, 2, 3]),
+        discarded_frames=BitMap([0, 3]),
+        gap_reasons={"the buffer was full": BitMap([4, 8])},
+        released_frames={knowledge.RELEASED_REASON: BitMap([0, 1])},
+    )
+    found = FoundFrames(BitMap([3, 8]), unreadable_frames=BitMap([6]), conflicting_frames=BitMap([7]))
+    manifest = create_stable_manifest([known], found)
+    assert manifest.discarded_frames == [(0, 0)]
+    assert manifest.earlier_frames == [Gap(1, 1, knowledge.RELEASED_REASON)]
+    assert manifest.lost_frames == [Gap(2, 2, knowledge.LOST_REASON)]
+    assert [gap.reason for gap in manifest.gaps] == [
+        "the buffer was full",
+        knowledge.ABSENT_REASON,
+        knowledge.UNREADABLE_REASON,
+        knowledge.CONFLICT_REASON,
+    ]
+
+
+def test_exclusion_of_a_gap_does_not_hide_the_frame_that_filled_it():
+    old = Manifest(
+        descriptor=DESCRIPTOR,
+        frame_count=4,
+        gaps=[Gap(2, 3, "not delivered")],
+        excluded_frames=[Gap(0, 0, "ice"), Gap(2, 3, "not delivered")],
+    )
+    manifest = create_stable_manifest([RunKnowledge.from_manifest(old)], FoundFrames(BitMap([0, 1, 3])))
+    assert manifest.excluded_frames == [Gap(0, 0, "ice"), Gap(2, 2, "not delivered")]
