@@ -357,6 +357,22 @@ MUTATIONS = {
         "a hit of the new run stayed discarded",
         [Replacement("registry/retention/policy.py", "self._discards.cancel_discards(source.frame_set)", "pass")],
     ),
+    "export-only-the-frames-of-the-dump": Mutation(
+        "tests/faults/test_reset_property.py::test_export_and_archive_have_every_acknowledged_frame[1]",
+        r"acknowledged frames \[.+\] of run-\d+ are in no directory",
+        [
+            Replacement(
+                "cluster_export/frames.py",
+                "if takes_any_version or version_counts[row[0]] == 1]",
+                "if takes_any_version]",
+            )
+        ],
+    ),
+    "purge-without-reading-back": Mutation(
+        "tests/faults/test_cluster_export.py::test_purge_frees_only_what_it_reads_back_and_names_an_absent_receiver",
+        "frames 5 of run run",
+        [Replacement("cluster_export/frames.py", "held_rows |= task.rows & wedge.rows", "held_rows |= task.rows")],
+    ),
     "skip-fencing-of-writers": Mutation(
         "tests/unit/storage/test_fenced_file.py::test_paused_writer_blocks_nobody_and_replaces_no_newer_file",
         "assert 'stale",
