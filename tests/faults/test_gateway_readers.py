@@ -149,7 +149,9 @@ def test_last_images_that_a_killed_reader_never_reported_are_gaps(
     detector.send_images(series, range(5))
     os.kill(follower.list_reader_pids()[0], signal.SIGKILL)  # The leader cannot know whether it had read an image.
     leader.wait_for_events("reader_lost")
-    detector.send_messages(series.encode_end())
+    follower.wait_for_events("connected", 2)
+    for source in (detector, other_detector):
+        source.send_messages(series.encode_end())
     leader.wait_for_finished_runs(client, 1)
     assert (run.get_status().frame_count, list_missing_ids(run)) == (8, {5, 6, 7})
 

@@ -43,6 +43,8 @@ def test_reset_does_not_hide_the_last_images(shared_cluster, client, tmp_path, c
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         with accept_source(server) as connection:
             connection.sendall(encode_long_frame(series.encode_end()))
+            if connection_owner != "leader":  # Until then, the other connection may hold the last images.
+                other_detector.send_messages(series.encode_end())
             leader.wait_for_events("run_finished")
     assert_images(run, series, range(5))
     status = run.get_status()

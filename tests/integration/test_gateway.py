@@ -8,7 +8,6 @@ import time
 import urllib.request
 from datetime import timedelta
 
-import cbor2
 import numpy as np
 import pytest
 import zmq
@@ -76,6 +75,22 @@ def test_series_becomes_a_run_that_workers_can_decode(start_gateway, detector, c
     gateway.stop()
 
 
+@pytest.mark.parametrize("has_dtype", [True, False])
+def test_run_has_the_image_format_of_the_detector(start_gateway, detector, client, has_dtype):
+    gateway, series = start_gateway(), create_series(3, dtype="uint32")
+    detector.send_messages(series.encode_start(image_dtype="uint32" if has_dtype else None))
+    run = wait_for_saved_frames(gateway, client, 0)
+    assert (run.image_format is not None) == has_dtype
+    detector.send_messages(series.encode_image(1), series.encode_end())
+    gateway.wait_for_events("run_finished")
+    image_format = run.image_format
+    assert (image_format.shape, image_format.dtype, image_format.channel) == ((32, 48), "uint32", "threshold_1")
+    assert (image_format.geometry.distance, image_format.geometry.beam_center) == (0.12, (24, 16))
+    np.testing.assert_array_equal(image_format.pixel_mask, series.pixel_mask)
+    copy = client.create_run(f"copy-{run.name}", None, image_format=image_format)
+    assert client.get_run(copy.name).image_format == image_format
+
+
 def test_frames_just_before_start_and_just_after_end_are_kept(start_gateway, detector, client):
     gateway, series = start_gateway("--reorder-timeout", "3s"), create_series(10)
     images = [series.encode_image(image_id) for image_id in range(10)]
@@ -107,7 +122,7 @@ def test_frames_without_a_start_message_are_saved(start_gateway, detector, clien
     run = gateway.wait_for_finished_runs(client, 1)["1"]
     assert_images(run, series, range(3, 10))
     assert list_gaps(run) == [(0, 2)]
-    assert run.metadata["start_message"] == "missing" and not run.attachments
+    assert (run.metadata["start_message"], run.processor, dict(run.attachments)) == ("missing", None, {})
     assert "the start message is missing" in run.get_status().finish_reason
 
 
@@ -141,21 +156,17 @@ def test_series_without_an_end_message_lists_its_tail_as_a_gap(start_gateway, de
     assert list_gaps(run) == [(8, 19)] and gateway.list_events("late_frames")
 
 
-def test_frames_after_the_run_was_closed_are_saved(start_gateway, detector, client):
+def test_frames_after_silence_join_their_run(start_gateway, detector, client):
     gateway, series = start_gateway("--silence-timeout", "2s"), create_series(20)
     detector.send_messages(series.encode_start(), *map(series.encode_image, [0, 1, 3, 4]))
     run = gateway.wait_for_finished_runs(client, 1)["1"]
     assert run.get_status().finish_reason.startswith("no message arrived for 2 s")
     assert list_gaps(run) == [(2, 2)] and run.get_status().is_frame_count_uncertain
     detector.send_messages(*map(series.encode_image, [5, 2, 6, 7]), series.encode_end())
-    continuation = gateway.wait_for_finished_runs(client, 2)["1-part2"]
-    assert_images(run, series, range(5))
-    assert_images(continuation, series, range(5, 8))
-    assert list_gaps(run) == list_gaps(continuation) == []
-    assert continuation.metadata["continues"] == run.name and not run.get_status().is_frame_count_uncertain
-    assert continuation.attachments[START_ATTACHMENT] == series.encode_start()
-    assert continuation.get_status().expected_frame_count == 15
-    assert gateway.list_events("late_frames")
+    assert list(gateway.wait_for_finished_runs(client, 2)) == ["1"]
+    assert_images(run, series, range(8))
+    status = run.get_status()
+    assert (status.frame_count, status.gaps, status.is_frame_count_uncertain) == (8, [], False)
 
 
 def test_late_frame_lets_its_finished_run_complete(start_gateway, detector, client):
@@ -208,20 +219,15 @@ def test_reused_series_ids_get_separate_runs_across_a_restart(start_gateway, det
     assert runs["1.3"].metadata["start_message"] == "missing"
 
 
-@pytest.mark.parametrize(("images_per_date", "expected_counts"), [(1, [20]), (10, [10, 10])])
-def test_restart_takes_series_date_as_evidence_only_if_it_is_constant(
-    start_gateway, detector, client, images_per_date, expected_counts
-):
+def test_restart_resumes_the_run_whatever_the_series_date(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(20)
-    dates = [cbor2.CBORTag(0, f"2026-02-10T15:49:{index // images_per_date:02d}Z") for index in range(20)]
-    images = [series.encode_image(index, series_date=date) for index, date in enumerate(dates)]
+    images = [series.encode_image(index, series_date=series.date + timedelta(hours=index // 10)) for index in range(20)]
     detector.send_messages(series.encode_start(), *images[:10])
     wait_for_saved_frames(gateway, client, 10)
     gateway.kill()
     gateway = start_gateway(prefix=gateway.prefix)
     detector.send_messages(*images[10:], series.encode_end())
-    runs = gateway.wait_for_finished_runs(client, 1)
-    assert [run.get_status().saved_frame_count for run in runs.values()] == expected_counts
+    assert [run.get_status().saved_frame_count for run in gateway.wait_for_finished_runs(client, 1).values()] == [20]
 
 
 def test_attachments_are_read_for_each_series(start_gateway, detector, client, tmp_path):
@@ -368,7 +374,7 @@ def test_user_data_becomes_metadata_and_can_mark_a_series_store_only(start_gatew
         assert run.attachments[START_ATTACHMENT] == series.encode_start(user_data=user_data)
     detector.send_messages(series_list[1].encode_image(1), series_list[1].encode_end())
     gateway.wait_for_events("run_finished", len(cases) + 1)
-    assert client.get_run(f"{gateway.prefix}-1-part2").processor is None
+    assert client.get_run(f"{gateway.prefix}-1-refused").processor is None
 
 
 def test_restart_waits_for_the_session_of_its_predecessor(start_gateway, detector, client):
@@ -411,7 +417,7 @@ def test_images_with_reused_ids_and_no_date_do_not_join_an_earlier_run(
         source = other if evidence == "endpoint" else detector
         gateway = start(shared_cluster, source.endpoint)
         source.send_messages(*(new.encode_image(index, series_date=None) for index in image_ids), new.encode_end())
-        (new_run,) = gateway.wait_for_finished_runs(client, 1).values()
+        new_run = client.get_run(gateway.wait_for_events("run_finished")[0]["run"])
     assert (new_run.metadata["start_message"], new_run.get_status().saved_frame_count) == ("missing", len(image_ids))
     assert old_run.get_status().saved_frame_count == 3
 
@@ -456,24 +462,30 @@ def test_gateway_reconnects_after_a_protocol_error(shared_cluster, tmp_path, cli
         gateway.kill()
 
 
-def test_sigterm_finishes_the_run_and_a_restart_continues_it(start_gateway, detector, client):
+def test_sigterm_leaves_the_count_undeclared_and_a_restart_resumes_the_run(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(30)
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
     run = wait_for_saved_frames(gateway, client, 10)
     gateway.stop()
     assert run.get_status().finish_reason == "the gateway was stopped; saved 10 of 30 expected frames"
+    assert run.get_status().is_frame_count_uncertain
     run.reprocess(f"{run.name}-again", processor="another")
     gateway = start_gateway(prefix=gateway.prefix)
     detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
-    assert_images(gateway.wait_for_finished_runs(client, 1)["1-part2"], series, range(10, 30))
+    assert list(gateway.wait_for_finished_runs(client, 1)) == ["1"]
+    assert_images(run, series, range(30))
+    assert (run.get_status().frame_count, run.get_status().is_frame_count_uncertain) == (30, False)
 
 
 def test_frames_are_saved_after_a_user_finishes_the_live_run(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(30)
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
-    wait_for_saved_frames(gateway, client, 10).finish(stopped_early=True)
+    wait_for_saved_frames(gateway, client, 10).finish(frame_count=10)
     detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())
-    assert_images(gateway.wait_for_finished_runs(client, 1)["1-part2"], series, range(10, 30))
+    run = gateway.wait_for_finished_runs(client, 1)["1-refused"]
+    assert_images(run, series, range(10, 30))
+    assert (run.processor, run.metadata["refused_by"]) == (None, f"{gateway.prefix}-1")
+    assert gateway.list_events("refused_images")[0]["run"] == run.name
 
 
 def test_frames_are_saved_after_a_user_deletes_the_live_run(start_gateway, detector, client):

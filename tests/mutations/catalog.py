@@ -23,6 +23,8 @@ SKIP_ADOPTION = [
     ),
 ]
 
+GATEWAY_SCHEDULES = "tests/unit/gateway/test_schedules.py::test_random_schedules_keep_the_invariants"
+
 MUTATIONS = {
     "pass-all-frames-to-stage": Mutation(
         "stages",
@@ -389,6 +391,83 @@ MUTATIONS = {
         [
             Replacement(
                 "registry/retention/deletion.py", "if not request.force:", "if not (request.force or request.verified):"
+            )
+        ],
+    ),
+    "declare-count-while-a-connection-lags": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*(split|hidden tail):",
+        [
+            Replacement(
+                "gateway/tracker.py", "    if carriers:\n", "    if carriers and not series.ended_connections:\n"
+            )
+        ],
+    ),
+    "declare-count-after-silence": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*(split|hidden tail):",
+        [Replacement("gateway/runs.py", "    frame_count = None\n", "    frame_count = extent\n")],
+    ),
+    "ignore-lost-last-images": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*hidden tail:",
+        [
+            Replacement(
+                "gateway/tracker.py", "(series.interrupted_connections or may_follow_restart)", "may_follow_restart"
+            )
+        ],
+    ),
+    "ignore-last-images-of-a-killed-gateway": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*hidden tail:",
+        [
+            Replacement(
+                "gateway/tracker.py",
+                "(series.interrupted_connections or may_follow_restart)",
+                "series.interrupted_connections",
+            )
+        ],
+    ),
+    "trust-the-order-of-several-connections": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*mixed:",
+        [Replacement("gateway/tracker.py", "is_ordered=len(self.endpoints) == 1,", "is_ordered=True,")],
+    ),
+    "never-resume-a-run": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*(split|false alarm):",
+        [
+            Replacement(
+                "gateway/runs.py",
+                "may_resume = is_start_compatible and not series.follows_open_series",
+                "may_resume = False",
+            )
+        ],
+    ),
+    "skip-images-of-a-lagging-connection": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*false gap:",
+        [
+            Replacement(
+                "gateway/tracker.py",
+                "series.next_ids.get(connection, 0)",
+                "series.next_ids.get(connection, series.extent)",
+            )
+        ],
+    ),
+    "process-a-run-without-start-message": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*processed:",
+        [Replacement("gateway/run_creation.py", 'metadata["start_message"] == START_ATTACHMENT and not', "not")],
+    ),
+    "drop-refused-images": Mutation(
+        GATEWAY_SCHEDULES,
+        r"seed \d+: .*lost:",
+        [
+            Replacement(
+                "gateway/writer.py",
+                "elif is_shed or (",
+                "elif isinstance(error, FrameRefusedError | FrameConflictError) or (",
             )
         ],
     ),

@@ -111,7 +111,10 @@ class GatewayProcess:
         return list_child_pids(self.process.pid)
 
     def list_runs(self, client):
-        return [run for run in client.list_runs() if (run.processor or run.name.rpartition("-")[0]) == self.prefix]
+        return [run for run in client.list_runs() if self._has_created(run)]
+
+    def _has_created(self, run):
+        return run.processor == self.prefix if run.processor else run.name.startswith(f"{self.prefix}-")
 
     def wait_for_finished_runs(self, client, run_count):
         """Return the runs by their name without the prefix."""
@@ -135,10 +138,9 @@ def manage_gateways(directory):
 
 def assert_images(run, series, image_ids):
     """Check that `run` holds exactly the messages of `image_ids`, byte for byte, under the right frame numbers."""
-    status, first_image_id = run.get_status(), run.metadata["first_image_id"]
-    assert status.saved_frame_count == len(image_ids)
+    assert run.get_status().saved_frame_count == len(image_ids)
     frames = run.iter_frames(range(max(image_ids, default=0) + 1))
-    assert {frame.number + first_image_id: frame.payload for frame in frames} == {
+    assert {frame.number: frame.payload for frame in frames} == {
         image_id: series.encode_image(image_id) for image_id in image_ids
     }
 

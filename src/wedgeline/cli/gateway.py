@@ -105,7 +105,7 @@ def run_gateway(
     reorder_timeout
         How long an image may precede the start message, or follow the end message or an image with a higher id.
     silence_timeout
-        Finish a run that has images but no end message after this long without a message.
+        After this long without a message, process the short last wedge of a run. The run still takes later images.
     shutdown_timeout
         How long to keep saving buffered frames after SIGTERM or SIGINT. A second Ctrl-C ends the wait.
     listen

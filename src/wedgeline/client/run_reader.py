@@ -82,6 +82,7 @@ class RunReader:
         locate_objects = functools.partial(registry.call, request, control.ArchivedObjects)
         self.objects = ObjectReader(records, info, locate_objects, lambda: report_losses(registry, info.run_id))
         self.attachments = Attachments(self.objects)
+        self._image_format: ImageFormat | None = None
 
     def __repr__(self) -> str:
         return f"Run(name={self.name!r})"
@@ -97,12 +98,22 @@ class RunReader:
         except RecursionError:
             raise InvalidRequestError(f"the metadata of run {self.name} is nested too deeply to decode") from None
 
-    @functools.cached_property
+    @property
     def image_format(self) -> "ImageFormat | None":
-        """The format that `create_run` was given. It is fetched on first use."""
-        from wedgeline.formats.image_format import load_image_format
+        """The format that `create_run` was given, or that a detector's messages describe. Fetched on first use."""
+        from wedgeline.formats.run_image_format import find_image_format
 
-        return load_image_format(self.attachments)
+        self._image_format = self._image_format or find_image_format(self.attachments, self._read_any_frame)
+        return self._image_format
+
+    @image_format.setter
+    def image_format(self, image_format: "ImageFormat") -> None:
+        self._image_format = image_format
+
+    def _read_any_frame(self) -> bytes | None:
+        status = self.get_status(0)
+        frame = next(self.iter_frames(range(status.saved_frame_count + status.missing_frame_count)), None)
+        return None if frame is None else bytes(frame.payload)
 
     def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
         """Return the status with every gap, lost frame and excluded frame, or `gap_limit` ranges of each."""

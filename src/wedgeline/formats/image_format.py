@@ -22,7 +22,7 @@ from wedgeline.formats.geometry_checks import validate_geometry
 from wedgeline.formats.pixel_validity import convert_mask
 from wedgeline.formats.pixels import MAX_MODULE_COUNT, TYPE_TAGS, create_array_item
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_start
-from wedgeline.protocol.limits import MAX_METADATA_SIZE, validate_range
+from wedgeline.protocol.limits import MAX_METADATA_SIZE, validate_range, validate_type
 
 if TYPE_CHECKING:
     from numpy.typing import DTypeLike, NDArray
@@ -31,7 +31,7 @@ CHANNEL_NAME = "default"
 MAX_HEADER_SIZE = MAX_METADATA_SIZE + 1024
 MAX_IMAGE_SIZE = 250 << 20  # An incompressible image grows by 0.5%, and its message must still be a valid frame.
 MAX_METADATA_DEPTH = 32
-_OPTIONAL_FIELDS = ("saturation_value", "underload_value", "frame_time", "instrument_name", "source_name")
+OPTIONAL_FIELDS = ("saturation_value", "underload_value", "frame_time", "instrument_name", "source_name")
 _BYTES_HEAD = b"\x5a"  # A byte string whose size follows in `_SIZE_LENGTH` bytes.
 _SIZE_LENGTH = 4
 
@@ -51,13 +51,15 @@ class ImageFormat:
     frame_time: float | None = None  # Seconds from one image to the next.
     instrument_name: str | None = None
     source_name: str | None = None
+    channel: str = CHANNEL_NAME  # The name under which each image message holds the pixels.
 
     def __post_init__(self) -> None:
         shape, dtype = _validate_shape(self.shape), _validate_dtype(self.dtype)
         validate_range("the size of an image in bytes", math.prod(shape) * dtype.itemsize, 1, MAX_IMAGE_SIZE)
         if self.compression not in ("bslz4", None):
             raise InvalidRequestError(f"compression is {self.compression!r}, expected 'bslz4' or None")
-        values = {name: _convert_value(name, getattr(self, name)) for name in _OPTIONAL_FIELDS}
+        validate_type("channel", self.channel, str)
+        values = {name: _convert_value(name, getattr(self, name)) for name in OPTIONAL_FIELDS}
         for name, reason in parse_start(cbor2.dumps({"type": "start", **values})).unusable_fields.items():
             raise InvalidRequestError(f"{name} is {values[name]!r:.100}: {reason}")
         values |= {"shape": shape, "dtype": dtype}
@@ -80,10 +82,11 @@ class ImageFormat:
         stored_format = start.fields.get("image_format")
         if not isinstance(stored_format, dict):
             return None
-        mask = start.pixel_mask.get(CHANNEL_NAME)
-        optional_values = {name: getattr(start, name) for name in _OPTIONAL_FIELDS}
+        channel = next(iter(start.channels), CHANNEL_NAME)
+        mask = start.pixel_mask.get(channel)
+        optional_values = {name: getattr(start, name) for name in OPTIONAL_FIELDS}
         geometry = stored_format.get("geometry")
-        stored_format = stored_format | {"geometry": None}
+        stored_format = stored_format | {"geometry": None, "channel": channel}
         image_format = cls(**stored_format, pixel_mask=mask.to_array() if mask else None, **optional_values)
         # Without the check of its units, whose warning would mislead a caller that is correcting them.
         object.__setattr__(image_format, "geometry", geometry and convert_geometry(geometry, image_format.shape))
@@ -95,7 +98,7 @@ class ImageFormat:
     def _create_start_fields(self) -> dict[str, Any]:
         dtype_name = np.dtype(self.dtype).name
         fields = {
-            "channels": [CHANNEL_NAME],
+            "channels": [self.channel],
             "image_dtype": dtype_name,
             "image_size_x": self.shape[-1],
             "image_size_y": self.shape[-2],
@@ -105,12 +108,12 @@ class ImageFormat:
                 "compression": self.compression,
                 "geometry": msgspec.to_builtins(self.geometry),
             },
-            **{name: getattr(self, name) for name in _OPTIONAL_FIELDS},
+            **{name: getattr(self, name) for name in OPTIONAL_FIELDS},
         }
         if (mask := self.pixel_mask) is not None:
             buffer = np.empty(get_max_chunk_size(mask.size, mask.itemsize), "u1").data
             item = create_array_item(mask.shape, mask.dtype, "bslz4", bytes(buffer[: compress_array(mask, buffer)]))
-            fields |= {"pixel_mask": {CHANNEL_NAME: item}, "pixel_mask_enabled": False}
+            fields |= {"pixel_mask": {self.channel: item}, "pixel_mask_enabled": False}
         if self.geometry is not None:
             fields |= create_geometry_fields(self.geometry)
         return {name: value for name, value in fields.items() if value is not None}
@@ -140,12 +143,6 @@ def encode_attachments(image_format: ImageFormat, other_attachments: Mapping[str
     return {START_ATTACHMENT: image_format.encode_start()}
 
 
-def load_image_format(attachments: Mapping[str, bytes]) -> ImageFormat | None:
-    if START_ATTACHMENT not in attachments:
-        return None
-    return ImageFormat.from_start(parse_start(attachments[START_ATTACHMENT]))
-
-
 class ImageEncoder:
     """Thread-safe. A message is a header, which ends with the head of a byte string, and then the chunk of pixels."""
 
@@ -158,7 +155,9 @@ class ImageEncoder:
         if self.is_compressed:
             self._max_chunk_size = get_max_chunk_size(pixel_count, self.dtype.itemsize)
         self.max_message_size = MAX_HEADER_SIZE + self._max_chunk_size
-        self._empty_data = {CHANNEL_NAME: create_array_item(self.shape, self.dtype, image_format.compression, b"")}
+        self._empty_data = {
+            image_format.channel: create_array_item(self.shape, self.dtype, image_format.compression, b"")
+        }
 
     def validate_array(self, array: object) -> "NDArray[Any]":
         if not isinstance(array, np.ndarray):

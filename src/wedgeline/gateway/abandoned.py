@@ -1,7 +1,7 @@
 """Finishes the runs that a killed gateway left open, if this gateway receives no message of their series.
 
 A start message on every endpoint proves that the series has ended. Nothing shows that it stopped early, so the rest of
-its armed count is a gap. Without that proof the frame count is uncertain, and further images go to a continuation.
+its armed count is a gap. Without that proof the frame count is uncertain, and the run still accepts images.
 """
 
 import contextlib
@@ -10,14 +10,15 @@ from collections.abc import Callable
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import RunNotFoundError, UnavailableError
+from wedgeline.errors import RegistryResetError, RunNotFoundError, UnavailableError
 from wedgeline.gateway.earlier_runs import list_gateway_runs, shares_endpoint
 from wedgeline.gateway.runs import finish_run
+from wedgeline.gateway.series import Finish, FrameCount
 from wedgeline.gateway.settings import GatewaySettings
 
 POLL_INTERVAL = 1.0
-ABANDONED_REASON = "the gateway was down when the series ended"
-SILENCE_REASON = "no message of the series arrived after the gateway restarted"
+ABANDONED_FINISH = Finish(FrameCount.ARMED, "the gateway was down when the series ended")
+SILENCE_FINISH = Finish(FrameCount.UNDECLARED, "no message of the series arrived after the gateway restarted")
 
 
 class AbandonedRunFinisher(threading.Thread):
@@ -37,9 +38,10 @@ class AbandonedRunFinisher(threading.Thread):
     def run(self) -> None:
         self.has_new_series.wait(self._settings.silence_timeout)
         runs: list[Run] | None = None
-        while runs != [] and not self.is_stopping.wait(POLL_INTERVAL):
-            with contextlib.suppress(UnavailableError):
-                runs = [run for run in runs or self._list_open_runs() if not self._finish_if_abandoned(run)]
+        with contextlib.suppress(RegistryResetError):  # The new registry has no run of an earlier gateway.
+            while runs != [] and not self.is_stopping.wait(POLL_INTERVAL):
+                with contextlib.suppress(UnavailableError):
+                    runs = [run for run in runs or self._list_open_runs() if not self._finish_if_abandoned(run)]
 
     def _list_open_runs(self) -> list[Run]:
         finished_names = {status.name for status in self._client.get_status().runs if status.is_finished}
@@ -56,7 +58,5 @@ class AbandonedRunFinisher(threading.Thread):
                 return True
             if status.sender_count or not (status.saved_frame_count or self.has_new_series.is_set()):
                 return False
-            has_ended = not self._unstarted_endpoints
-            reason = ABANDONED_REASON if has_ended else SILENCE_REASON
-            finish_run(self._client, run, reason, is_truncated=has_ended, may_continue=True)
+            finish_run(run, SILENCE_FINISH if self._unstarted_endpoints else ABANDONED_FINISH)
         return True

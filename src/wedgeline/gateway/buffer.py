@@ -7,22 +7,26 @@ A message counts from its arrival until its acknowledgment. `sender/send_queue.p
 - Readers that reach no receiver cannot take the whole buffer, which would cost the images of every other connection.
 """
 
+import operator
 import threading
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from pyroaring import BitMap
 
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
-from wedgeline.protocol.records import Payload
+from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.remote import PayloadHolder, RemotePayload
 from wedgeline.sender.send_queue import SendQueue
 
 MESSAGE_OVERHEAD = 2048  # Python objects per buffered frame, in the gateway and the sender. It also bounds the count.
 START_SHARE = 1 / 16  # Images may not use it, so that the next start message fits after an overflow.
+PREFIX_SIZE = 4096  # The fields of an image message, which include its times, and its first pixels.
 MAX_UNAVAILABLE_SHARE = 15 / 16  # Of the space for images: the limit for readers that cannot send theirs.
+
+_get_prefix: Callable[[Any], Payload] = operator.itemgetter(slice(PREFIX_SIZE))
 
 
 @dataclass(slots=True, eq=False)
@@ -30,7 +34,7 @@ class HeldImage(RemotePayload):
     """An image in a reader process, which keeps it for as long as this object lives."""
 
     memory_size: int
-    series_date: str | None
+    prefix_checksum: int
     released_keys: deque[int]
 
     def __del__(self) -> None:
@@ -77,6 +81,20 @@ def get_memory_size(payloads: Sequence[ImagePayload]) -> int:
     """A large image counts with the whole pooled buffer that it keeps in use."""
     get_size = len if set(map(type, payloads)) == {bytes} else _get_payload_memory_size
     return sum(map(get_size, payloads)) + len(payloads) * MESSAGE_OVERHEAD
+
+
+def list_prefix_checksums(payloads: Sequence[ImagePayload]) -> list[int]:
+    """Return a checksum of the first bytes of each image. Unequal ones prove that two images differ.
+
+    Hashing whole images would slow the connection's thread. If two images with one id differ only after the prefix,
+    both go to the sender, which compares their full checksums.
+    """
+    if HeldImage not in map(type, payloads):  # Without a Python call for each image.
+        return list(map(compute_checksum, map(_get_prefix, payloads)))
+    return [
+        payload.prefix_checksum if isinstance(payload, HeldImage) else compute_checksum(_get_prefix(payload))
+        for payload in payloads
+    ]
 
 
 def _select_held_images(payloads: Sequence[ImagePayload]) -> list[HeldImage]:

@@ -4,13 +4,12 @@ import re
 
 from wedgeline.formats import cbor
 from wedgeline.formats.stream_v2 import ImageMessage
-from wedgeline.gateway.series_date import format_series_date
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
 MAX_SCALAR_COUNT = 64  # That may vary. Each adds to the time to compile the pattern.
-_ID_FIELDS = (b"series_id", b"series_unique_id", b"series_date", b"image_id")
+_ID_FIELDS = (b"series_id", b"series_unique_id", b"image_id")
 
 
 def _create_head_pattern(major_type: int) -> bytes:
@@ -34,7 +33,7 @@ class ImageLayout:
     """
 
     def __init__(self, image: ImageMessage, segments: list[bytes], trailer: bytes) -> None:
-        self.series, self.series_date = image.series, format_series_date(image)
+        self.series = image.series
         # Each segment ends with the head of a byte string. The first one captures `image_id` before that.
         self._match_first, *self._other_matchers = [re.compile(segment, re.DOTALL).match for segment in segments]
         self._match_trailer = re.compile(trailer, re.DOTALL).fullmatch

@@ -30,14 +30,13 @@ class ImageReference(msgspec.Struct, array_like=True):
     size: int
     checksum: int
     memory_size: int
-    series_date: str | None
+    prefix_checksum: int
 
 
 class Images(Message, frozen=True):
     key: SeriesKey
     image_ids: list[int]
     payloads: list[bytes | ImageReference]
-    series_date: str | None
 
 
 class End(Message, frozen=True):

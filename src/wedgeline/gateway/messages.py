@@ -4,13 +4,13 @@ import re
 from typing import NamedTuple
 
 from wedgeline.errors import ProtocolError
-from wedgeline.formats.stream_v2 import EndMessage, ImageMessage, SeriesKey, StartMessage, parse_image, parse_message
-from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImagePayload
+from wedgeline.formats.stream_v2 import EndMessage, ImageMessage, SeriesKey, StartMessage, parse_message
+from wedgeline.gateway.buffer import ImageBatch
 from wedgeline.gateway.layout import ImageLayout, create_layout
-from wedgeline.gateway.series_date import format_series_date
+from wedgeline.gateway.series import SeriesStart
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Message
-from wedgeline.protocol.records import Payload
+from wedgeline.protocol.records import Payload, compute_checksum
 
 LEGACY_MESSAGE = re.compile(rb'\s*\{.{0,4096}?"htype"', re.DOTALL)
 LEGACY_FORMAT_ERROR = "the detector sends the legacy stream format (Stream V1); set its stream `format` to `cbor`"
@@ -19,12 +19,6 @@ LEGACY_FORMAT_ERROR = "the detector sends the legacy stream format (Stream V1); 
 class ImagesReceived(NamedTuple):
     key: SeriesKey
     batch: ImageBatch
-    series_date: str | None
-
-
-class StartReceived(NamedTuple):
-    start: StartMessage
-    payload: Payload
 
 
 class MessageRejected(Message, frozen=True):
@@ -37,16 +31,13 @@ class ConnectionEnded(Message, frozen=True):
     """The detector has discarded the messages that it had queued for the connection."""
 
 
-Event = ImagesReceived | StartReceived | EndMessage | MessageRejected | ConnectionEnded
+Event = ImagesReceived | SeriesStart | EndMessage | MessageRejected | ConnectionEnded
 
 
-def get_series_date(payload: ImagePayload) -> str | None:
-    if isinstance(payload, HeldImage):
-        return payload.series_date
-    try:
-        return format_series_date(parse_image(payload))
-    except ProtocolError:
-        return None
+def create_series_start(message: StartMessage, payload: Payload) -> SeriesStart:
+    """The copies that several endpoints send may differ in bytes, so the bytes count only without `arm_date`."""
+    identity = f"{message.arm_date} {message.detector_serial_number!a} {message.number_of_images}".encode()
+    return SeriesStart(message, payload, f"{compute_checksum(identity if message.arm_date else payload):016x}")
 
 
 class MessageParser:
@@ -62,17 +53,13 @@ class MessageParser:
             event: Event
             if self._layout and (image_ids := self._layout.find_image_ids(payloads, index)):
                 batch = ImageBatch(image_ids, [*payloads[index : index + len(image_ids)]])
-                event = ImagesReceived(self._layout.series, batch, self._layout.series_date)
+                event = ImagesReceived(self._layout.series, batch)
                 index += len(image_ids)
             else:
                 event = self._parse_message(payloads[index])
                 index += 1
             previous = events[-1] if events else None
-            if (
-                isinstance(event, ImagesReceived)
-                and isinstance(previous, ImagesReceived)
-                and (event.key, event.series_date) == (previous.key, previous.series_date)
-            ):
+            if isinstance(event, ImagesReceived) and isinstance(previous, ImagesReceived) and event.key == previous.key:
                 previous.batch.numbers.extend(event.batch.numbers)
                 previous.batch.payloads.extend(event.batch.payloads)
             else:
@@ -89,7 +76,7 @@ class MessageParser:
         self._is_legacy = False
         if isinstance(message, StartMessage):
             self._layout_key = None
-            return StartReceived(message, payload)
+            return create_series_start(message, payload)
         if not isinstance(message, ImageMessage):
             return message
         if message.image_id >= MAX_FRAME_COUNT:
@@ -97,4 +84,4 @@ class MessageParser:
         if self._layout_key != message.series:  # Compiling costs as much as many parses.
             self._layout_key = message.series
             self._layout = create_layout(payload, message)
-        return ImagesReceived(message.series, ImageBatch([message.image_id], [payload]), format_series_date(message))
+        return ImagesReceived(message.series, ImageBatch([message.image_id], [payload]))

@@ -23,8 +23,9 @@ from wedgeline.config import Credential
 from wedgeline.errors import UnavailableError
 from wedgeline.formats.stream_v2 import EndMessage
 from wedgeline.gateway import link
-from wedgeline.gateway.buffer import ImagePayload
-from wedgeline.gateway.messages import Event, ImagesReceived, StartReceived, get_series_date
+from wedgeline.gateway.buffer import ImagePayload, list_prefix_checksums
+from wedgeline.gateway.messages import Event, ImagesReceived
+from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.source import create_source, drain_sources
 from wedgeline.observability import configure_logging, flush_log
 from wedgeline.protocol import data
@@ -198,9 +199,9 @@ class Reader:
 
     def _convert_event(self, event: Event) -> link.OfferedEvent:
         match event:
-            case ImagesReceived(key, batch, series_date):
-                return link.Images(key, batch.numbers, list(map(self._hold_image, batch.payloads)), series_date)
-            case StartReceived(_, payload):
+            case ImagesReceived(key, batch):
+                return link.Images(key, batch.numbers, list(map(self._hold_image, batch.payloads)))
+            case SeriesStart(_, payload):
                 return bytes(payload)
             case EndMessage(key):
                 return link.End(key)
@@ -213,7 +214,8 @@ class Reader:
         assert isinstance(payload, memoryview)
         self._images[key := next(self._keys)] = payload
         memory_size = memoryview(payload.obj).nbytes
-        return link.ImageReference(key, len(payload), compute_checksum(payload), memory_size, get_series_date(payload))
+        (prefix_checksum,) = list_prefix_checksums([payload])
+        return link.ImageReference(key, len(payload), compute_checksum(payload), memory_size, prefix_checksum)
 
 
 def _exit_process(status: int) -> NoReturn:

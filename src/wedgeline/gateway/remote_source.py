@@ -12,7 +12,7 @@ from wedgeline.errors import ProtocolError, WedgelineError
 from wedgeline.formats.stream_v2 import EndMessage, parse_start
 from wedgeline.gateway import link
 from wedgeline.gateway.buffer import HeldImage, ImageBatch
-from wedgeline.gateway.messages import Event, ImagesReceived, StartReceived
+from wedgeline.gateway.messages import Event, ImagesReceived, create_series_start
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Membership
@@ -124,10 +124,10 @@ class RemoteSource(threading.Thread):
 
     def _convert_event(self, event: link.OfferedEvent) -> Event:
         match event:
-            case link.Images(key, image_ids, payloads, series_date):
-                return ImagesReceived(key, ImageBatch(image_ids, list(map(self._convert_image, payloads))), series_date)
+            case link.Images(key, image_ids, payloads):
+                return ImagesReceived(key, ImageBatch(image_ids, list(map(self._convert_image, payloads))))
             case bytes():
-                return StartReceived(parse_start(event), event)
+                return create_series_start(parse_start(event), event)
             case link.End(key):
                 return EndMessage(key)
         return event
@@ -136,5 +136,5 @@ class RemoteSource(threading.Thread):
         if isinstance(image, bytes):
             return image
         return HeldImage(
-            self, image.key, image.size, image.checksum, image.memory_size, image.series_date, self._released_keys
+            self, image.key, image.size, image.checksum, image.memory_size, image.prefix_checksum, self._released_keys
         )

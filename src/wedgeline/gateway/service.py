@@ -17,12 +17,13 @@ from wedgeline.formats.stream_v2 import EndMessage
 from wedgeline.gateway.abandoned import AbandonedRunFinisher
 from wedgeline.gateway.attachments import AttachmentReader
 from wedgeline.gateway.buffer import ImageBuffer, ImagePayload
-from wedgeline.gateway.earlier_runs import get_series_key
-from wedgeline.gateway.messages import ConnectionEnded, Event, ImagesReceived, MessageRejected, StartReceived
+from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
+from wedgeline.gateway.messages import ConnectionEnded, Event, ImagesReceived, MessageRejected
 from wedgeline.gateway.remote_source import RemoteSource
-from wedgeline.gateway.series import DetectorSeries, SeriesTracker
+from wedgeline.gateway.series import DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.source import Source, create_source, drain_sources
+from wedgeline.gateway.tracker import SeriesTracker
 from wedgeline.gateway.writer import SeriesWriter
 from wedgeline.gateway.writer_pool import WriterPool
 from wedgeline.protocol.records import format_ranges, iter_ranges
@@ -39,14 +40,14 @@ SPARE_WRITER_THREAD_COUNT = 23  # In addition to one for each connection. A seri
 
 def _list_payloads(events: list[Event]) -> list[ImagePayload]:
     images = [payload for event in events if isinstance(event, ImagesReceived) for payload in event.batch.payloads]
-    return images + [event.payload for event in events if isinstance(event, StartReceived)]
+    return images + [event.payload for event in events if isinstance(event, SeriesStart)]
 
 
 class Gateway:
     """`serve` runs in one thread. Any thread may call the other methods, and a signal handler `stop` or `abort`."""
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
-        self._client, self._settings = client, settings
+        self._index, self._settings = RunIndex(client, settings), settings
         self._lock = threading.RLock()  # For the tracker, the writer pool and the clock.
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
         self._tracker = SeriesTracker(settings, self._buffer, self._start_writer)
@@ -59,7 +60,7 @@ class Gateway:
         ]
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
         self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use)
-        self._saved_frame_count = self._oversized_run_count = 0  # Of writers that have ended.
+        self._saved_frame_count = self._oversized_run_count = self._ambiguous_run_count = 0  # Of ended writers.
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
         self._lost_message_count = 0
         self._last_rejection: dict[str, object] = {}
@@ -93,6 +94,7 @@ class Gateway:
             finally:
                 for remote_source in self._list_remote_sources():
                     remote_source.close()
+                self._index.close()
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -115,8 +117,8 @@ class Gateway:
     def remove_source(self, connection: int) -> None:
         with self._lock:
             if not self._remote_sources.pop(connection).is_drained:
-                self._tracker.record_interruption(connection, self._advance_clock())
-            self._tracker.close_connection(connection)
+                self._tracker.record_interruption(connection)
+            self._tracker.close_connection(connection, self._advance_clock())
 
     def offer_events(self, connection: int, events: list[Event], may_wait: bool) -> bool:
         """Return False if `may_wait` is set and the images do not fit."""
@@ -143,6 +145,7 @@ class Gateway:
             "orphan_frames_total": tracker.orphan_frame_count,
             "rejected_messages_total": self._rejected_message_count,
             "oversized_runs_total": self._oversized_run_count + sum(writer.is_too_large for writer in writers),
+            "ambiguous_runs_total": self._ambiguous_run_count + sum(writer.flagged_run_count for writer in writers),
             "buffered_bytes": self._buffer.used_bytes,
             "buffer_capacity_bytes": self._buffer.capacity,
             "active_series": tracker.series_count,
@@ -164,9 +167,6 @@ class Gateway:
         with self._lock:
             silent_connections = [index for index, source in self._get_sources().items() if source.is_silent]
             self._tracker.expire_timers(self._advance_clock(), silent_connections)
-            while self._tracker.deferred_errors:
-                connection, error = self._tracker.deferred_errors.pop()
-                self._record_rejection(connection, MessageRejected(None, error))
             self._remove_ended_writers()
             self._wake_writers()
         for source in self._sources:
@@ -176,17 +176,17 @@ class Gateway:
     def _handle_event(self, connection: int, event: Event, now: float) -> None:
         match event:
             case ImagesReceived():
-                self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
-            case StartReceived():
+                self._tracker.add_images(connection, event.key, event.batch, now)
+            case SeriesStart():
                 self._finisher.record_start(self._tracker.endpoints[connection])
-                self._tracker.add_start(connection, event.start, event.payload, now)
+                self._tracker.add_start(connection, event, now)
             case EndMessage():
                 self._tracker.add_end(connection, event.series, now)
             case MessageRejected():
                 self._record_rejection(connection, event)
-                self._tracker.record_interruption(connection, now)
+                self._tracker.record_interruption(connection)
             case ConnectionEnded():
-                self._tracker.record_interruption(connection, now)
+                self._tracker.record_interruption(connection)
 
     def _record_rejection(self, connection: int, rejection: MessageRejected) -> None:
         endpoint = self._tracker.endpoints[connection]
@@ -198,12 +198,12 @@ class Gateway:
         return any(writer.shed_frames(byte_count) for writer in self._pool.running)
 
     def _is_run_in_use(self, run: Run) -> bool:
-        key, chain_id = get_series_key(run), run.metadata.get("chain_id")
+        key = get_series_key(run)
         with self._lock:
             if any(series.key == key and not series.is_ready for series in self._tracker.list_open_series()):
                 return True
             writers = self._pool.list_writers()
-        return any(writer.series.key == key and writer.may_write_chain(chain_id) for writer in writers)
+        return any(writer.series.key == key and writer.may_write_run(run) for writer in writers)
 
     def _list_remote_sources(self) -> list[RemoteSource]:
         with self._lock:
@@ -226,21 +226,11 @@ class Gateway:
         self._handle_tick()  # A reader that was silent at the last tick may have drained since.
 
     def _start_writer(self, series: DetectorSeries) -> None:
-        candidates = [] if series.start else self._pool.list_writers()
-        predecessors = [other for other in candidates if other.series.key == series.key and other.series.close_reason]
-        attachments = self._attachment_reader.start_read()
-        on_new_chain = partial(self._record_new_chain, series)
+        predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]
+        attachments, endpoints = self._attachment_reader.start_read(), list(self._tracker.endpoints)
         self._pool.add_writer(
-            SeriesWriter(self._client, self._settings, self._buffer, series, attachments, predecessors, on_new_chain)
+            SeriesWriter(self._index, self._settings, self._buffer, series, attachments, predecessors, endpoints)
         )
-
-    def _record_new_chain(self, series: DetectorSeries, chain_id: str) -> None:
-        """Keep the series that arrived before `series` from continuing its runs. Thread-safe."""
-        with self._lock:
-            for other in (*self._tracker.list_open_series(), *(writer.series for writer in self._pool.list_writers())):
-                is_earlier = other is not series and other.first_message_time <= series.first_message_time
-                if is_earlier and other.start is None and other.key == series.key:
-                    other.later_chain_ids.add(chain_id)
 
     def _wake_writers(self) -> None:
         for writer in self._pool.running:
@@ -250,6 +240,7 @@ class Gateway:
         for writer in self._pool.collect_saved_writers():
             self._saved_frame_count += len(writer.saved_ids)
             self._oversized_run_count += writer.is_too_large
+            self._ambiguous_run_count += writer.flagged_run_count
             self._tracker.series_count -= 1
         self._pool.start_writers()
 

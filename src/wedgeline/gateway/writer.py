@@ -10,19 +10,22 @@ from typing import cast
 
 from pyroaring import BitMap
 
-from wedgeline.client.client import Client
+from wedgeline.client.run import Run
 from wedgeline.errors import (
     FrameConflictError,
     FrameRefusedError,
     PartitionHeldError,
+    RegistryResetError,
     RunNotFoundError,
     UnavailableError,
     WedgelineError,
 )
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImageBuffer
+from wedgeline.gateway.earlier_runs import RunIndex
+from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY
 from wedgeline.gateway.runs import SeriesRuns
-from wedgeline.gateway.series import DetectorSeries
+from wedgeline.gateway.series import DetectorSeries, Finish
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
@@ -37,83 +40,95 @@ PARTITION_RETRY_DELAY = 0.25
 STATUS_TIMEOUT = 1.0
 ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image arrives.
 DROP_REASON = f"the gateway's buffer was full, its reader ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
+RESET_REASON = "the image was saved before the registry was reset; `wedgeline export cluster` recovers it"
 SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
 
 
 class SeriesWriter:
-    """`predecessors` are the writers of closed series with the same key, whose runs this one may continue."""
+    """`predecessors` are the writers of earlier series with the same key. `endpoints` has one for each connection."""
 
     def __init__(
         self,
-        client: Client,
+        index: RunIndex,
         settings: GatewaySettings,
         buffer: ImageBuffer,
         series: DetectorSeries,
         attachments: AttachmentReads,
         predecessors: Sequence["SeriesWriter"],
-        on_new_chain: Callable[[str], None],
+        endpoints: Sequence[str],
     ) -> None:
         self.series = series
         self._has_work = threading.Event()
         self.is_saved = False
         self.is_too_large = False
         self.saved_ids = BitMap()
-        self._client, self._buffer, self._predecessors = client, buffer, list(predecessors)
-        self._runs = SeriesRuns(client, settings, buffer, series, attachments, self._record_outcome, on_new_chain)
-        self._needs_arming = series.start is not None
-        self._needs_lookup = series.start is None and not series.is_independent
+        self._settings, self._buffer = settings, buffer
+        self._predecessors, self._endpoints = list(predecessors), endpoints
+        self._runs = SeriesRuns(index, settings, buffer, series, attachments, self._record_outcome)
+        self._needs_lookup = True
+        self._has_selected_run = False  # It has resumed or created its run, or has nothing to store in one.
+        self._applied_finish: Finish | None = None
         self._failures: deque[tuple[ImageBatch, WedgelineError]] = deque()
         self._reported_drops, self._reported_skips = BitMap(), BitMap()
+        self._unreported_reset_ids = BitMap()  # Images that were saved under an earlier registry.
         self._free_bytes: int | None = None  # At arming. None once it has been compared with a real image.
         self.error: str | None = None
         self._partition_wait_start: float | None = None
 
+    @property
+    def flagged_run_count(self) -> int:
+        return self._runs.flagged_run_count
+
     def wake_if_needed(self) -> None:
-        series = self.series
-        if not self._has_work.is_set() and (series.queue.frame_count or series.close_reason or self._has_new_gaps()):
+        if not self._has_work.is_set() and (self.series.queue.frame_count or self.series.finish or self._has_news()):
             self._has_work.set()
 
     def shed_frames(self, byte_count: int) -> bool:
         """As `Sender.shed_frames`. Thread-safe."""
-        if not self.series.queue.missing_frames or self.series.queue.wedge_size == 1:
+        queue = self.series.queue
+        if not queue.missing_frames or queue.wedge_size == 1:
             return False
-        for part in self._runs.parts:
-            if (sender := part.sender) is None:
-                continue
-            if self._has_new_drops():  # The writer's thread may not have run since the wedge broke.
-                part.report_gaps(sender, self.series.queue.missing_frames - self._reported_drops, DROP_REASON)
-            if sender.shed_frames(byte_count):
-                return True
-        return False
+        if self._has_new_drops() and (sender := self._runs.get_main_sender()):
+            with contextlib.suppress(WedgelineError):  # The writer's thread may be closing the sender.
+                # That thread may not have run since the wedge broke.
+                sender.report_gaps(queue.missing_frames - self._reported_drops, DROP_REASON)
+        return any(sender.shed_frames(byte_count) for sender in self._runs.list_senders())
 
-    def may_write_chain(self, chain_id: object) -> bool:
-        """Tell whether this series has, or may yet get, runs of the chain, given that their ids match. Thread-safe."""
-        return all(part.run.metadata.get("chain_id") == chain_id for part in self._runs.parts)
+    def may_write_run(self, run: Run) -> bool:
+        """Return whether this series has `run`, or may yet resume it, given that their ids match. Thread-safe."""
+        frame_set_ids = [other.info.frame_set_id for other in self._runs.list_runs()]
+        return not self._has_selected_run or run.info.frame_set_id in frame_set_ids
 
     def get_log_fields(self) -> dict[str, object]:
-        names = [part.run.name for part in self._runs.parts]
+        names = [run.name for run in self._runs.list_runs()]
         return {"run": names[-1] if names else None, **self.series.key._asdict()}
 
     def is_waiting(self) -> bool:
-        """Tell whether the cluster owes this series an acknowledgment, a run or its finish. Thread-safe."""
+        """Return whether the cluster owes this series an acknowledgment, a run or its finish. Thread-safe."""
         series = self.series
-        has_unsaved_images = len(self.saved_ids) + len(series.queue.missing_frames) < len(series.received_ids)
-        return has_unsaved_images or self._needs_arming or series.close_reason is not None
+        has_unsaved_images = len(self.saved_ids | series.queue.missing_frames) < len(series.received_ids)
+        has_new_finish = series.is_closed or series.finish not in (None, self._applied_finish)
+        return bool(series.queue.frame_count) or has_unsaved_images or not self._has_selected_run or has_new_finish
 
     def is_runnable(self) -> bool:
-        """Tell whether `save_series` has work that it may do now. Only while it is not running."""
-        self._predecessors = [writer for writer in self._predecessors if not writer.is_saved]
-        return not self._predecessors and (self.is_waiting() or self._has_new_gaps())
+        """Return whether `save_series` has work that it may do now. Call it only while that is not running.
+
+        The lookup must find the runs of the predecessors, and may resume the run of a closed one.
+        """
+        self._predecessors = [
+            writer
+            for writer in self._predecessors
+            if not (writer.is_saved if writer.series.is_closed else writer._has_selected_run)
+        ]
+        return not self._predecessors and (self.is_waiting() or self._has_news())
 
     def describe_problem(self) -> str:
-        """Say why frames wait. Thread-safe."""
-        for part in self._runs.parts:
-            if (sender := part.sender) and (problem := sender.get_status().problem):
+        """Return why frames wait. Thread-safe."""
+        for sender in self._runs.list_senders():
+            if problem := sender.get_status().problem:
                 return problem
-        return (
-            self.error
-            or f"waiting for the cluster ({self._client.registry.describe_problems()}); see `wedgeline status`"
-        )
+        problems = self._runs.client.registry.describe_problems()
+        return self.error or f"waiting for the cluster ({problems}); see `wedgeline status`"
 
     def save_series(self, is_thread_needed: Callable[[], bool]) -> None:
         """Return when the series is saved, or with no sender open when it is idle and `is_thread_needed`."""
@@ -124,57 +139,72 @@ class SeriesWriter:
                     break
             except Exception as error:  # Even a defect or a lack of memory must not give up the buffered images.
                 self._recover_from_error(error)
-        if self.is_saved and self.series.start_payload is not None:
-            self._buffer.release_messages([self.series.start_payload])
-            self.series.start = self.series.start_payload = None  # A reference cycle keeps this writer alive.
 
     def _has_new_drops(self) -> bool:
         return len(self.series.queue.missing_frames) > len(self._reported_drops)
 
-    def _has_new_gaps(self) -> bool:
-        return self._has_new_drops() or len(self.series.skipped_ids) > len(self._reported_skips)
+    def _has_news(self) -> bool:
+        """Return whether the runs must be told something other than an image or a finish."""
+        has_new_skips = len(self.series.skipped_ids) > len(self._reported_skips)
+        return has_new_skips or self._has_new_drops() or self._runs.has_pending_update()
 
     def _save_available_images(self, is_thread_needed: Callable[[], bool]) -> None:
         series, runs = self.series, self._runs
         if self._needs_lookup:
-            self._find_earlier_runs()
+            self._resume_earlier_run()
         runs.refresh_frame_counts()
-        if self._needs_arming:
-            runs.open_part(0)
-            self._needs_arming = False
-            self._check_space_at_arming()
+        self._create_missing_run()
+        self._has_selected_run = True
         self.error = None
         while True:
             self._has_work.clear()
-            close_reason = series.close_reason  # Read first: no image is added after it is set.
+            # These are read first, because they cover only the images that were queued before them.
+            is_closed, finish, start = series.is_closed, series.finish, series.start
             self._send_images()
-            if close_reason is not None:
+            if finish is not None:
                 break
             if not self._has_work.wait(IDLE_INTERVAL):
+                if runs.client.registry.reset_event.is_set():  # Do not wait for an image to fail.
+                    raise RegistryResetError("the registry was reset")
                 if is_thread_needed():
                     runs.close_senders()
                     self._raise_failure()
                     return
-                runs.close_senders(only_finished_runs=True)  # An open sender keeps a finished run from draining.
+                runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
+        is_newly_declared = runs.refresh_frame_counts()  # By a user. The close of a sender can declare a count too.
         runs.close_senders()
         self._raise_failure()
-        if runs.refresh_frame_counts() and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
+        if is_newly_declared and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return
-        runs.finish_runs(close_reason)
-        self.is_saved = True
+        if finish is not self._applied_finish:
+            runs.finish_runs(finish)
+            self._applied_finish = finish
+        if start is not None:  # It is stored, and an undeclared series can stay open for any time.
+            series.start = None
+            self._buffer.release_messages([start.payload])
+        self.is_saved = is_closed
 
-    def _find_earlier_runs(self) -> None:
-        self._runs.adopt_earlier_runs()
+    def _resume_earlier_run(self) -> None:
+        self._runs.resume_earlier_run(len(set(self._endpoints)) > 1, len(self._endpoints) > 1)
         self._needs_lookup = False
-        if self.series.received_ids:
-            if self._runs.parts:
-                message, event = "images of an earlier series arrived, and are added to its runs", "late_frames"
+        if self.series.received_ids and self.series.start is None:
+            if self._runs.list_runs():
+                message, event = "images of an earlier series arrived, and are added to its run", "late_frames"
             else:
-                message, event = "images arrived without a start message, and get a run of their own", "missing_start"
+                message, event = "images arrived without a start message, and are only stored", "missing_start"
             logger.warning(message, extra={"event": event, **self.get_log_fields()})
 
+    def _create_missing_run(self) -> None:
+        """Create the run of an armed series before its first image, so that its start message is saved at once."""
+        series = self.series
+        needs_run = series.start is not None or (series.received_ids and not self._has_selected_run)
+        if needs_run and not self._runs.list_runs():
+            self._runs.open_sender(0)
+            self._check_space_at_arming()
+
     def _send_images(self) -> None:
+        self._create_missing_run()
         while not self._failures and (batch := self._buffer.take_batch(self.series.queue)):
             self._send_batch(batch)
             self._report_drops()  # At once, because the sender sheds only wedges whose gap it knows.
@@ -182,28 +212,28 @@ class SeriesWriter:
                 self._check_space(len(batch.payloads[0]), "the size of the first image")
                 self._free_bytes = None
         self._raise_failure()
+        self._runs.store_late_start()
+        self._runs.check_ambiguity()
         self._report_drops()
         self._report_skips()
-        self._runs.store_late_start()
 
     def _send_batch(self, batch: ImageBatch) -> None:
         image_ids, payloads = batch
         sent_count = 0
         try:
-            part, sender = self._runs.open_part(image_ids[0])
-            part_ids = part.image_ids
+            self._runs.check_ambiguity()
+            sender, accepted_ids = self._runs.open_sender(image_ids[0])
             is_consecutive = image_ids == list(range(image_ids[0], image_ids[0] + len(image_ids)))
-            if is_consecutive and image_ids[-1] in part_ids and HeldImage not in map(type, payloads):
-                sender.send_frames(image_ids[0] - part_ids.start, cast(list[Payload], payloads), copy=False)
+            if is_consecutive and image_ids[-1] in accepted_ids and HeldImage not in map(type, payloads):
+                sender.send_frames(image_ids[0], cast(list[Payload], payloads), copy=False)
                 return
             for image_id, payload in zip(image_ids, payloads, strict=True):
-                if image_id not in part_ids:
-                    part, sender = self._runs.open_part(image_id)
-                    part_ids = part.image_ids
+                if image_id not in accepted_ids:
+                    sender, accepted_ids = self._runs.open_sender(image_id)
                 if isinstance(payload, HeldImage):
-                    sender.send_remote_frame(image_id - part_ids.start, payload)
+                    sender.send_remote_frame(image_id, payload)
                 else:
-                    sender.send_frame(image_id - part_ids.start, payload, copy=False)
+                    sender.send_frame(image_id, payload, copy=False)
                 sent_count += 1
         except Exception:
             self._buffer.return_batch(self.series.queue, ImageBatch(image_ids[sent_count:], payloads[sent_count:]))
@@ -229,16 +259,16 @@ class SeriesWriter:
     def _report_drops(self) -> None:
         if self._has_new_drops():
             image_ids = self.series.queue.missing_frames - self._reported_drops
-            self._runs.report_gaps(image_ids, DROP_REASON)
+            self._runs.report_drops(image_ids, DROP_REASON)
             self._reported_drops |= image_ids
 
     def _report_skips(self) -> None:
+        if self._unreported_reset_ids and self._runs.list_runs():
+            self._runs.report_skips(self._unreported_reset_ids, RESET_REASON)
+            self._unreported_reset_ids = BitMap()
         if len(self.series.skipped_ids) > len(self._reported_skips):
             image_ids = self.series.skipped_ids - self._reported_skips
-            for part in self._runs.parts:
-                if part.is_open:  # The gaps of a finished run are final, and keep their reasons.
-                    _, sender = self._runs.open_part(part.first_image_id)
-                    part.report_gaps(sender, image_ids - self.series.received_ids, SKIP_REASON)
+            self._runs.report_skips(image_ids - self.series.received_ids, SKIP_REASON)
             self._reported_skips |= image_ids
 
     def _recover_from_error(self, error: Exception) -> None:
@@ -254,38 +284,38 @@ class SeriesWriter:
         if isinstance(error, PartitionHeldError):
             # The session of a gateway whose host has failed stays open until the registry notices its silence.
             self._partition_wait_start = self._partition_wait_start or time.monotonic()
-            if not self._runs.is_fallback_due(self._partition_wait_start):
+            has_timed_out = time.monotonic() - self._partition_wait_start > self._settings.silence_timeout
+            if not has_timed_out and self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY:
                 time.sleep(PARTITION_RETRY_DELAY)
                 return
             self._runs.bypass_held_run()
             self._partition_wait_start = None
-        elif isinstance(error, RunNotFoundError | FrameConflictError):
-            remaining_parts = []
+        elif isinstance(error, RegistryResetError):
+            with contextlib.suppress(WedgelineError):  # The next attempt then has the same error.
+                self._runs.follow_registry_reset()
+                self._unreported_reset_ids, self._applied_finish = self.saved_ids.copy(), None
+        elif isinstance(error, FrameConflictError):
+            with contextlib.suppress(WedgelineError):  # The next attempt then has the same conflict.
+                self._runs.leave_conflicting_run()
+        elif isinstance(error, RunNotFoundError):
             with contextlib.suppress(WedgelineError):
-                if isinstance(error, FrameConflictError):
-                    self._runs.finish_runs("another series reused its ids")
-                else:
-                    reason = self.series.close_reason or "the original run was deleted during the series"
-                    self._runs.finish_runs(reason, only_deleted_runs=True)
-                    remaining_parts = self._runs.list_remaining_parts()
-            self._runs.parts = remaining_parts
-            self._partition_wait_start = None
-        elif not isinstance(error, FrameRefusedError):  # That one means that somebody finished the run.
+                self._runs.forget_deleted_runs()
+        elif not isinstance(error, FrameRefusedError):  # That one means that somebody has declared the frame count.
             time.sleep(RETRY_DELAY)
 
     def _check_space_at_arming(self) -> None:
-        start = self.series.start
-        if start is not None and start.number_of_images and not self.is_too_large:
+        start = self.series.start and self.series.start.message
+        if start and start.number_of_images and not self.is_too_large:
             with contextlib.suppress(UnavailableError):  # Frames must not wait for the registry because of a warning.
-                self._free_bytes = self._client.get_status(STATUS_TIMEOUT).free_frame_bytes
+                self._free_bytes = self._runs.client.get_status(STATUS_TIMEOUT).free_frame_bytes
             pixel_count = (start.image_size_x or 0) * (start.image_size_y or 0) * max(len(start.channels), 1)
             self._check_space(
                 min(pixel_count * ASSUMED_BYTES_PER_PIXEL, MAX_FRAME_SIZE), "an estimate from the pixel count"
             )
 
     def _check_space(self, image_size: float, basis: str) -> None:
-        start, free_bytes = self.series.start, self._free_bytes
-        needed_bytes = round(image_size * ((start and start.number_of_images) or 0))
+        free_bytes = self._free_bytes
+        needed_bytes = round(image_size * (self.series.armed_count or 0))
         if free_bytes is not None and needed_bytes > free_bytes and not self.is_too_large:
             self.is_too_large = True
             logger.warning(

@@ -1,7 +1,7 @@
 """Runs the writers of any number of series on a bounded number of threads, and so with a bounded number of senders.
 
 A writer is *running*, *queued* for a thread, or *parked*. It is parked while it has nothing to save, or while an
-earlier series that it may continue is not saved. A running writer parks only if it is idle while others are queued.
+earlier series with its ids is ahead of it. A running writer parks only if it is idle while others are queued.
 """
 
 import threading

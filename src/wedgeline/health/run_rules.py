@@ -376,7 +376,10 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
 
 
 def check_backlog(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
-    if run.is_paused and not run.is_drained:
+    if run.pause_reason:
+        detail = f"{run.pause_reason}; once the run is checked, `wedgeline run resume {run.name}` ends this warning"
+        yield _create_blocker(Health.WARNING, "Paused for a check", detail, needs_action=True)
+    elif run.is_paused and not run.is_drained:
         detail = f"the backlog is {format_count(run.backlog_wedge_count, 'wedge')}"
         yield _create_blocker(Health.WARNING, "Paused", f"{detail}; use `wedgeline run resume {run.name}`")
     elif (

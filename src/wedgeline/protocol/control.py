@@ -280,6 +280,7 @@ class SetPaused(Message, frozen=True):
 
     run_id: Identifier
     is_paused: bool
+    reason: Text | None = None  # Why the run needs a person. Status shows it until the run is resumed.
 
 
 class SetPriority(Message, frozen=True):

@@ -165,6 +165,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
     is_paused: bool = False
     is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
+    pause_reason: str | None = None
     excluded_frame_count: int = 0
     excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. It includes the optional gaps.
     blocking_frame_count: int = 0  # Frames in gaps that are neither pending nor excluded. Each blocks its wedge.

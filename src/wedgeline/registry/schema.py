@@ -348,6 +348,7 @@ class RunRecord(Record):
     descriptor: ObjectPointer | None = None
     needs_descriptor: bool = True  # Until the coordinator has stored one, for a run of version 0.3.3 or earlier.
     lowest_watermark: int = 0  # Its watermark when a frame count was last withdrawn.
+    pause_reason: str | None = None
 
 
 class ExclusionRecord(Record):

@@ -18,7 +18,7 @@ def test_reader_that_reaches_no_receiver_leaves_space_for_other_connections():
 
     def add_held_images(image_ids):
         for image_id in image_ids:
-            image = HeldImage(holder, image_id, IMAGE_SIZE, 0, IMAGE_SIZE, None, deque())
+            image = HeldImage(holder, image_id, IMAGE_SIZE, 0, IMAGE_SIZE, 0, deque())
             buffer.add_images(queue, ImageBatch([image_id], [image]))
 
     add_held_images(range(300))

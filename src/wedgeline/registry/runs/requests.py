@@ -139,6 +139,7 @@ class RunRequests:
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
         run = self._state.get_run(request.run_id)
         run.record.is_paused = request.is_paused
+        run.record.pause_reason = (request.reason or run.record.pause_reason) if request.is_paused else None
         run.idle_start_time = self._state.clock.service
         self._state.batches.put_record(run.record)
         self._state.notify_run_waiters(run)

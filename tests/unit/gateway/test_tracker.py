@@ -5,18 +5,21 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.gateway import create_series
-from wedgeline.errors import ProtocolError
+from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, parse_image, parse_message, parse_start
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
 from wedgeline.gateway.layout import create_layout
-from wedgeline.gateway.series import (
+from wedgeline.gateway.messages import create_series_start
+from wedgeline.gateway.series import FrameCount
+from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings, format_run_name
+from wedgeline.gateway.tracker import (
     END_REASON,
     LAGGING_START_TIMEOUT,
     MAX_OPEN_SERIES_COUNT,
+    MAX_UNDECLARED_SERIES_COUNT,
     TRUNCATION_REASON,
     SeriesTracker,
 )
-from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings, format_run_name
 from wedgeline.protocol.limits import validate_name
 
 SERIES = create_series(10, channels=("a", "b"))
@@ -30,6 +33,14 @@ def create_tracker(capacity=1 << 30, endpoints="ab", silence_timeout=10):
         endpoints=list(endpoints), processor="p", wedge_size=200, reorder_timeout=1, silence_timeout=silence_timeout
     )
     return SeriesTracker(options, buffer, ready_series.append), ready_series, buffer
+
+
+def add_start(tracker, connection, message, payload, now):
+    tracker.add_start(connection, create_series_start(message, payload), now)
+
+
+def get_reason(series):
+    return series.finish and series.finish.reason
 
 
 def add_image(tracker, connection, key, image_id, payload, now):
@@ -46,39 +57,39 @@ def find_image_id(payload):
 
 def test_repeated_image_id_within_one_batch_is_kept_in_a_separate_series():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     tracker.add_images(0, KEY, ImageBatch([0, 0, 1], [b"first", b"repeated", b"second"]), 0)
     tracker.close_all()
-    assert list(map(list_images, ready_series)) == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
+    assert list(map(list_images, ready_series)) == [[(0, b"first")], [(0, b"repeated"), (1, b"second")]]
 
 
 def test_armed_series_waits_for_its_first_image_without_a_timeout():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     tracker.expire_timers(5000)
     add_image(tracker, 0, KEY, 0, b"image", 5000)
     tracker.expire_timers(5009)
-    assert [series.close_reason for series in ready_series] == [None]
+    assert [get_reason(series) for series in ready_series] == [None]
     tracker.expire_timers(5010)
-    assert ready_series[0].close_reason == "no message arrived for 10 s"
+    assert get_reason(ready_series[0]) == "no message arrived for 10 s"
 
 
 def test_split_series_stays_open_until_every_endpoint_has_ended():
     tracker, ready_series, _ = create_tracker()
     for connection in (0, 1):
-        tracker.add_start(connection, START, b"start", 0)
+        add_start(tracker, connection, START, b"start", 0)
     tracker.add_end(0, KEY, 0)
     tracker.expire_timers(5)
     add_image(tracker, 1, KEY, 0, b"image", 5)
     tracker.add_end(1, KEY, 5)
     tracker.expire_timers(6)
-    assert [(series.close_reason, list(series.received_ids)) for series in ready_series] == [(END_REASON, [0])]
+    assert [(get_reason(series), list(series.received_ids)) for series in ready_series] == [(END_REASON, [0])]
 
 
 def test_two_detectors_with_the_same_ids_are_not_mixed():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start(0, START, b"start", 0)
-    tracker.add_start(1, parse_start(SERIES.encode_start(detector_serial_number="other")), b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
+    add_start(tracker, 1, parse_start(SERIES.encode_start(detector_serial_number="other")), b"start", 0)
     for connection, image_id in [(1, 0), (0, 1), (0, 0)]:
         add_image(tracker, connection, KEY, image_id, b"ab"[connection : connection + 1], 0)
     assert [list_images(series) for series in ready_series] == [[(1, b"a"), (0, b"a")], [(0, b"b")]]
@@ -86,12 +97,12 @@ def test_two_detectors_with_the_same_ids_are_not_mixed():
 
 def test_repeated_image_id_is_kept_in_a_separate_series():
     tracker, ready_series, _ = create_tracker()
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     for image_id, payload in [(0, b"first"), (0, b"repeated"), (1, b"second")]:
         add_image(tracker, 0, KEY, image_id, payload, 0)
     tracker.close_all()
-    assert [list_images(series) for series in ready_series] == [[(0, b"first"), (1, b"second")], [(0, b"repeated")]]
-    assert ready_series[1].is_independent
+    assert [list_images(series) for series in ready_series] == [[(0, b"first")], [(0, b"repeated"), (1, b"second")]]
+    assert [(series.are_ids_repeated, series.is_ordered) for series in ready_series] == [(True, False)] * 2
 
 
 def add_images(tracker, connection, image_ids, now, key=KEY):
@@ -105,18 +116,18 @@ def run_timers(tracker, start_time, stop_time):
 
 def test_image_is_skipped_only_after_the_reorder_timeout():
     tracker, ready_series, _ = create_tracker(endpoints="a")
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     run_timers(tracker, 0, 1)
     add_images(tracker, 0, [0, 3, 5], 1.9)
     tracker.expire_timers(2)
     add_images(tracker, 0, [1, 6], 2.8)
     run_timers(tracker, 3, 5)
-    assert list(ready_series[0].skipped_ids) == [2, 4] and ready_series[0].close_reason is None
+    assert list(ready_series[0].skipped_ids) == [2, 4] and get_reason(ready_series[0]) is None
 
 
 def test_one_image_with_a_high_id_does_not_skip_the_others():
     tracker, ready_series, _ = create_tracker(endpoints="a")
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     add_images(tracker, 0, [0, 1_000_000], 0)
     tracker.expire_timers(1)
     add_images(tracker, 0, [1], 1)
@@ -131,27 +142,18 @@ def test_lagging_connection_keeps_its_images_awaited_and_its_series_open(endpoin
     if earlier_series_id is not None:
         for connection in (0, 1):
             tracker.add_end(connection, SeriesKey("earlier", earlier_series_id), -1)
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     series = ready_series[-1]
     add_images(tracker, 0, [1, 5, 7], 0)
     tracker.add_end(0, KEY, 0)
     run_timers(tracker, 0, 8)
-    assert not series.skipped_ids and series.close_reason is None
+    assert not series.skipped_ids and get_reason(series) is None
     add_images(tracker, 1, [0, 2, 4], 8)
     run_timers(tracker, 8, 11)
-    assert list(series.skipped_ids) == [3] and series.close_reason is None
+    assert list(series.skipped_ids) == [3] and get_reason(series) is None
     add_images(tracker, 1, [6, 8], 11)
     run_timers(tracker, 11, 12)
-    assert (list(series.received_ids), series.close_reason) == ([0, 1, 2, 4, 5, 6, 7, 8], END_REASON)
-
-
-def test_connection_to_another_detector_does_not_delay_skipped_images():
-    tracker, ready_series, _ = create_tracker()
-    add_images(tracker, 1, [0], 0, SeriesKey("other", 0))
-    tracker.add_start(0, START, b"start", 0)
-    add_images(tracker, 0, [0, 2], 0)
-    run_timers(tracker, 0, 3)
-    assert list(ready_series[0].skipped_ids) == [1]
+    assert (list(series.received_ids), get_reason(series)) == ([0, 1, 2, 4, 5, 6, 7, 8], END_REASON)
 
 
 def test_images_wait_for_the_start_message_on_a_lagging_connection_to_their_endpoint():
@@ -160,9 +162,9 @@ def test_images_wait_for_the_start_message_on_a_lagging_connection_to_their_endp
     add_images(tracker, 1, [0], 0, start.series)
     add_images(tracker, 2, [1], 0, start.series)
     run_timers(tracker, 0, 8)
-    tracker.add_start(0, start, b"start", 8)
+    add_start(tracker, 0, start, b"start", 8)
     tracker.close_all()
-    assert [(series.start, list(series.received_ids)) for series in ready_series] == [(start, [0, 1])]
+    assert [(series.start.message, list(series.received_ids)) for series in ready_series] == [(start, [0, 1])]
 
 
 @settings(derandomize=True, deadline=None, max_examples=200)
@@ -176,7 +178,7 @@ def test_round_robin_with_any_delays_never_skips_an_image_that_is_sent(connectio
         connection = generator.choice([index for index, queue in enumerate(queues) if queue])
         start, message = queues[connection].pop(0)
         if message == "start":
-            tracker.add_start(connection, start, b"start", now)
+            add_start(tracker, connection, start, b"start", now)
         elif message == "end":
             tracker.add_end(connection, start.series, now)
         else:
@@ -185,33 +187,61 @@ def test_round_robin_with_any_delays_never_skips_an_image_that_is_sent(connectio
     for start in STARTS:
         series = next(series for series in ready_series if series.key == start.series)
         assert set(series.skipped_ids) <= omitted_ids
-        assert list(series.received_ids) == sent_ids[: len(series.received_ids)] or series.close_reason is None
+        assert list(series.received_ids) == sent_ids[: len(series.received_ids)] or get_reason(series) is None
 
 
 def test_overflow_leaves_space_for_the_next_start_message():
     tracker, ready_series, buffer = create_tracker(capacity=1 << 20)
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     for image_id in range(200):
         add_image(tracker, 0, KEY, image_id, bytes(10_000), 0)
-    tracker.add_start(0, parse_start(create_series(1).encode_start()), bytes(50_000), 0)
+    add_start(tracker, 0, parse_start(create_series(1).encode_start()), bytes(50_000), 0)
     assert buffer.used_bytes <= 1 << 20
     assert list(ready_series[0].queue.missing_frames) == list(range(len(list_images(ready_series[0])), 200))
     assert ready_series[1].start is not None
     with pytest.raises(ProtocolError, match="raise --buffer"):
-        tracker.add_start(0, parse_start(create_series(1).encode_start()), bytes(50_000), 0)
+        add_start(tracker, 0, parse_start(create_series(1).encode_start()), bytes(50_000), 0)
     assert ready_series[2].start is None
 
 
-def test_series_count_is_bounded():
+def test_limit_on_open_series_closes_the_oldest_and_costs_no_image():
+    tracker, ready_series, _ = create_tracker()
+    for series_id in range(MAX_OPEN_SERIES_COUNT + 1):
+        add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", series_id)
+    assert [(series.key.series_id, series.finish.frame_count) for series in ready_series] == [
+        (0, FrameCount.UNDECLARED)
+    ]
+    tracker.close_all()
+    assert [len(list_images(series)) for series in ready_series] == [1] * (MAX_OPEN_SERIES_COUNT + 1)
+
+
+def test_images_past_the_limit_on_unsaved_series_are_refused_and_counted(monkeypatch):
+    monkeypatch.setattr("wedgeline.gateway.tracker.MAX_UNSAVED_SERIES_COUNT", 1)
     tracker, _, _ = create_tracker()
-    for series_id in range(MAX_OPEN_SERIES_COUNT):
-        add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", 0)
     with pytest.raises(ProtocolError, match="which is the limit"):
-        add_image(tracker, 0, KEY, 0, b"image", 0)
+        tracker.add_images(0, KEY, ImageBatch([0, 0, 1], [b"first", b"repeated", b"second"]), 0)
+    assert (tracker.received_frame_count, tracker.refused_frame_count) == (1, 2)
+
+
+def test_series_that_wait_for_an_idle_endpoint_do_not_accumulate():
+    tracker, ready_series, _ = create_tracker()
+    for series_id in range(100):
+        add_start(tracker, 0, start := parse_start(SERIES.encode_start(series_id=series_id)), b"start", 0)
+        tracker.add_end(0, start.series, 0)
+    tracker.expire_timers(10)
+    assert {series.finish.frame_count for series in ready_series} == {FrameCount.UNDECLARED}
+    assert tracker.list_open_series() == ready_series[-MAX_UNDECLARED_SERIES_COUNT:]
+
+
+def test_image_with_the_same_bytes_stays_in_its_series():
+    tracker, ready_series, _ = create_tracker(endpoints="a")
+    add_start(tracker, 0, START, b"start", 0)
+    add_images(tracker, 0, [0, 1, 0, 2], 0)
+    assert [(len(list_images(series)), series.is_ordered) for series in ready_series] == [(4, True)]
 
 
 def test_closed_series_do_not_count_against_the_limit_on_open_series():
-    tracker, ready_series, _ = create_tracker()
+    tracker, ready_series, _ = create_tracker(endpoints="a")
     for series_id in range(4 * MAX_OPEN_SERIES_COUNT):
         add_image(tracker, 0, SeriesKey("id", series_id), 0, b"image", series_id)
         tracker.add_end(0, SeriesKey("id", series_id), series_id)
@@ -235,7 +265,7 @@ def test_every_image_ends_in_exactly_one_series_of_its_own_key(events):
     now, expected_images = 0, []
     for index, (kind, connection, start, number) in enumerate(events):
         if kind == "start":
-            tracker.add_start(connection, start, b"start", now)
+            add_start(tracker, connection, start, b"start", now)
         elif kind == "end":
             tracker.add_end(connection, start.series, now)
         elif kind == "image":
@@ -248,7 +278,7 @@ def test_every_image_ends_in_exactly_one_series_of_its_own_key(events):
     assert sorted((series.key, *image) for series in ready_series for image in list_images(series)) == sorted(
         expected_images
     )
-    assert all(series.close_reason and len(list_images(series)) == len(series.received_ids) for series in ready_series)
+    assert all(get_reason(series) and len(list_images(series)) == len(series.received_ids) for series in ready_series)
 
 
 @settings(derandomize=True, deadline=None)
@@ -256,7 +286,7 @@ def test_every_image_ends_in_exactly_one_series_of_its_own_key(events):
 def test_any_text_from_the_detector_gives_a_valid_run_name(text, template):
     start = parse_start(SERIES.encode_start(user_data=text, series_unique_id=text))
     name = format_run_name(template, start.series, start, datetime(2024, 1, 2))
-    validate_name("run name", f"{name}-part1000.1000")
+    validate_name("run name", f"{name}.100-with-start.100")
     assert "/" not in name
 
 
@@ -307,13 +337,13 @@ def test_series_stops_waiting_for_its_start_message_before_the_buffer_overflows(
 def test_connection_of_another_host_holds_back_skips_until_its_reader_ends(endpoint):
     tracker, ready_series, _ = create_tracker()
     closed_connection = tracker.open_connection(endpoint)
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     for connection, image_id in [(0, 0), (0, 2), (1, 3)]:
         add_image(tracker, connection, KEY, image_id, b"image", 0)
     for now in range(3):
         tracker.expire_timers(now)
     assert not ready_series[0].skipped_ids
-    tracker.close_connection(closed_connection)
+    tracker.close_connection(closed_connection, 0)
     for now in range(3, 6):
         tracker.expire_timers(now)
     assert list(ready_series[0].skipped_ids) == [1]
@@ -324,7 +354,7 @@ def test_connections_past_the_limit_are_refused_until_one_closes():
     connections = [tracker.open_connection("a") for _ in range(MAX_ENDPOINT_COUNT - 2)]
     with pytest.raises(ProtocolError, match="has 64 connections"):
         tracker.open_connection("a")
-    tracker.close_connection(connections[5])
+    tracker.close_connection(connections[5], 0)
     assert tracker.open_connection("a") == connections[5]
 
 
@@ -332,7 +362,7 @@ def start_series_with_reader():
     """Connection 0 gets the start message, image 0 and the end message. The reader has reported image 1."""
     tracker, ready_series, _ = create_tracker(endpoints="a")
     connection = tracker.open_connection("a")
-    tracker.add_start(0, START, b"start", 0)
+    add_start(tracker, 0, START, b"start", 0)
     add_image(tracker, 0, KEY, 0, b"image", 0)
     add_image(tracker, connection, KEY, 1, b"image", 0)
     tracker.add_end(0, KEY, 0)
@@ -343,54 +373,80 @@ def start_series_with_reader():
 def test_images_after_the_last_report_of_a_lost_reader_are_skipped(is_drained, expected_ids):
     tracker, series, connection = start_series_with_reader()
     if not is_drained:
-        tracker.record_interruption(connection, 0)
-    tracker.close_connection(connection)
+        tracker.record_interruption(connection)
+    tracker.close_connection(connection, 0)
     tracker.expire_timers(1)
     assert list(series.skipped_ids) == list(expected_ids)
-    assert series.close_reason == (END_REASON if is_drained else f"{END_REASON}; {TRUNCATION_REASON}")
+    assert get_reason(series) == (END_REASON if is_drained else f"{END_REASON}; {TRUNCATION_REASON}")
 
 
 def test_image_from_the_successor_of_a_lost_reader_shows_where_the_series_ends():
     tracker, series, connection = start_series_with_reader()
-    tracker.record_interruption(connection, 0)
-    tracker.close_connection(connection)
+    tracker.record_interruption(connection)
+    tracker.close_connection(connection, 0)
     add_image(tracker, tracker.open_connection("a"), KEY, 2, b"image", 0)
     tracker.expire_timers(1)
-    assert (list(series.skipped_ids), series.close_reason) == ([], END_REASON)
+    assert (list(series.skipped_ids), get_reason(series)) == ([], END_REASON)
 
 
-@pytest.mark.parametrize(("has_resumed", "expected_ids"), [(False, range(2, 10)), (True, [])])
-def test_incomplete_series_waits_for_a_silent_reader(has_resumed, expected_ids):
+def test_incomplete_series_waits_for_a_silent_reader_and_stays_undeclared():
     tracker, series, connection = start_series_with_reader()
     tracker.expire_timers(9, [connection])
-    assert series.close_reason is None
-    tracker.expire_timers(10, [] if has_resumed else [connection])
-    assert series.close_reason is not None and list(series.skipped_ids) == list(expected_ids)
+    assert series.finish is None
+    tracker.expire_timers(10, [connection])
+    assert (series.finish.frame_count, list(series.skipped_ids)) == (FrameCount.UNDECLARED, [])
 
 
 @pytest.mark.parametrize(("start_time", "expected_ids"), [(1, range(1, 10)), (LAGGING_START_TIMEOUT, [])])
 def test_interruption_truncates_a_series_that_a_lagging_connection_opens_later(start_time, expected_ids):
     tracker, ready_series, _ = create_tracker(endpoints="aa")
-    tracker.record_interruption(1, 0)
-    tracker.add_start(0, START, b"start", start_time)
+    tracker.record_interruption(1)
+    tracker.close_connection(1, 0)
+    add_start(tracker, 0, START, b"start", start_time)
     add_image(tracker, 0, KEY, 0, b"image", start_time)
     tracker.add_end(0, KEY, start_time)
     tracker.expire_timers(start_time + 1)
-    assert (list(ready_series[0].skipped_ids), ready_series[0].is_truncated) == (list(expected_ids), bool(expected_ids))
+    assert list(ready_series[0].skipped_ids) == list(expected_ids)
+    assert ready_series[0].finish.frame_count is (FrameCount.ARMED if expected_ids else FrameCount.RECEIVED)
 
 
 def test_interruption_between_two_series_truncates_neither():
     tracker, ready_series, _ = create_tracker(endpoints="a")
     for series in (SERIES, create_series(10, series_id=KEY.series_id + 1)):
-        tracker.add_start(0, start := parse_start(series.encode_start()), b"start", 0)
+        add_start(tracker, 0, start := parse_start(series.encode_start()), b"start", 0)
         tracker.add_end(0, start.series, 0)
-        tracker.record_interruption(0, 0)
+        tracker.record_interruption(0)
     tracker.expire_timers(1)
-    assert [series.close_reason for series in ready_series] == [END_REASON] * 2
+    assert [get_reason(series) for series in ready_series] == [END_REASON] * 2
 
 
 def test_stop_does_not_hide_the_images_of_a_silent_connection():
     tracker, series, connection = start_series_with_reader()
     tracker.expire_timers(1, [connection])
     tracker.close_all()
-    assert list(series.skipped_ids) == list(range(2, 10))
+    assert series.finish.frame_count is FrameCount.UNDECLARED
+
+
+@pytest.mark.parametrize(
+    ("format_spec", "series_id", "expected_name"),
+    [("04", 1, "0001"), ("04d", 10, "0010"), ("0>4", 12, "0012"), (".2", 123, "12"), ("04d", None, "unknown")],
+)
+def test_series_id_is_formatted_as_an_integer(format_spec, series_id, expected_name):
+    template = GatewaySettings(
+        endpoints=["a"], processor="p", name_template=f"{{series_id:{format_spec}}}"
+    ).name_template
+    assert format_run_name(template, SeriesKey("id", series_id), None, datetime(2024, 1, 2)) == expected_name
+
+
+def test_invalid_format_of_the_series_id_is_refused():
+    with pytest.raises(InvalidRequestError, match="name template"):
+        GatewaySettings(endpoints=["a"], processor="p", name_template="{series_id:q}")
+
+
+def test_early_images_wait_for_their_start_message_while_they_fit():
+    tracker, ready_series, _ = create_tracker(capacity=1 << 20, endpoints="a")
+    tracker.add_images(0, KEY, ImageBatch(list(range(5)), [bytes(100_000)] * 5), 0)
+    tracker.expire_timers(0.5)
+    assert not ready_series
+    add_start(tracker, 0, START, b"start", 0.5)
+    assert [(series.start.message, list(series.received_ids)) for series in ready_series] == [(START, list(range(5)))]

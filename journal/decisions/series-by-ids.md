@@ -1,0 +1,89 @@
+# The two ids select the run
+
+## The problem
+
+Version 0.3.3 assigned a message to a series from its ids, its `series_date`, the `arm_date` of nearby start messages, and the positions of the
+connections in the detector's round robin. It closed a series by the same evidence, and a finished run refused later images, which then went to
+`NAME-part2`. Each wrong guess had been answered with a further rule. The tracker had 683 lines, and six known issues remained: images in the
+neighbouring series, a series in two runs, a run finished short without a warning, and a store-only series with a processor.
+
+Neither kind of evidence is a fact. Some detector software omits `series_date` or sets it for each image, `arm_date` is approximate, and a PUSH socket
+skips a connection whose queue is full.
+
+## The decision
+
+1. The ids select the series. After a restart they select the run, by its metadata.
+2. The count is declared only when the armed images have arrived, or when every connection has delivered `end` or a later series. Anything else is an
+   undeclared finish, after which the run still takes images. A wrong guess about silence then costs at most one processed wedge's late frames.
+3. A run without a start message has no processor. The start message holds the mask, the geometry and `store_only`, so any other choice is a guess.
+4. If the ids are proved to repeat, the gateway trusts only the order of a single, uninterrupted connection. It pauses every other run with those ids, with
+   a reason that status shows, and gives new ones no processor. The assignment of their images is still a guess, but it is shown as one.
+
+Continuations are no longer created. Stored ones need no conversion, because `first_image_id` keeps its meaning.
+
+## Results
+
+`tests/unit/gateway/simulation.py` runs the real parser, tracker and writers against runs in memory. `schedules.py` deals four series of up to 12 images to
+one to three connections, with lagging and skipped connections, lost, repeated and reordered messages, SIGTERM, SIGKILL, outages, silence and aborts.
+`experiments/compare_series_trackers.py 10000` gave both versions the same schedules, each with its own finishing rules. The figures count schedules.
+
+| Broken invariant | 0.3.3, unique ids (5,965) | 0.3.3, repeated ids (4,035) | Now, both |
+|---|---|---|---|
+| An image that arrived is in no run | 0 | 0 | 0 |
+| A run mixes two series without a warning, though both start messages arrived | 0 | 914 | 0 |
+| A series that can be told apart is in several runs | 2,078 | 117 | 0 |
+| A store-only series has a run with a processor | 194 | 89 | 0 |
+| The start message arrived, and the series' run lacks it | 76 | 0 | 0 |
+| An image arrived after it was reported as a gap | 14 | 0 | 0 |
+| A certain count hides images that were sent | 4 | 0 | 0 |
+| Every armed image is saved, and the count is uncertain | 2 | 0 | 0 |
+| **Any of these** | **2,157** | **1,081** | **0** |
+| A run mixes two series within the limits below | 0 | 149 | 6 |
+
+The splits of 0.3.3 include the continuations that it created on purpose, after SIGTERM or silence. The price of the new rule is that 3,324 of the 4,035
+schedules with repeated ids end with a flagged run, many of them with a correct assignment. None with unique ids does. Nine mutations of the new code each
+break an invariant within the first 300 seeds. The schedules assume that no message overtakes a whole series, that no start message overtakes another,
+and that a single connection delivers `start` before its own `end`.
+
+The rate was measured with `benchmarks.gateway --discard`, alternately, on a 32-core machine whose load was 45 to 87, so only large changes would show.
+
+| Images | Before | After |
+|---|---|---|
+| 9 MB, GB/s, three runs | 1.62 to 2.74 | 2.05 to 2.53 |
+| 2 kB, images/s, six runs | 91,000 to 157,000, median 146,000 | 90,000 to 156,000, median 139,000 |
+
+Checksums for the proof of repeats cost about 0.2 µs of the 7.5 µs that a 2 kB image takes.
+
+## What was tried and dropped
+
+- **A start message after `end` on its connection as proof of a repeat, for any number of connections.** With one reordered pair it split and flagged a
+  series with unique ids. That, and a start message that a restart had separated from its images, gave 42 false alarms in 1,794 schedules. With several
+  connections the ids now decide both cases.
+- **Checksums of the first 1,024 bytes**, shortened to 32 bits in a Python loop: the 2 kB rate was 10 to 17% lower in three of three runs. Slicing and hashing
+  448 bytes of a 2 kB message costs more than hashing all of it (128 against 86 ns), so the prefix is now 4,096 bytes, and the loop is a `map`.
+- **Checksums of whole images** were not built. They would add a second pass over each 9 MB image to the connection's thread. Images that differ only after the
+  prefix reach the sender, whose comparison flags the run.
+- **Comparing start messages by their bytes.** Version 0.3.3 promised one run for endpoints whose start messages agree in `arm_date` and serial number.
+- **Waiting for `--silence-timeout` whenever a connection has not delivered `end`.** Only one connection of an endpoint gets it, so every early stop would
+  hold its last wedge for five minutes. The undeclared finish comes after `--reorder-timeout` unless a connection is known to owe a message.
+
+## What cannot be known
+
+The gateway observes only the messages of each connection, in their order, and the ends of connections.
+
+**Which series an image belongs to, if the ids repeat on several connections.** One connection delivers `start, 0, end, start, 0, end`, and the other delivers
+image 1. Either the first series had two images and the second was stopped after one, or the reverse. Both histories give the same messages, however long the
+gateway waits, and `series_date` is optional. So both runs are flagged (`test_repeated_ids_on_a_lagging_connection_are_flagged`). Wedges of the first run may
+have been processed before the second start message arrived. To prevent that, the gateway would have to hold back every image while any connection lags, also
+with unique ids, and one paused reader would then overflow the buffer.
+
+**That the ids have repeated, if no evidence arrives.** A gateway gets `start, 0` of series A and is killed. Its successor gets `1, end`. In one history those
+are A's messages. In the other, A has ended, and series B with the same ids has sent its start message and image 0 meanwhile. The messages are equal, except for an
+optional date that some detectors set anew for each image. A gateway that refused or flagged the second history would do so for every restart, which is the
+first history. So the images join A's run (`test_first_repeat_without_any_evidence_gives_the_messages_of_one_series`). The same holds for images that fill a
+gap or follow an undeclared finish when B's start message is lost. Three things narrow it: images past a declared count are only stored, a run is flagged at once if
+earlier runs show that its ids repeat, and it is flagged afterwards if the same gateway process later gets the proof. A proof that arrives only after a
+further restart does not flag a run of a single connection, because the registry does not record which runs were resumed.
+
+**That the only connection has reordered an image across the start message of a series with the same ids.** `start, 0, start, 0, 1, end` is the same whether
+image 1 is the second series' own or the first one's late image. It goes to the second series. If that series has an image with the id too, its run is flagged.

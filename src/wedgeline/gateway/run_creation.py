@@ -1,0 +1,131 @@
+"""Creates the runs of one series, with their names, metadata and attachments."""
+
+import contextlib
+import logging
+import secrets
+import time
+from collections.abc import Callable, Mapping
+from concurrent import futures
+from functools import partial
+from typing import Any
+
+from wedgeline.client.client import Client
+from wedgeline.client.creation import build_run_request, register_run
+from wedgeline.client.run import Run
+from wedgeline.errors import RunExistsError
+from wedgeline.formats.geometry_checks import list_geometry_problems
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
+from wedgeline.gateway.buffer import ImageBuffer
+from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE
+from wedgeline.gateway.series import DetectorSeries, SeriesStart
+from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, GatewaySettings, format_run_name
+from wedgeline.gateway.user_data import describe_user_data, is_store_only
+from wedgeline.protocol.records import Payload
+
+logger = logging.getLogger(__name__)
+
+# Images can be saved without an attachment, or in another run. They wait for the better outcome within these limits.
+ATTACHMENT_TIMEOUT = 30.0
+FALLBACK_OCCUPANCY = 0.5
+ATTACHMENT_POLL_INTERVAL = 1.0
+
+
+class RunCreator:
+    """Every method blocks for as long as the registry is down."""
+
+    def __init__(
+        self, settings: GatewaySettings, buffer: ImageBuffer, series: DetectorSeries, attachments: AttachmentReads
+    ) -> None:
+        self._settings, self._buffer, self._series, self._attachments = settings, buffer, series, attachments
+
+    def create_series_run(self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool]) -> Run:
+        """Create the run of the series. `flags` are added to its metadata."""
+        series = self._series
+        name = format_run_name(self._settings.name_template, series.key, start and start.message, series.arrival_time)
+        return self._create_run(client, self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH), start, flags)
+
+    def create_refusal_run(self, client: Client, run: Run) -> Run:
+        """Create the run for the images that `run` refuses. Nothing shows that they belong to its start message."""
+        return self._create_run(client, self._add_suffix(run, "refused"), None, {"refused_by": run.name})
+
+    def create_run_with_start(self, client: Client, run: Run, start: SeriesStart, flags: Mapping[str, bool]) -> Run:
+        """Create a run over the frames of `run`, which lacks `start` for good because attachments are immutable."""
+        metadata = run.metadata | _describe_start(start) | dict(flags)
+        processor = self._select_processor(metadata)
+        attachments = {**run.attachments, START_ATTACHMENT: start.payload}
+
+        def create_run(name: str) -> Run:
+            request = build_run_request(name, processor, run.wedge_size, metadata, self._series.armed_count)
+            info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT, source=run.info)
+            return Run(client.registry, client.records, info)
+
+        new_run = _create_with_unused_name(self._add_suffix(run, "with-start"), create_run)
+        message = f"the start message arrived late, so run {new_run.name} holds the images with it"
+        logger.warning(message, extra={"event": "late_start", "run": run.name})
+        return new_run
+
+    def _add_suffix(self, run: Run, suffix: str) -> str:
+        return f"{self._settings.truncate_run_name(run.name, MAX_BASE_NAME_LENGTH)}-{suffix}"
+
+    def _select_processor(self, metadata: dict[str, Any]) -> str | None:
+        """Without the start message, the geometry, the mask and `store_only` are unknown, so nothing is processed."""
+        is_described = metadata["start_message"] == START_ATTACHMENT and not metadata.get("is_ambiguous")
+        return self._settings.processor if is_described and not is_store_only(metadata) else None
+
+    def _create_run(self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any]) -> Run:
+        series, settings = self._series, self._settings
+        metadata = {"source": SOURCE, **series.key._asdict(), "origin_id": secrets.token_hex(8), "first_image_id": 0}
+        metadata |= {"endpoints": list(settings.endpoints), **_describe_start(start), **extra}
+        processor = self._select_processor(metadata)
+        create_run = partial(
+            client.create_run,
+            processor=processor,
+            wedge_size=settings.wedge_size,
+            metadata=metadata,
+            attachments=self._wait_for_attachment_files() | ({START_ATTACHMENT: start.payload} if start else {}),
+            expected_frame_count=series.armed_count if start else None,
+            timeout=NO_TIMEOUT,  # A timeout would lead to a new reservation, which stores the start message again.
+            on_gap=settings.on_gap,
+            stages=settings.stages if processor else (),
+            group_by=settings.group_by,
+        )
+        run = _create_with_unused_name(name, create_run)
+        fields = {key: value for key, value in metadata.items() if key != "user_data"}
+        logger.info("created a run", extra={"event": "run_created", "run": run.name, "processor": processor, **fields})
+        for problem in list_geometry_problems(start.message) if start else ():
+            logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
+        return run
+
+    def _wait_for_attachment_files(self) -> dict[str, Payload]:
+        start_time = time.monotonic()
+        while futures.wait(self._attachments.values(), ATTACHMENT_POLL_INTERVAL).not_done:
+            if time.monotonic() - start_time > ATTACHMENT_TIMEOUT or self._buffer.get_occupancy() > FALLBACK_OCCUPANCY:
+                break
+        payloads: dict[str, Payload] = {}
+        for name, future in self._attachments.items():
+            if not future.done():
+                path = self._settings.attachment_paths[name]
+                log_missing_attachment(f"reading {path} has blocked for {time.monotonic() - start_time:.0f} s")
+            elif (payload := future.result()) is not None:
+                payloads[name] = payload
+        return payloads
+
+
+def _create_with_unused_name(base_name: str, create_run: Callable[[str], Run]) -> Run:
+    attempt = 1
+    while True:
+        with contextlib.suppress(RunExistsError):
+            return create_run(base_name if attempt == 1 else f"{base_name}.{attempt}")
+        attempt += 1
+
+
+def _describe_start(start: SeriesStart | None) -> dict[str, Any]:
+    if start is None:
+        return {"start_message": "missing", "number_of_images": None}
+    return {
+        "start_message": START_ATTACHMENT,
+        "start_fingerprint": start.fingerprint,
+        "number_of_images": start.message.number_of_images,
+        **describe_user_data(start.message.fields.get("user_data")),
+    }
