@@ -33,6 +33,7 @@ from wedgeline.registry.store import Transaction
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
 REGISTRY_FILE = "registry.msgpack"
+DIRECTORY_NAMES = (ARCHIVE_NAME, "earlier", "export")
 STORED_ROOT = Path("/cluster")
 WEDGE_SIZE = 4
 METADATA = {"sample": "lysozyme"}
@@ -87,6 +88,7 @@ def write_runs(cluster, client):
 
 
 def write_archive(path, write_contents=write_runs):
+    """`write_contents` may also fill the other directories of `DIRECTORY_NAMES`."""
     with tempfile.TemporaryDirectory() as directory, tarfile.open(path, "x:xz") as archive:
         with create_cluster(directory, pack_delay="1s") as cluster:
             with wedgeline.connect(cluster.config_path) as client:
@@ -102,7 +104,12 @@ def write_archive(path, write_contents=write_runs):
         archive.addfile(entry, io.BytesIO(records))
         for receiver in cluster.config.receivers:
             archive.add(receiver.data_directories[0], receiver.name, filter=remove_owner)
-        archive.add(cluster.directory / ARCHIVE_NAME, ARCHIVE_NAME, filter=remove_owner)
+        for each in list_directories(cluster):
+            archive.add(each, each.name, filter=remove_owner)
+
+
+def list_directories(cluster):
+    return [cluster.directory / name for name in DIRECTORY_NAMES if (cluster.directory / name).exists()]
 
 
 def replace_field(records, old_value, new_value):
@@ -119,8 +126,8 @@ def replace_field(records, old_value, new_value):
 
 
 def relocate_archive(records, cluster, old_root, new_root):
-    paths = (cluster.directory / ARCHIVE_NAME).rglob("*")
-    for name in (ARCHIVE_NAME, *(path.relative_to(cluster.directory) for path in paths)):
+    paths = (path for directory in list_directories(cluster) for path in (directory, *directory.rglob("*")))
+    for name in (path.relative_to(cluster.directory) for path in paths):
         records = replace_field(records, bytes(old_root / name), bytes(new_root / name))
     return records
 

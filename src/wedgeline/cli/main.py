@@ -32,6 +32,7 @@ COMMANDS = {
     "drain": ("maintenance:drain_receiver", "Move a receiver's copies away so that it can be retired."),
     "export": ("export:app", "Write frames as NXmx, results in wedge order, or the runs of a lost registry."),
     "archive": ("archive:archive_runs", "Write every run to a directory as it arrives, and free the receivers."),
+    "migrate": ("migrate:migrate_directory", "Upgrade an archive or an export of an earlier version in place."),
     "merge": ("merge:merge_runs", "Merge CrystFEL or DIALS results, and show completeness and CC1/2 as they grow."),
     "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),
     "qualify": ("qualify:app", "Measure the capacity of a cluster, or run a fault scenario and check every promise."),

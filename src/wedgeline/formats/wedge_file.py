@@ -22,7 +22,7 @@ import io
 import math
 import os
 from collections import Counter, deque
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -54,6 +54,8 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 FORMAT_VERSION = 2
+HDF5_SIGNATURE = b"\x89HDF\r\n\x1a\n"
+SUPERBLOCK_VERSION = 3  # The byte after the signature, in the file format of HDF5 1.10.
 FRAMES_PATH = "/entry/frames"
 BYTES_PATH = f"{FRAMES_PATH}/bytes"
 STUBS_PATH = f"{FRAMES_PATH}/stubs"
@@ -69,6 +71,8 @@ MIN_SAMPLE_SIZE = 32 << 20
 MAX_SAMPLE_FRAME_COUNT = 1000
 # What h5py and the decoding of an index raise for a truncated or overwritten file.
 CORRUPTION_ERRORS = (OSError, RuntimeError, LookupError, ValueError, TypeError, MemoryError, msgspec.DecodeError)
+# Reads the chunk with the given index into the start of the array, and returns the size that it has in its frame.
+ChunkReader = Callable[[h5py.h5d.DatasetID, tuple[int, ...], "NDArray[np.uint8]"], int]
 
 
 class FileOrigin(NamedTuple):
@@ -222,7 +226,7 @@ def write_wedge_file(
             collector.create_table(),
             origin,
             kept_stubs,
-            None if origin is None else start is not None,
+            start is not None if legacy_contents is None else None,
         )
         write_entry(file, run_name, channels, start)
         write_metadata(file, contents.frame_count, {0: contents.metadata})
@@ -232,7 +236,8 @@ def write_wedge_file(
             first_frame=contents.first_frame,
             frame_count=contents.frame_count,
             channels=msgspec.json.encode(channels).decode(),
-            **(origin._asdict() | {"has_start_message": int(start is not None)} if origin else {}),
+            **({"has_start_message": int(start is not None)} if legacy_contents is None else {}),
+            **(origin._asdict() if origin else {}),
         )
         if kept_stubs:
             data = cbor2.dumps(list(map(tuple, kept_stubs.values())))
@@ -273,7 +278,7 @@ def _append_checksum(path: Path | BinaryIO, omitted_ranges: Iterable[range] = ()
 
 def write_linked_file(path: Path, run_name: str, target: Path, start: StartMessage | None) -> None:
     """Write a wedge file with the geometry in `start`, whose frames are external links to its neighbor `target`."""
-    with _open_file(target) as file:
+    with open_wedge_file(target) as file:
         contents, has_metadata = _read_contents(file), METADATA_PATH in file
     channel_paths = list(map(get_channel_path, range(len(contents.channels))))
     with create_file(path) as file:
@@ -294,7 +299,7 @@ def may_hold_frames(path: Path) -> bool:
     try:
         if not _may_read_frames(path):
             return True
-        with _open_file(path) as file:
+        with open_wedge_file(path) as file:
             return not isinstance(file.get(FRAMES_PATH, getlink=True), h5py.ExternalLink)
     except CORRUPTION_ERRORS:
         return True
@@ -305,8 +310,8 @@ def read_contents(path: Path) -> WedgeContents | None:
     try:
         if not has_readable_metadata(path):
             return None
-        with _open_file(path) as file:
-            return replace(_read_contents(file), metadata=read_metadata(file), stubs=_read_stubs(file))
+        with open_wedge_file(path) as file:
+            return replace(_read_contents(file), metadata=read_metadata(file), stubs=read_file_stubs(file))
     except CORRUPTION_ERRORS:
         return None
 
@@ -327,7 +332,7 @@ def _read_all_metadata(path: Path) -> None:
             if not f"/{name}".startswith((DATA_PATH, CHANNELS_PATH, BYTES_PATH)):
                 item[()]
 
-    with _open_file(path) as file:
+    with open_wedge_file(path) as file:
         attributes = file[FRAMES_PATH].attrs
         if "registry_id" in attributes or "has_start_message" in attributes or attributes.get("format_version", 1) != 1:
             raise ValueError(f"{path} has lost its checksum")
@@ -345,16 +350,16 @@ def _may_read_frames(path: Path) -> bool:
 
 def _read_chunk_indexes(path: Path) -> None:
     """Reading every frame twice would halve the rate of all files of version 0.2.0."""
-    with _open_file(path) as file:
-        _read_stubs(file)
+    with open_wedge_file(path) as file:
+        read_file_stubs(file)
         with contextlib.suppress(*CORRUPTION_ERRORS):
             for dataset in (file[BYTES_PATH], *_read_frame_index(file)[2]):
                 _list_chunk_ranges(dataset)
 
 
 def _read_all_frames(path: Path) -> None:
-    with _open_file(path) as file:
-        _read_stubs(file)
+    with open_wedge_file(path) as file:
+        read_file_stubs(file)
         with contextlib.suppress(*CORRUPTION_ERRORS):
             deque(_iter_views(file, None, False), 0)
 
@@ -363,8 +368,8 @@ def read_stubs(path: Path) -> list[FrameStub]:
     """Return the intact stubs, also of a file whose other metadata is damaged."""
     with contextlib.suppress(*CORRUPTION_ERRORS):
         if _may_read_frames(path):
-            with _open_file(path) as file:
-                return list(_read_stubs(file).values())
+            with open_wedge_file(path) as file:
+                return list(read_file_stubs(file).values())
     return []
 
 
@@ -387,7 +392,7 @@ def iter_intact_views(
     """
     with contextlib.suppress(*CORRUPTION_ERRORS):
         if _may_read_frames(source if isinstance(source, Path) else Path(os.fsdecode(source.name))):
-            with _open_file(source) as file:
+            with open_wedge_file(source) as file:
                 yield from _iter_views(file, frame_numbers, verifies_chunks)
 
 
@@ -401,27 +406,65 @@ def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]],
 def _iter_views(
     file: h5py.File, frame_numbers: Container[int] | None, verifies_chunks: bool
 ) -> Iterator[tuple[Row, memoryview]]:
+    def read_chunk(dataset: h5py.h5d.DatasetID, chunk_index: tuple[int, ...], output: "NDArray[np.uint8]") -> int:
+        stored_chunk = dataset.read_direct_chunk(chunk_index, out=output)[1]
+        if file[FRAMES_PATH].attrs["format_version"] == 1:
+            return len(stored_chunk)
+        chunk, checksum = stored_chunk[: -FLETCHER32.size], stored_chunk[-FLETCHER32.size :]
+        if verifies_chunks and compute_fletcher32(chunk) != checksum:
+            raise ValueError(f"chunk {chunk_index} of {file.filename} fails its Fletcher-32")
+        return len(chunk)
+
+    return iter_file_views(file, int(file[FRAMES_PATH].attrs["first_frame"]), frame_numbers, read_chunk)
+
+
+def iter_file_views(
+    file: h5py.File, first_frame: int, frame_numbers: Container[int] | None, read_chunk: ChunkReader
+) -> Iterator[tuple[Row, memoryview]]:
+    """Yield the frames of an open file that match their checksums, each as a view that the next one overwrites."""
     index, chunk_offsets, datasets = _read_frame_index(file)
-    first_frame, remainders = int(file[FRAMES_PATH].attrs["first_frame"]), file[BYTES_PATH]
-    dataset_ids = [dataset.id for dataset in datasets]
-    suffix_size = FLETCHER32.size if datasets and datasets[0].fletcher32 else 0
+    remainders, dataset_ids = file[BYTES_PATH], [dataset.id for dataset in datasets]
     buffer = np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE) + FLETCHER32.size, "u1")
     for (number, size, checksum, remainder_offset, _), offsets in zip(index.tolist(), chunk_offsets, strict=True):
         if frame_numbers is not None and number not in frame_numbers:
             continue
-        chunks = zip(dataset_ids, offsets, strict=True) if any(offsets) else ()
+        position, chunks = 0, zip(dataset_ids, offsets, strict=True) if any(offsets) else ()
         try:
-            image_index = number - first_frame
-            _restore_frame(
-                buffer, size, remainders, remainder_offset, image_index, chunks, suffix_size, verifies_chunks
-            )
-        except CORRUPTION_ERRORS:
+            for dataset, offset in [*chunks, (None, size)]:
+                for start in range(position, offset, APPEND_SIZE):
+                    part_size = min(offset - start, APPEND_SIZE)
+                    buffer[start : start + part_size] = remainders[remainder_offset : remainder_offset + part_size]
+                    remainder_offset += part_size
+                if dataset is not None:
+                    chunk_index = (number - first_frame,) + (0,) * (dataset.rank - 1)
+                    position = offset + read_chunk(dataset, chunk_index, buffer[offset:])
+        except (*CORRUPTION_ERRORS, OverflowError):
             continue
         if compute_checksum(view := buffer[:size].data) == checksum:
             yield (number, size, checksum), view
 
 
-def _open_file(source: Path | io.RawIOBase) -> h5py.File:
+def _read_superblock_version(path: Path) -> int | None:
+    """Return None unless `path` is a file that starts with HDF5's signature."""
+    try:
+        with path.open("rb", buffering=0) as file:
+            head = file.read(len(HDF5_SIGNATURE) + 1)
+    except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
+        return None
+    return head[-1] if head[:-1] == HDF5_SIGNATURE else None
+
+
+def is_present_format(path: Path) -> bool:
+    """Return whether `path` is an HDF5 file whose structures have checksums, as all from version 0.4.0 on are."""
+    return _read_superblock_version(path) == SUPERBLOCK_VERSION
+
+
+def is_earlier_format(path: Path) -> bool:
+    """Return whether `path` is an HDF5 file of a version before 0.4.0. No single flipped bit makes another look so."""
+    return _read_superblock_version(path) == 0
+
+
+def open_wedge_file(source: Path | io.RawIOBase) -> h5py.File:
     return h5py.File(source, "r", rdcc_nbytes=0, locking=False)
 
 
@@ -434,46 +477,17 @@ def _read_contents(file: h5py.File) -> WedgeContents:
     origin, has_start_message = None, None
     if "registry_id" in group.attrs:
         origin = FileOrigin(group.attrs["registry_id"], int(group.attrs["frame_set_id"]))
+    if "has_start_message" in group.attrs:
         has_start_message = bool(group.attrs["has_start_message"])
     index = group["index"][()]
     return WedgeContents(first_frame, frame_count, channels, index, origin=origin, has_start_message=has_start_message)
 
 
-def _read_stubs(file: h5py.File) -> dict[int, FrameStub]:
+def read_file_stubs(file: h5py.File) -> dict[int, FrameStub]:
     try:
         return {entry[0]: FrameStub(*entry) for entry in cbor2.loads(file[STUBS_PATH][()].tobytes())}
     except (*CORRUPTION_ERRORS, cbor2.CBORDecodeError):  # The dataset is absent, or fails its checksum.
         return {}
-
-
-def _restore_frame(
-    frame: "NDArray[np.uint8]",
-    frame_size: int,
-    remainders: h5py.Dataset,
-    remainder_offset: int,
-    image_index: int,
-    chunks: Iterable[tuple[h5py.h5d.DatasetID, int]],
-    suffix_size: int,
-    verifies_chunks: bool,
-) -> None:
-    """Overwrite all of `frame`. `chunks` has the dataset of each channel and the offset of its chunk in the frame."""
-    position = 0
-    for dataset, offset in [*chunks, (None, frame_size)]:
-        for part_offset in range(position, offset, APPEND_SIZE):
-            size = min(offset - part_offset, APPEND_SIZE)
-            frame[part_offset : part_offset + size] = remainders[remainder_offset : remainder_offset + size]
-            remainder_offset += size
-        if dataset is not None:
-            chunk_index = (image_index,) + (0,) * (dataset.rank - 1)
-            stored_chunk = dataset.read_direct_chunk(chunk_index, out=frame[offset:])[1]
-            chunk_size = len(stored_chunk) - suffix_size
-            position = offset + chunk_size
-            if (
-                verifies_chunks
-                and suffix_size
-                and compute_fletcher32(stored_chunk[:chunk_size]) != stored_chunk[chunk_size:]
-            ):
-                raise ValueError(f"the chunk of image {image_index} fails its Fletcher-32")
 
 
 def _parse_frame(number: int, payload: bytes, is_image: bool | None = None) -> _ParsedFrame:

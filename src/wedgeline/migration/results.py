@@ -1,0 +1,142 @@
+"""Converts the result files of a run's directory in an archive to a batch.
+
+Before 0.4.0, `RUN_results.bin` was the last copy of released results, and it was replaced under that name. A replaced
+file stayed as `RUN_results.bin.superseded-*` if it had anything else. Such a file can hold results that a restore of
+the registry gave up, which must not come back as accepted ones. So it gives only results that the newest index lists or
+reports as lost. `RUN_results.bin.superseded-copy-*` and `.RUN_results.bin.backup` are copies of accepted results.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from pyroaring import BitMap
+
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.file_checksum import ChecksumState
+from wedgeline.formats.json_checksum import verify_json_checksum
+from wedgeline.formats.result_file import ExportedResult, format_checksum, get_index_path
+from wedgeline.migration.kept_files import keep_file
+from wedgeline.migration.old_layout import list_result_paths
+from wedgeline.migration.old_run_files import JSON_ERRORS
+from wedgeline.protocol.gaps import get_interval_numbers
+from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.status import Gap
+
+
+class OldResultIndex(msgspec.Struct, frozen=True):
+    creation_time: float
+    size: int
+    results: list[ExportedResult]
+    generation: int | None = None  # Set in an archive since 0.3.0.
+    lost_wedges: list[tuple[int, int]] = []
+    excluded_frames: list[Gap] = []
+    chunk_count: int | None = None  # This and the next are set in an export that has no whole results.
+    group: str | None = None
+
+
+@dataclass(frozen=True)
+class _ResultFile:
+    path: Path
+    index: OldResultIndex | None  # None unless it is readable, and describes whole results of the run.
+
+    @property
+    def entries(self) -> list[ExportedResult]:
+        return self.index.results if self.index else []
+
+
+def read_old_result_index(path: Path) -> OldResultIndex | None:
+    """Return the index of the result file `path`, or None if it is absent or damaged. 0.3.0 wrote no checksum."""
+    try:
+        index = msgspec.json.decode(payload := get_index_path(path).read_bytes(), type=OldResultIndex)
+    except (FileNotFoundError, *JSON_ERRORS):
+        return None
+    return None if verify_json_checksum(payload) is ChecksumState.INVALID else index
+
+
+def _list_files(layout: ExportLayout, creation_time: float) -> list[_ResultFile]:
+    files = []
+    for path in list_result_paths(layout):
+        index = read_old_result_index(path)
+        is_usable = index and (index.creation_time, index.chunk_count, index.group) == (creation_time, None, None)
+        files.append(_ResultFile(path, index if is_usable else None))
+    return files
+
+
+def _is_accepted_copy(layout: ExportLayout, path: Path) -> bool:
+    suffix = path.name.removeprefix(layout.results_path.name)
+    return not suffix.startswith(".superseded-") or suffix.startswith(".superseded-copy-")
+
+
+def _select_entries(layout: ExportLayout, files: list[_ResultFile]) -> tuple[dict[int, ExportedResult], BitMap]:
+    """Return the accepted result of each wedge that has one in `files`, and all wedges with an accepted result."""
+    entries: dict[int, ExportedResult] = {}
+    accepted_wedges = BitMap()
+    copies = [file for file in files if file.index and _is_accepted_copy(layout, file.path)]
+    for file in copies:
+        assert file.index is not None
+        accepted_wedges |= get_interval_numbers(file.index.lost_wedges)
+        for entry in file.entries:
+            entries.setdefault(entry.wedge_index, entry)
+    other_entries = [entry for file in files if file not in copies for entry in file.entries]
+    for entry in sorted(other_entries, key=lambda entry: -entry.token):
+        if entry.wedge_index in accepted_wedges or not copies:
+            entries.setdefault(entry.wedge_index, entry)
+    return entries, accepted_wedges | BitMap(entries)
+
+
+def _get_key(entry: ExportedResult) -> tuple[int, int, str | None]:
+    return entry.wedge_index, entry.token, entry.checksum
+
+
+def _iter_payloads(files: list[_ResultFile], entries: list[ExportedResult]) -> Iterator[tuple[ExportedResult, bytes]]:
+    """Each index is tried on each file, because a user can have put back a file without its index."""
+    offsets: dict[tuple[int, int, str | None], set[int]] = {}
+    for entry in (entry for file in files for entry in file.entries):
+        offsets.setdefault(_get_key(entry), set()).add(entry.offset)
+    sizes = {file.path: file.path.stat().st_size for file in files if file.path.is_file()}
+    for entry in entries:
+        for path, offset in ((path, offset) for path in sizes for offset in offsets[_get_key(entry)]):
+            if 0 <= offset <= offset + entry.size <= sizes[path]:
+                with path.open("rb") as file:
+                    file.seek(offset)
+                    payload = file.read(entry.size)
+                if format_checksum(payload) == entry.checksum:
+                    yield entry, payload
+                    break
+
+
+def convert_results(directory: RunDirectory) -> BitMap:
+    """Put the accepted results into a batch, and return the wedges that have one, be it readable or not.
+
+    A file with anything else gets a kept name. No other file is removed, so that a repetition selects the same results.
+    """
+    files = _list_files(directory.layout, directory.descriptor.creation_time)
+    entries, accepted_wedges = _select_entries(directory.layout, files)
+    stored_wedges = {entry.wedge_index for entry, _ in directory.open_results().iter_results()}
+    directory.add_results(_iter_payloads(files, [entries[index] for index in sorted(entries.keys() - stored_wedges)]))
+    stored_keys = {_get_key(entry) for entry, _ in directory.open_results().iter_results()}
+    for file in files:
+        if reason := _describe_remainder(file, stored_keys):
+            for path in filter(Path.exists, (file.path, get_index_path(file.path))):
+                keep_file(path, directory.path, reason, leaves_name=True)
+    return accepted_wedges
+
+
+def _describe_remainder(file: _ResultFile, stored_keys: set[tuple[int, int, str | None]]) -> str | None:
+    size = file.path.stat().st_size if file.path.is_file() else 0
+    if file.index is None:
+        return "belongs to results without a valid index of this run" if size else None
+    if wedges := BitMap(entry.wedge_index for entry in file.entries if _get_key(entry) not in stored_keys):
+        return f"belongs to results of the wedges {format_numbers(wedges)}, which are corrupt or are not accepted ones"
+    return "belongs to a result file that is longer than its index says" if size > file.index.size else None
+
+
+def remove_replaced_results(layout: ExportLayout) -> None:
+    """Call once the manifest is durable. `RUN_results.bin` stays until it is derived from the batches."""
+    for path in list_result_paths(layout):
+        if path != layout.results_path:
+            path.unlink(missing_ok=True)
+            get_index_path(path).unlink(missing_ok=True)
