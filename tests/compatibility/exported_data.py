@@ -1,10 +1,9 @@
-"""`python -m tests.compatibility.exported_data` writes the export fixture of the present version.
+"""The export directories that each version wrote. `python -m tests.compatibility` adds that of the present one.
 
 A fixture is the export of a run named `released`: ten images with two channels, in wedges of four. All but the oldest
 also have the results. From version 0.2.0 on, `EXCLUDED_FRAME` is excluded and the images' metadata is exported.
 """
 
-import importlib.metadata
 import tarfile
 import tempfile
 from pathlib import Path
@@ -38,7 +37,3 @@ def write_archive(path):
         write_export(cluster, cluster.directory / "export")
         with tarfile.open(path, "x:xz") as archive:
             archive.add(cluster.directory / "export", ".", filter=remove_owner)
-
-
-if __name__ == "__main__":
-    write_archive(ARCHIVE_DIRECTORY / f"{importlib.metadata.version('wedgeline')}.tar.xz")

@@ -8,7 +8,7 @@ import h5py
 
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.formats.export_layout import list_run_names
-from wedgeline.formats.wedge_file import is_earlier_format
+from wedgeline.formats.file_version import is_earlier_format
 from wedgeline.migration.directories import migrate_path
 
 FIXTURE_ROOT = Path(__file__).parent

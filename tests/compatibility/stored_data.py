@@ -1,14 +1,13 @@
 """Archives of a small cluster's stored data, which every later version must open.
 
-`python -m tests.compatibility.stored_data` writes the archive of the present version. Add one when a stored format
-changes, and never replace that of a released version. `0.1.0-0490d7a` is from the last commit of 0.1.0, on etcd 3.4.16.
+`python -m tests.compatibility` writes the fixtures of the present version. Add them when a stored format changes, and
+never replace those of a released version. `0.1.0-0490d7a` is from the last commit of 0.1.0, on etcd 3.4.16.
 
 An archive holds the receivers' data directories, etcd's keys and values in `REGISTRY_FILE`, and since 0.2.0 the
 directory of `wedgeline archive`. It holds no credential. Its registry has `STORED_ROOT` for the cluster's directory.
 """
 
 import asyncio
-import importlib.metadata
 import io
 import shutil
 import signal
@@ -156,8 +155,3 @@ def restore_archive(path, cluster):
         cluster.start_node(name)
     records = msgspec.msgpack.decode((cluster.directory / REGISTRY_FILE).read_bytes())
     asyncio.run(write_registry(cluster.config, relocate_archive(records, cluster, STORED_ROOT, cluster.directory)))
-
-
-if __name__ == "__main__":
-    ARCHIVE_DIRECTORY.mkdir(exist_ok=True)
-    write_archive(ARCHIVE_DIRECTORY / f"{importlib.metadata.version('wedgeline')}.tar.xz")

@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 
 import wedgeline
-from tests.compatibility.exported_data import ARCHIVE_DIRECTORY, EXCLUDED_FRAME, RESULTS_FILE
-from tests.compatibility.stored_data import create_result
+from tests.compatibility.exported_data import ARCHIVE_DIRECTORY, EXCLUDED_FRAME
+from tests.compatibility.old_directories import migrate_directory
 from tests.support import run_cli
-from wedgeline.formats.result_file import read_index
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, decode_image
 from wedgeline.formats.wedge_file import iter_intact_frames
+from wedgeline.migration.old_wedge_file import iter_old_frames
 
 ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.iterdir())
 
@@ -25,18 +25,23 @@ def check_master(path, frames):
             np.testing.assert_array_equal(dataset[()], expected)
 
 
-@pytest.mark.parametrize(
-    "archive_path", [path for path in ARCHIVE_PATHS if path.name >= "0.3"], ids=lambda path: path.name
-)
-def test_export_whose_files_name_their_cluster_is_readable_and_can_be_imported(cluster, tmp_path, archive_path):
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_migrated_export_can_be_imported(shared_cluster, tmp_path, archive_path):
     shutil.unpack_archive(archive_path, tmp_path)
+    name = f"imported-{archive_path.name}"
+    if archive_path.name < "0.4":
+        error = run_cli("run", "import", tmp_path, "--name", name, cluster=shared_cluster, expected_status=1).stderr
+        assert f"run `wedgeline migrate {tmp_path}`" in error
+    migrate_directory(tmp_path)
     frames = dict(frame for path in tmp_path.glob("*_data_*.h5") for frame in iter_intact_frames(path))
     check_master(tmp_path / "released_master.h5", frames)
-    run_cli("run", "import", tmp_path, cluster=cluster)
-    with wedgeline.connect(cluster.config_path) as client:
-        run = client.get_run("released")
+    run_cli("run", "import", tmp_path, "--name", name, cluster=shared_cluster)
+    with wedgeline.connect(shared_cluster.config_path) as client:
+        run = client.get_run(name)
         assert {frame.number: frame.payload for frame in run.iter_frames(range(100))} == frames
-        assert [gap.first_frame for gap in run.get_status().excluded_frames] == [EXCLUDED_FRAME]
+        excluded_frames = [gap.first_frame for gap in run.get_status().excluded_frames]
+        assert excluded_frames == ([EXCLUDED_FRAME] if archive_path.name >= "0.2" else [])
+        assert run.attachments[START_ATTACHMENT] == (tmp_path / "released_attachments" / START_ATTACHMENT).read_bytes()
 
 
 @pytest.mark.parametrize(
@@ -45,7 +50,8 @@ def test_export_whose_files_name_their_cluster_is_readable_and_can_be_imported(c
 def test_export_is_readable_and_can_be_resumed(cluster, tmp_path, archive_path):
     directory = tmp_path / "export"
     shutil.unpack_archive(archive_path, directory)
-    frames = dict(frame for path in directory.glob("*_data_*.h5") for frame in iter_intact_frames(path))
+    paths = sorted(directory.glob("*_data_*.h5"))
+    frames = {row[0]: payload for index, path in enumerate(paths) for row, payload in iter_old_frames(path, 4 * index)}
     check_master(directory / "released_master.h5", frames)
 
     attachments = {START_ATTACHMENT: (directory / "released_attachments" / START_ATTACHMENT).read_bytes()}
@@ -58,22 +64,10 @@ def test_export_is_readable_and_can_be_resumed(cluster, tmp_path, archive_path):
     description_path = directory / "released_run.json"
     description_path.write_text(json.dumps(json.loads(description_path.read_text()) | identity))
     (directory / "released_data_000001.h5").unlink()
+    error = run_cli("export", "frames", "released", directory, cluster=cluster, expected_status=1).stderr
+    assert f"run `wedgeline migrate {directory}`" in error
+    migrate_directory(directory)
 
     report = json.loads(run_cli("export", "frames", "released", directory, "--json", cluster=cluster).stdout)
     assert (report["verified_frame_count"], report["written_wedge_count"]) == (10, 1)
     check_master(directory / "released_master.h5", frames)
-
-
-@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0", "0.3.0", "0.3.1", "0.3.2", "0.3.3"])
-def test_index_separates_the_exported_results(tmp_path, version):
-    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{version}.tar.xz", tmp_path)
-    data = (tmp_path / RESULTS_FILE).read_bytes()
-    results = [data[part.offset :][: part.size] for part in read_index(tmp_path / RESULTS_FILE).results]
-    assert results == [create_result("released", index) for index in range(3)]
-
-
-def test_master_file_has_exclusions_and_metadata(tmp_path):
-    shutil.unpack_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz", tmp_path)
-    with h5py.File(tmp_path / "released_master.h5") as file:
-        assert list(file["/entry/frames/excluded"]["first_frame"]) == [EXCLUDED_FRAME]
-        assert list(file["/entry/metadata/pulse_id"]) == list(range(10))

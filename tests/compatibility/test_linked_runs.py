@@ -26,7 +26,8 @@ def check_images(client, archive, name, first_value):
 
 def test_archive_opens_whole_and_its_directories_become_independent(restored_cluster):
     archive = restored_cluster.directory / archived_run.ARCHIVE_NAME
-    last_copies = {path: path.read_bytes() for path in archive.glob("resized/resized_data_*.h5")}
+    last_copies = {path: path.read_bytes() for path in archive.glob("resized/data/resized_data_*/*.h5")}
+    assert len(last_copies) == 4
     with wedgeline.connect(restored_cluster.config_path) as client:
         for name, first_value in FIRST_VALUES.items():
             check_images(client, archive, name, first_value)
@@ -68,6 +69,10 @@ def test_reprocessed_runs_become_independent_if_the_first_archiver_has_another_d
         with archived_run.run_archiver(restored_cluster, "all", second.name):
             wait_until(lambda: all((second / name / f"{name}_master.h5").exists() for name in first_values))
             wait_until(lambda: all(run.get_status().is_archived for run in client.list_runs()))
+        with pytest.raises(wedgeline.PreconditionError, match="`wedgeline export frames` of that run"):
+            client.get_run("original").delete()
+        for name in first_values:
+            run_cli("export", "frames", name, second / name, "--jobs", 1, cluster=restored_cluster)
         client.get_run("original").delete()
         for name in ("original", "deleted"):
             shutil.rmtree(archive / name)

@@ -4,12 +4,13 @@ import json
 import os
 import shutil
 import subprocess
+from types import SimpleNamespace
 
 import h5py
 import pytest
 
 from tests.compatibility import linked_runs, shared_files
-from tests.compatibility.exported_data import EXCLUDED_FRAME
+from tests.compatibility.exported_data import EXCLUDED_FRAME, RESULTS_FILE
 from tests.compatibility.legacy_files import list_cases
 from tests.compatibility.old_directories import (
     FIXTURE_ROOT,
@@ -21,10 +22,13 @@ from tests.compatibility.old_directories import (
     read_user_view,
     unpack_fixture,
 )
+from tests.compatibility.stored_data import create_result
 from tests.support import WEDGELINE_COMMAND
 from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.result_file import ResultFile, format_checksum
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import read_contents
+from wedgeline.protocol.records import ObjectPointer
 
 FIXTURE_NAMES = [
     f"{kind}/{path.name.removesuffix('.tar.xz')}"
@@ -71,9 +75,21 @@ def test_manifest_has_the_count_and_the_exclusions(tmp_path, version):
         assert file["/entry/data/data"].fletcher32
 
 
+def test_index_of_results_of_0_1_gets_checksums(tmp_path):
+    migrate_directory(unpack_fixture("exports/0.1.0-0490d7a", tmp_path))
+    [(manifest, _, _, _)] = read_records(tmp_path).values()
+    file = ResultFile(tmp_path / RESULTS_FILE, manifest.descriptor.creation_time)
+    assert file.has_intact_index()
+    for entry in file.index.results:
+        payload = create_result("released", entry.wedge_index)
+        result = SimpleNamespace(wedge_index=entry.wedge_index, pointer=ObjectPointer.create(1, entry.token, payload))
+        assert (file.read_part(result), entry.checksum) == (payload, format_checksum(payload))
+    assert len(file.index.results) == 3
+
+
 def test_stubs_results_and_earlier_archives_are_recorded(tmp_path):
     findings = migrate_directory(unpack_fixture("shared_archives/0.3.3", tmp_path) / "archive")
-    assert "/earlier/early too" in findings["earlier archive"][0]
+    assert "/earlier/early; migrate that archive too" in findings["earlier archive"][0]
     records = read_records(tmp_path / "archive")
     assert [(gap.first_frame, gap.last_frame) for gap in records["early", "early"][0].earlier_frames] == [(0, 9)]
     manifest, frames, stubs, results = records["staged", "staged"]

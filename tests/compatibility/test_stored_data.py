@@ -1,5 +1,6 @@
 """The data that each version stored is whole, and its runs can be continued."""
 
+import contextlib
 import shutil
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 
 import wedgeline
 from tests.compatibility import archived_run, stored_data
+from tests.compatibility.old_directories import migrate_directory
 from tests.compatibility.stored_data import OPEN_FRAMES, PACKED_FRAMES, commit_wedges, create_frame, create_result
 from tests.support import run_cli, wait_until
 from wedgeline.formats.wedge_file import iter_intact_frames
@@ -16,9 +18,17 @@ ARCHIVE_PATHS = sorted(stored_data.ARCHIVE_DIRECTORY.iterdir())
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
 def restored_cluster(request, tmp_path):
-    cluster = stored_data.create_cluster(tmp_path, pack_delay="1h")
+    with start_restored_cluster(request.param, tmp_path) as cluster:
+        for directory in stored_data.list_directories(cluster):
+            assert not {"damaged", "failed"} & set(migrate_directory(directory))
+        yield cluster
+
+
+@contextlib.contextmanager
+def start_restored_cluster(fixture_path, directory):
+    cluster = stored_data.create_cluster(directory, pack_delay="1h")
     try:
-        stored_data.restore_archive(request.param, cluster)
+        stored_data.restore_archive(fixture_path, cluster)
         cluster.start()
         yield cluster
     finally:

@@ -5,6 +5,7 @@ files are read: the manifest, the attachments and the union of each wedge's file
 """
 
 import glob
+import itertools
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,14 +13,16 @@ from pyroaring import BitMap
 
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import get_frame_extent
-from wedgeline.archive.wedge_store import ForeignFileError
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout, list_run_names
+from wedgeline.formats.file_version import require_present_format
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
+from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.records import format_numbers
@@ -34,8 +37,11 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
     omissions: list[str] = []
     with name_path_in_errors("read", path):
         directory = RunDirectory.open(path, _find_run_name(path, name))
-        if not directory.layout.list_wedge_indexes():
-            raise InvalidRequestError(f"{path} has no wedge files of run {directory.layout.run_name}")
+        wedge_paths = {
+            index: list_record_paths(directory.layout, index) for index in directory.layout.list_wedge_indexes()
+        }
+        for record_path in itertools.chain(*wedge_paths.values()):
+            require_present_format(record_path)
         attachments, manifest = _read_run_files(directory, omissions)
         stages = list(_iter_stages(directory, omissions))
     descriptor = directory.descriptor
@@ -52,7 +58,7 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         stages=[stage for stage, _ in stages],
     )
     run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
-    omissions += _send_frames(run, directory, manifest)
+    omissions += _send_frames(run, directory, manifest, wedge_paths)
     for reason, frames in _group_exclusions(manifest).items():
         run.exclude_frames(frames, reason)
     for stage, stage_manifest in stages:
@@ -77,8 +83,15 @@ def _find_run_name(path: Path, name: str | None) -> str:
     for description_path in path.glob("*_run.json"):
         ExportLayout(path, description_path.name.removesuffix("_run.json")).require_migrated()
     names = list_run_names(path)
+    if name and name not in names and (master_path := ExportLayout(path, name).master_path).exists():
+        require_present_format(master_path)
+        raise InvalidRequestError(
+            f"{path} has files of run {name}, but no {name}_manifests; restore that directory, or pass another --name"
+        )
     if len(names) == 1:
         return names[0]
+    for wedge_path in () if names else itertools.islice(path.glob("*_data_*.h5"), 1):
+        require_present_format(wedge_path)
     if name is None or name not in names:
         raise InvalidRequestError(
             f"{path} has the manifests of {len(names)} runs, expected 1; name the directory of one run, or select one "
@@ -119,26 +132,29 @@ def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[S
             omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
 
 
-def _send_frames(run: Run, directory: RunDirectory, manifest: Manifest) -> list[str]:
-    """Return a description of each set of frames that could not be read."""
-    omissions, sent_frames = [], BitMap()
+def _send_frames(
+    run: Run, directory: RunDirectory, manifest: Manifest, wedge_paths: dict[int, list[Path]]
+) -> list[str]:
+    """Return a description of each set of frames that could not be read. Of two versions, the newer file's is sent."""
+    omissions, sent_frames, store = [], BitMap(), directory.wedges
     with run.open_sender() as sender:
-        for wedge_index in directory.layout.list_wedge_indexes():
-            file_name = directory.layout.get_wedge_path(wedge_index).name
-            try:
-                wedge = directory.read_wedge(wedge_index)
-            except ForeignFileError:
-                omissions.append(f"{file_name}, which has the frames of another run")
-                continue
-            for number, payload in directory.wedges.iter_frames(wedge):
-                sender.send_frame(number, payload)
-                sent_frames.add(number)
-            numbers = directory.wedges.get_frame_numbers(wedge_index)
-            if not sent_frames.contains_range(numbers.start, numbers.stop) and any(
-                file.contents is None or any(row[0] not in sent_frames for row in file.contents.rows)
-                for file in wedge.files
-            ):
-                omissions.append(f"the unreadable frames of {file_name}")
+        for wedge_index, paths in wedge_paths.items():
+            numbers, listed_frames = store.get_frame_numbers(wedge_index), BitMap()
+            for path in paths:
+                contents = read_contents(path)
+                origins = {contents.origin, store.origin} - {None} if contents else set()
+                if len(origins) > 1 or (contents and contents.first_frame != numbers.start):
+                    omissions.append(f"{path.relative_to(directory.path)}, which has the frames of another run")
+                    continue
+                listed_frames.update(contents.index["number"].tolist() if contents else ())
+                needed_frames = {number for number in numbers if number not in sent_frames}
+                for (number, _, _), view in iter_intact_views(path, needed_frames, verifies_chunks=False):
+                    sender.send_frame(number, bytes(view))
+                    sent_frames.add(number)
+                if contents is None and any(number in sent_frames for number in needed_frames):
+                    omissions.append(f"proof that the damaged file {path.relative_to(directory.path)} is this run's")
+            if listed_frames - sent_frames:
+                omissions.append(f"the unreadable frames of {directory.layout.get_wedge_path(wedge_index).name}")
     absent_frames = sent_frames.flip(0, manifest.frame_count) - sent_frames
     absent_frames -= get_gap_frames(manifest.gaps + manifest.lost_frames) | get_interval_numbers(
         manifest.discarded_frames

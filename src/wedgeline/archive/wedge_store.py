@@ -43,6 +43,7 @@ from wedgeline.archive.write_once import (
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import WEDGE_SUFFIX, ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
+from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.link_file import write_geometry_link_file, write_link_file
 from wedgeline.formats.link_stamp import list_record_paths, read_stamp
 from wedgeline.formats.stream_v2 import StartMessage
@@ -281,6 +282,7 @@ class WedgeStore:
         """Give this directory the record file `source_path` of another run over the same frames."""
 
         def link_file(staging: Staging) -> None:
+            require_present_format(source_path)
             may_be_primary = is_primary and not history.has_link(self.get_frame_numbers(wedge_index))
             path = self._choose_path(wedge_index, may_be_primary, None if is_primary else source_path.name)
             temporary_path = staging.get_temporary_path(path)

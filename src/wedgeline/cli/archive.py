@@ -13,6 +13,7 @@ from wedgeline.archive.pool import disable_blas_threads, resolve_process_count
 from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.config import load_config
+from wedgeline.migration.background import migrate_in_background
 from wedgeline.observability import configure_logging
 from wedgeline.protocol import control
 
@@ -28,6 +29,8 @@ def archive_runs(
     cluster: ClusterFile = None,
 ) -> None:
     """Write the frames and results of every run, present and future, under DIRECTORY/RUN/, until stopped.
+
+    Meanwhile it migrates the runs that an earlier version has written there, as `wedgeline migrate` does.
 
     Parameters
     ----------
@@ -53,4 +56,6 @@ def archive_runs(
     configure_logging(name)
     disable_blas_threads()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    run_archiver(load_config(cluster), name, directory, slot_count, keep == "hits", release)
+    config = load_config(cluster)
+    with migrate_in_background(directory, slot_count, name):
+        run_archiver(config, name, directory, slot_count, keep == "hits", release)

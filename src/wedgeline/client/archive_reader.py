@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -10,12 +11,15 @@ from pyroaring import BitMap
 
 from wedgeline.errors import PreconditionError, UnavailableError, WedgelineError
 from wedgeline.formats.export_layout import ExportLayout, read_marker
+from wedgeline.formats.file_version import describe_unmigrated_file
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Row, decode_bitmap
 from wedgeline.rpc.registry_client import RegistryClient
+from wedgeline.storage.migration_lock import is_being_migrated
 
 REPORT_TIMEOUT = 5.0
+MIGRATION_POLL_INTERVAL = 0.2
 
 
 class ArchiveReadError(UnavailableError):
@@ -71,7 +75,7 @@ def can_confirm_loss(location: control.FrameLocation, *paths: Path) -> bool:
     """Whether a failed read of `paths` shows a loss, and not a missing mount, permission or migration."""
     if not (location.marker_id and is_mounted(location) and all(map(_is_readable_or_absent, paths))):
         return False
-    return describe_unmigrated_directory(location) is None
+    return not (describe_unmigrated_directory(location) or any(map(describe_unmigrated_file, paths)))
 
 
 def describe_unmigrated_directory(location: control.FrameLocation) -> str | None:
@@ -97,8 +101,9 @@ def list_wedge_files(location: control.FrameLocation, wedge_index: int) -> list[
 
 
 def describe_unusable_wedge(location: control.FrameLocation, wedge_index: int) -> str:
-    path = list_wedge_files(location, wedge_index)[0]
-    return describe_unmigrated_directory(location) or describe_unusable_file(path, location.directory.host)
+    paths = list_wedge_files(location, wedge_index)
+    problem = describe_unmigrated_directory(location) or describe_unmigrated_file(paths[-1])
+    return problem or describe_unusable_file(paths[0], location.directory.host)
 
 
 def _is_readable_or_absent(path: Path) -> bool:
@@ -133,9 +138,14 @@ def select_trusted_rows(location: control.FrameLocation, saved_rows: list[Row]) 
     return saved_rows
 
 
-def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
-    """Yield the number and the verified payload for each of the sorted `rows`."""
-    read_count = 0
+def iter_archived_frames(
+    archived: control.ArchivedFrames, rows: list[Row], timeout: float = 0.0
+) -> Iterator[tuple[int, bytes]]:
+    """Yield the number and the verified payload for each of the sorted `rows`.
+
+    While a migration of the archive is at work, wait up to `timeout` seconds for a frame that cannot be read.
+    """
+    read_count, deadline = 0, None
     while read_count < len(rows):
         first_count = read_count
         for location, path in _iter_source_files(archived, rows[read_count][0]):
@@ -145,7 +155,13 @@ def iter_archived_frames(archived: control.ArchivedFrames, rows: list[Row]) -> I
             if read_count > first_count:
                 break
         else:
-            raise _create_error(archived, rows, read_count)
+            deadline = deadline or time.monotonic() + timeout
+            archive_paths = {get_layout(location).path.parent for location in archived.locations}
+            if time.monotonic() >= deadline or not any(map(is_being_migrated, archive_paths)):
+                raise _create_error(archived, rows, read_count)
+            time.sleep(MIGRATION_POLL_INTERVAL)
+            continue
+        deadline = None
 
 
 def _iter_source_files(archived: control.ArchivedFrames, number: int) -> Iterator[tuple[control.FrameLocation, Path]]:
@@ -162,7 +178,7 @@ def _iter_file_views(location: control.FrameLocation, path: Path, rows: list[Row
     """Yield those of `rows` that are intact in `path`."""
     from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
 
-    if not os.path.isfile(path):
+    if not os.path.isfile(path) or describe_unmigrated_file(path):
         return
     expected_rows = {row[0]: row for row in select_trusted_rows(location, rows)}
     for row, view in iter_intact_views(path, expected_rows, verifies_chunks=False):

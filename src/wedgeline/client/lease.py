@@ -86,7 +86,7 @@ def iter_table_frames(
         parts = ((is_archived, pack_rows(rows)) for is_archived, rows in groups)
     for is_archived, table in parts:
         if archived and is_archived:
-            frames = iter_archived_frames(archived, unpack_rows(table))
+            frames = iter_archived_frames(archived, unpack_rows(table), convert_timeout(timeout))
         else:
             frames = iter_with_prefetch_retry(fetch_records, table, convert_timeout(timeout))
         yield from itertools.starmap(Frame, frames)

@@ -23,7 +23,7 @@ MAX_BOUNDS_SIZE = 1 << 28
 class ChecksumState(Enum):
     VALID = auto()
     INVALID = auto()
-    ABSENT = auto()  # As in the files of version 0.2.0 and earlier.
+    ABSENT = auto()  # The file does not end in a trailer. It may be truncated.
 
 
 def append_checksum(target: Path | BinaryIO, omitted_ranges: Iterable[range] = ()) -> None:
@@ -43,10 +43,22 @@ def append_checksum(target: Path | BinaryIO, omitted_ranges: Iterable[range] = (
     return None
 
 
+def _read_footer(file: BinaryIO) -> tuple[int, int, int, bytes]:
+    """Return the offset of `FOOTER`, and its fields."""
+    footer_offset = file.seek(max(0, file.seek(0, os.SEEK_END) - FOOTER.size))
+    bounds_size, checksum, magic = FOOTER.unpack(file.read(FOOTER.size).ljust(FOOTER.size))
+    return footer_offset, bounds_size, checksum, magic
+
+
+def read_covered_size(file: BinaryIO) -> int:
+    """Return the size of the file without its trailer. It can be any number if the trailer is damaged."""
+    footer_offset, bounds_size, _, _ = _read_footer(file)
+    return footer_offset - bounds_size
+
+
 def verify_checksum(path: Path) -> ChecksumState:
     with path.open("rb") as file:
-        footer_offset = file.seek(max(0, file.seek(0, os.SEEK_END) - FOOTER.size))
-        bounds_size, checksum, magic = FOOTER.unpack(file.read(FOOTER.size).ljust(FOOTER.size))
+        footer_offset, bounds_size, checksum, magic = _read_footer(file)
         if magic != MAGIC:
             return ChecksumState.ABSENT
         if not 0 < bounds_size <= min(footer_offset, MAX_BOUNDS_SIZE) or bounds_size % RANGE_BOUNDS.size:

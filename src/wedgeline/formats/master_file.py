@@ -5,15 +5,14 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
+from wedgeline.formats.file_version import is_present_format
 from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, has_readable_metadata
+from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH
 from wedgeline.protocol.records import Row, compute_checksum, pack_rows
 
 NOT_EXPORTED_REASON = "not exported yet"
 OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of the other images"
-REQUIRED_MASTER_NAMES = {"frame_count", "gaps", "is_finished", "wedge_size", "wedges"}  # At `FRAMES_PATH`.
-_VERSION_0_1_NAMES = REQUIRED_MASTER_NAMES | {"expected_frame_count", "finish_reason", "sources"}
-MASTER_NAMES = _VERSION_0_1_NAMES | {"excluded", "has_metadata"}
 
 
 @dataclass
@@ -23,7 +22,7 @@ class FrameLists:
     frame_count: int = 0
     exported_frames: BitMap = field(default_factory=BitMap)
     excluded_frames: dict[str, BitMap] = field(default_factory=dict)  # By reason.
-    generation: int | None = None  # This and the next are None in a file of version 0.2.0 or earlier.
+    generation: int | None = None
     data_name: str | None = None  # The run after which the wedge files are named.
     has_start_message: bool = False
     unexported_frames: BitMap = field(default_factory=BitMap)  # Saved, but in no file of the directory.
@@ -31,7 +30,7 @@ class FrameLists:
     expected_frame_count: int = 0  # 0 if the run has none.
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
-    wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index. Empty up to version 0.3.1.
+    wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index.
     source_checksum: int | None = None  # Of the manifest and the wedge files from which it was derived.
 
     def has_wedge_rows(self, wedge_index: int, rows: set[Row]) -> bool:
@@ -40,9 +39,9 @@ class FrameLists:
 
 
 def read_frame_lists(path: Path) -> FrameLists | None:
-    """Return None if the file is absent or damaged."""
+    """Return None if the file is absent, damaged or of an earlier version."""
     try:
-        if not (path.is_file() and has_readable_metadata(path)):
+        if not (is_present_format(path) and verify_checksum(path) is ChecksumState.VALID):
             return None
         with h5py.File(path, "r", locking=False) as file:
             return _read_group(file[FRAMES_PATH])
@@ -62,14 +61,10 @@ def _read_group(group: h5py.Group) -> FrameLists:
     lists.is_frame_count_uncertain = bool(group.attrs.get("is_frame_count_uncertain"))
     if "expected_frame_count" in group:
         lists.expected_frame_count = int(group["expected_frame_count"][()])
-    if "wedge_checksums" in group:
-        lists.wedge_checksums = dict(group["wedge_checksums"][()].tolist())
-    is_version_0_1 = set(group) <= _VERSION_0_1_NAMES
-    for first_frame, last_frame, reason in () if is_version_0_1 else group["excluded"][()].tolist():
+    lists.wedge_checksums = dict(group["wedge_checksums"][()].tolist())
+    for first_frame, last_frame, reason in group["excluded"][()].tolist():
         lists.excluded_frames.setdefault(reason.decode(), BitMap()).add_range(first_frame, last_frame + 1)
-    if "has_start_message" in group.attrs:
-        lists.generation, lists.data_name = int(group.attrs["generation"]), group.attrs["data_name"]
-        lists.has_start_message = bool(group.attrs["has_start_message"])
-    if "source_checksum" in group.attrs:
-        lists.source_checksum = int(group.attrs["source_checksum"])
+    lists.generation, lists.data_name = int(group.attrs["generation"]), group.attrs["data_name"]
+    lists.has_start_message = bool(group.attrs["has_start_message"])
+    lists.source_checksum = int(group.attrs["source_checksum"])
     return lists

@@ -25,7 +25,7 @@ class ExportedResult(msgspec.Struct, frozen=True):
     token: int
     worker_id: str
     counters: dict[str, int]
-    checksum: str | None = None  # None in an index of version 0.1.0.
+    checksum: str | None = None  # None until the entry is part of a file.
     hit_frames: list[int] | None = None
     excluded_frames: list[int] = []
     is_complete: bool = False  # The result accounts for every frame, so the others are no hits.
@@ -35,7 +35,7 @@ class ResultIndex(msgspec.Struct, kw_only=True):
     """Ranges of wedges are pairs of first and last, inclusive."""
 
     run_name: str
-    creation_time: float | None = None  # None in an index of version 0.1.0.
+    creation_time: float | None = None
     generation: int | None = None  # Set in the archive.
     is_finished: bool = False
     wedge_count: int = 0
@@ -88,7 +88,7 @@ class ResultFile:
         self.path = path if get_index_path(path).exists() else get_backup_path(path)
         self._index_path = get_index_path(self.path)
         self.index = index = read_index(self.path)
-        parts = index.results if index and index.creation_time in (None, creation_time) and index.group == group else []
+        parts = index.results if index and index.creation_time == creation_time and index.group == group else []
         self._parts = {(part.wedge_index, part.token): part for part in parts}
         self.wedge_indexes = BitMap(part.wedge_index for part in parts)
 
@@ -126,8 +126,6 @@ class ResultFile:
         part = self._parts[result.wedge_index, result.pointer.object_id]
         if (part.worker_id, part.counters) != (result.worker_id, result.counters):
             return False
-        if self.index and self.index.creation_time is None and part.checksum is None:  # Version 0.1.0 wrote no more.
-            return True
         excluded_frames = [number for number in part.excluded_frames if frame_count is None or number < frame_count]
         return (part.checksum, part.hit_frames, excluded_frames, part.is_complete) == (
             format_checksum(data),

@@ -139,7 +139,7 @@ class ImageMessage:
 
     @property
     def raw_metadata(self) -> Any:
-        """Like `metadata`, but JSON text stays text, as in the files of version 0.2.0."""
+        """Like `metadata`, but JSON text stays text."""
         user_data = self.fields.get("user_data")
         return {} if user_data is None else convert_to_builtins(user_data)
 

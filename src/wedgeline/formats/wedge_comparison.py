@@ -44,18 +44,12 @@ def list_links(file: h5py.File) -> dict[str, str]:
     return links
 
 
-def describe_object(
-    item: h5py.Group | h5py.Dataset, includes_chunks: bool = True, includes_checksums: bool = True
-) -> list[Any]:
+def describe_object(item: h5py.Group | h5py.Dataset, includes_chunks: bool = True) -> list[Any]:
     attributes = {name: encode_value(value) for name, value in item.attrs.items()}
-    if not includes_checksums:
-        attributes.pop("format_version", None)
     if not isinstance(item, h5py.Dataset):
         return [attributes]
     properties = item.id.get_create_plist()
     filters = [properties.get_filter(index)[:3] for index in range(properties.get_nfilters())]
-    if not includes_checksums:
-        filters = [entry for entry in filters if entry[0] != h5py.h5z.FILTER_FLETCHER32]
     layout = item.shape, item.dtype, includes_chunks and item.chunks, item.is_virtual, item.external
     return [attributes, layout, filters, encode_value(item.fillvalue)]
 

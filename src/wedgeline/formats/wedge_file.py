@@ -2,9 +2,9 @@
 
 The pixel bytes of a Stream V2 image become HDF5 chunks as they are, one for each channel, followed by the Fletcher-32
 that HDF5 verifies in every read. The rest of the message goes to `BYTES_PATH`. So does the whole of any other frame,
-including an image that cannot be parsed or whose channels differ
-from those of the file. An image that differs only in compression is stored whole, and also recompressed into the image
-datasets. Image `i` of a dataset is frame `first_frame + i`, and an unwritten one reads as the mask value.
+including an image that cannot be parsed or whose channels differ from those of the file. An image that differs only in
+compression is stored whole, and also recompressed into the image datasets. Image `i` of a dataset is frame
+`first_frame + i`, and an unwritten one reads as the mask value.
 
 | Dataset | Content |
 |---|---|
@@ -12,9 +12,10 @@ datasets. Image `i` of a dataset is frame `first_frame + i`, and an unwritten on
 | `/entry/frames/chunk_offsets` | For each row and channel, the offset at which the chunk was cut from the frame, or 0 |
 | `/entry/frames/stubs` | CBOR: a `FrameStub` for each frame whose pixels were left out. Its metadata has a row too |
 
-The checksums of the frames cover their chunks and `BYTES_PATH`. In a file with an origin, `file_checksum` covers every
-other byte. HDF5 parses a file without a valid checksum only after `hdf5_probe` has tried the same read. Frames and
-stubs are read without any variable-length value, so they survive damage to HDF5's global heap.
+The checksums of the frames cover their chunks and `BYTES_PATH`, and the trailer of `file_checksum` covers every other
+byte. If the trailer does not match, frames and stubs are read through the file's `FrameMap`. If that is damaged too,
+HDF5 reads them. This is safe, because the read touches no variable-length value: HDF5's global heap is its only
+structure without a checksum, and HDF5 can loop for ever on a corrupt one.
 """
 
 import contextlib
@@ -23,7 +24,7 @@ import math
 import os
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple
@@ -35,17 +36,17 @@ import numpy as np
 from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.compression import get_address, get_filter
 from wedgeline.formats.file_checksum import ChecksumState, append_checksum, verify_checksum
+from wedgeline.formats.file_version import is_present_format, require_present_format
 from wedgeline.formats.fletcher32 import FLETCHER32, compute_fletcher32
+from wedgeline.formats.frame_map import Extent, FrameMap, append_frame_map, read_frame_map
 from wedgeline.formats.frame_metadata import (
-    METADATA_PATH,
     MetadataCollector,
     MetadataTable,
     read_metadata,
     write_metadata,
 )
 from wedgeline.formats.hdf5 import create_file, create_group, h5py, write_field
-from wedgeline.formats.hdf5_probe import run_probe
-from wedgeline.formats.nxmx import DATA_PATH, Channel, get_array_types, get_channel_path, write_entry, write_times
+from wedgeline.formats.nxmx import Channel, get_array_types, get_channel_path, write_entry, write_times
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum, pack_rows
@@ -54,15 +55,12 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 FORMAT_VERSION = 2
-HDF5_SIGNATURE = b"\x89HDF\r\n\x1a\n"
-SUPERBLOCK_VERSION = 3  # The byte after the signature, in the file format of HDF5 1.10.
 FRAMES_PATH = "/entry/frames"
 BYTES_PATH = f"{FRAMES_PATH}/bytes"
 STUBS_PATH = f"{FRAMES_PATH}/stubs"
 INDEX_DTYPE = np.dtype([*ROW_FIELDS, ("offset", "<u8"), ("is_image", "u1")])
 TIME_FIELDS = ("start_time", "stop_time", "real_time")
 BYTES_CHUNK_SIZE = 256 << 10
-CHANNELS_PATH = "/entry/channels"
 APPEND_SIZE = 1 << 20  # Smaller parts are joined, because each h5py call costs about 0.1 ms.
 MAX_CHUNK_EXPANSION = 255  # HDF5's chunk index gives a chunk's size one byte more than the uncompressed size needs.
 # The channels of a file are the most common ones among its first frames, so that one odd image masks no other.
@@ -109,9 +107,9 @@ class WedgeContents:
     channels: list[Channel]  # Empty if no frame is an image.
     index: "NDArray[Any]"
     metadata: MetadataTable = field(default_factory=MetadataTable)
-    origin: FileOrigin | None = None  # None in a file of version 0.2.0 or earlier.
+    origin: FileOrigin | None = None  # None in a scratch file, and if the migrated directory named no cluster.
     stubs: Mapping[int, FrameStub] = field(default_factory=dict)  # By frame number.
-    has_start_message: bool | None = None  # None where `origin` is.
+    has_start_message: bool = False
 
     @property
     def rows(self) -> list[Row]:
@@ -123,7 +121,7 @@ class WedgeContents:
 
     def lacks_start_message(self, start: StartMessage | None) -> bool:
         """Whether the images were written without the mask and the geometry of `start`, which was unreachable."""
-        return bool(start and self.channels and self.has_start_message is False)
+        return bool(start and self.channels and not self.has_start_message)
 
     @property
     def image_frame_numbers(self) -> list[int]:
@@ -178,20 +176,14 @@ def write_wedge_file(
     origin: FileOrigin | None = None,
     stubs: Iterable[FrameStub] = (),
     omits_payloads: bool = False,
-    legacy_contents: WedgeContents | None = None,
 ) -> WedgeContents:
     """Write `frames`, pairs of number and payload from `frame_numbers` in ascending order. Does not sync.
 
     With `omits_payloads`, the images and `BYTES_PATH` stay unwritten. Such an *outline* is for comparisons.
-    `legacy_contents` are those of a file of version 0.2.0 or earlier, whose channels and images the outline keeps.
     """
-    if legacy_contents is None:
-        channels, parsed_frames = _sample_channels(_parse_frame(*frame) for frame in frames)
-    else:
-        channels, image_numbers = legacy_contents.channels, set(legacy_contents.image_frame_numbers)
-        parsed_frames = (_parse_frame(*frame, is_image=frame[0] in image_numbers) for frame in frames)
+    channels, parsed_frames = _sample_channels(_parse_frame(*frame) for frame in frames)
     datasets: list[h5py.Dataset] = []
-    rows, chunk_offsets, times = [], [], []
+    rows, frame_cuts, times = [], [], []
     collector = MetadataCollector(len(frame_numbers))
     with create_file(path) as file:
         appender = _ByteAppender(file, omits_payloads)
@@ -203,10 +195,10 @@ def write_wedge_file(
                 datasets = [_create_images(file, *entry, len(frame_numbers)) for entry in enumerate(channels)]
             cuts = _write_image(datasets, channels, image_index, frame, omits_payloads)
             rows.append((number, len(payload), compute_checksum(payload), appender.size, cuts is not None))
-            chunk_offsets.append([cut.start for cut in cuts or ()])
+            frame_cuts.append(cuts or [])
             times.append(_get_seconds(image))
             if image is not None:
-                collector.add_row(image_index, image.metadata if legacy_contents is None else image.raw_metadata)
+                collector.add_row(image_index, image.metadata)
             position = 0
             for cut in cuts or ():
                 appender.append(payload[position : cut.start])
@@ -226,7 +218,7 @@ def write_wedge_file(
             collector.create_table(),
             origin,
             kept_stubs,
-            start is not None if legacy_contents is None else None,
+            start is not None,
         )
         write_entry(file, run_name, channels, start)
         write_metadata(file, contents.frame_count, {0: contents.metadata})
@@ -236,138 +228,96 @@ def write_wedge_file(
             first_frame=contents.first_frame,
             frame_count=contents.frame_count,
             channels=msgspec.json.encode(channels).decode(),
-            **({"has_start_message": int(start is not None)} if legacy_contents is None else {}),
+            has_start_message=int(start is not None),
             **(origin._asdict() if origin else {}),
         )
+        encoded_stubs = cbor2.dumps(list(map(tuple, kept_stubs.values())))
         if kept_stubs:
-            data = cbor2.dumps(list(map(tuple, kept_stubs.values())))
-            file.create_dataset(STUBS_PATH, data=np.frombuffer(data, "u1"), fletcher32=True)
+            file.create_dataset(STUBS_PATH, data=np.frombuffer(encoded_stubs, "u1"), fletcher32=True)
         write_field(group, "index", contents.index)
-        offset_table = np.array([offsets or [0] * len(channels) for offsets in chunk_offsets], "<u4")
+        offset_table = np.array([[cut.start for cut in cuts] or [0] * len(channels) for cuts in frame_cuts], "<u4")
         write_field(group, "chunk_offsets", offset_table)
         if channels:
             write_times(file, start, frame_numbers, datetime.now(UTC))
             for name, seconds in zip(TIME_FIELDS, zip(*times, strict=True), strict=True):
                 write_field(group, name, seconds, "s")
-        cut_indexes = {row[0] - frame_numbers.start for row, cuts in zip(rows, chunk_offsets, strict=True) if cuts}
-        payload_ranges = _list_chunk_ranges(file[BYTES_PATH])
-        for dataset in datasets:
-            payload_ranges += _list_chunk_ranges(dataset, cut_indexes)
-    if not omits_payloads:
-        _append_checksum(path, payload_ranges)
+        if omits_payloads:
+            return contents
+        frame_map, payload_ranges = _map_frames(file, contents, frame_cuts, encoded_stubs)
+    _append_trailers(path, frame_map, payload_ranges)
     return contents
 
 
-def _list_chunk_ranges(dataset: h5py.Dataset, indexes: Container[int] | None = None) -> list[range]:
-    """Return the byte ranges of the chunks that start at `indexes` of the first axis, by default of all."""
+def _list_chunk_ranges(dataset: h5py.Dataset) -> dict[int, range]:
+    """Return the byte range of each chunk in the file, by the chunk's start on the first axis."""
     chunks: list[Any] = []
     dataset.id.chunk_iter(chunks.append)
-    return [
-        range(chunk.byte_offset, chunk.byte_offset + chunk.size)
-        for chunk in chunks
-        if indexes is None or chunk.chunk_offset[0] in indexes
-    ]
+    return {chunk.chunk_offset[0]: range(chunk.byte_offset, chunk.byte_offset + chunk.size) for chunk in chunks}
 
 
-def _append_checksum(path: Path | BinaryIO, omitted_ranges: Iterable[range] = ()) -> None:
+def _list_extents(
+    frame_size: int, remainder_offset: int, chunks: list[tuple[range, range]], remainder_ranges: Mapping[int, range]
+) -> list[Extent]:
+    """Return where the parts of a frame are. `chunks` has the range of each chunk in the frame and in the file."""
+    extents, position = [], 0
+    for cut, chunk_range in [*chunks, (range(frame_size, frame_size), None)]:
+        while position < cut.start:
+            offset_in_chunk = remainder_offset % BYTES_CHUNK_SIZE
+            size = min(cut.start - position, BYTES_CHUNK_SIZE - offset_in_chunk)
+            extents.append((remainder_ranges[remainder_offset - offset_in_chunk].start + offset_in_chunk, size))
+            position, remainder_offset = position + size, remainder_offset + size
+        if chunk_range is not None:
+            extents.append((chunk_range.start, len(cut)))
+            position = cut.stop
+    return extents
+
+
+def _map_frames(
+    file: h5py.File, contents: WedgeContents, frame_cuts: list[list[range]], encoded_stubs: bytes
+) -> tuple[FrameMap, list[range]]:
+    """Return the map, and the byte ranges of the file that the checksums of the frames cover."""
+    remainder_ranges = _list_chunk_ranges(file[BYTES_PATH])
+    image_ranges = [_list_chunk_ranges(file[get_channel_path(index)]) for index in range(len(contents.channels))]
+    frames, payload_ranges = [], list(remainder_ranges.values())
+    for (number, size, checksum, remainder_offset, _), cuts in zip(contents.index.tolist(), frame_cuts, strict=True):
+        chunks = [(cut, ranges[number - contents.first_frame]) for cut, ranges in zip(cuts, image_ranges, strict=False)]
+        frames.append(((number, size, checksum), _list_extents(size, remainder_offset, chunks, remainder_ranges)))
+        payload_ranges += (chunk_range for _, chunk_range in chunks)
+    return FrameMap(frames, encoded_stubs), payload_ranges
+
+
+def _append_trailers(target: Path | BinaryIO, frame_map: FrameMap, payload_ranges: list[range]) -> None:
     try:
-        append_checksum(path, omitted_ranges)
+        with target.open("r+b") if isinstance(target, Path) else contextlib.nullcontext(target) as file:
+            append_frame_map(file, frame_map)
+            append_checksum(file, payload_ranges)
     except OSError as error:
-        raise StorageError(f"could not write {path}: {error.strerror}") from None
-
-
-def write_linked_file(path: Path, run_name: str, target: Path, start: StartMessage | None) -> None:
-    """Write a wedge file with the geometry in `start`, whose frames are external links to its neighbor `target`."""
-    with open_wedge_file(target) as file:
-        contents, has_metadata = _read_contents(file), METADATA_PATH in file
-    channel_paths = list(map(get_channel_path, range(len(contents.channels))))
-    with create_file(path) as file:
-        for channel_path in channel_paths:  # `write_entry` must not set attributes through the links.
-            file.create_group(channel_path)
-        write_entry(file, run_name, contents.channels, start)
-        frame_numbers = range(contents.first_frame, contents.first_frame + contents.frame_count)
-        write_times(file, start, frame_numbers, datetime.fromtimestamp(target.stat().st_mtime, UTC))
-        for channel_path in channel_paths:
-            del file[channel_path]
-        for link_path in (*channel_paths, FRAMES_PATH, *([METADATA_PATH] if has_metadata else [])):
-            file[link_path] = h5py.ExternalLink(target.name, link_path)
-    _append_checksum(path)
-
-
-def may_hold_frames(path: Path) -> bool:
-    """Return False only for a file of `write_linked_file`."""
-    try:
-        if not _may_read_frames(path):
-            return True
-        with open_wedge_file(path) as file:
-            return not isinstance(file.get(FRAMES_PATH, getlink=True), h5py.ExternalLink)
-    except CORRUPTION_ERRORS:
-        return True
+        raise StorageError(f"could not write {target}: {error.strerror}") from None
 
 
 def read_contents(path: Path) -> WedgeContents | None:
     """Return None if the file is absent or is not a wedge file with intact metadata."""
+    require_present_format(path)
     try:
-        if not has_readable_metadata(path):
+        if verify_checksum(path) is not ChecksumState.VALID:
             return None
         with open_wedge_file(path) as file:
-            return replace(_read_contents(file), metadata=read_metadata(file), stubs=read_file_stubs(file))
+            return _read_contents(file)
     except CORRUPTION_ERRORS:
         return None
 
 
-def has_readable_metadata(path: Path) -> bool:
-    """Return whether a wedge or master file has a valid checksum, or is from before 0.3.0 and can be read."""
-    state = verify_checksum(path)
-    return state is ChecksumState.VALID or (state is ChecksumState.ABSENT and run_probe(_read_all_metadata, path))
-
-
-def _read_all_metadata(path: Path) -> None:
-    """Raise if an object cannot be read, or if the file must have a checksum."""
-
-    def read_object(name: str, item: h5py.HLObject) -> None:
-        dict(item.attrs)
-        if isinstance(item, h5py.Dataset) and not item.is_virtual:
-            _ = item.fillvalue, item.compression, item.external
-            if not f"/{name}".startswith((DATA_PATH, CHANNELS_PATH, BYTES_PATH)):
-                item[()]
-
-    with open_wedge_file(path) as file:
-        attributes = file[FRAMES_PATH].attrs
-        if "registry_id" in attributes or "has_start_message" in attributes or attributes.get("format_version", 1) != 1:
-            raise ValueError(f"{path} has lost its checksum")
-        file.visititems_links(lambda *_: None)  # Only this visit decodes the names.
-        file.visititems(read_object)
-
-
-def _may_read_frames(path: Path) -> bool:
-    """Return whether HDF5 can be asked for the frames and stubs, which have checksums of their own."""
-    state = verify_checksum(path)
-    if state is ChecksumState.VALID:
-        return True
-    return run_probe(_read_chunk_indexes if state is ChecksumState.ABSENT else _read_all_frames, path)
-
-
-def _read_chunk_indexes(path: Path) -> None:
-    """Reading every frame twice would halve the rate of all files of version 0.2.0."""
-    with open_wedge_file(path) as file:
-        read_file_stubs(file)
-        with contextlib.suppress(*CORRUPTION_ERRORS):
-            for dataset in (file[BYTES_PATH], *_read_frame_index(file)[2]):
-                _list_chunk_ranges(dataset)
-
-
-def _read_all_frames(path: Path) -> None:
-    with open_wedge_file(path) as file:
-        read_file_stubs(file)
-        with contextlib.suppress(*CORRUPTION_ERRORS):
-            deque(_iter_views(file, None, False), 0)
+def _read_map_if_damaged(path: Path) -> FrameMap | None:
+    return read_frame_map(path) if verify_checksum(path) is ChecksumState.INVALID else None
 
 
 def read_stubs(path: Path) -> list[FrameStub]:
     """Return the intact stubs, also of a file whose other metadata is damaged."""
+    require_present_format(path)
     with contextlib.suppress(*CORRUPTION_ERRORS):
-        if _may_read_frames(path):
+        if frame_map := _read_map_if_damaged(path):
+            return list(_decode_stubs(frame_map.encoded_stubs).values())
+        if is_present_format(path):
             with open_wedge_file(path) as file:
                 return list(read_file_stubs(file).values())
     return []
@@ -390,10 +340,21 @@ def iter_intact_views(
     Without `verifies_chunks`, the Fletcher-32 of the chunks is not computed. The frames are as certain, as each has
     its own checksum, but HDF5 may refuse an image. That suits a reader of frames, and never a verification of the file.
     """
+
+    def read_chunk(dataset: h5py.h5d.DatasetID, chunk_index: tuple[int, ...], output: "NDArray[np.uint8]") -> int:
+        stored_chunk = dataset.read_direct_chunk(chunk_index, out=output)[1]
+        chunk, checksum = stored_chunk[: -FLETCHER32.size], stored_chunk[-FLETCHER32.size :]
+        if verifies_chunks and compute_fletcher32(chunk) != checksum:
+            raise ValueError(f"chunk {chunk_index} of {path} fails its Fletcher-32")
+        return len(chunk)
+
+    require_present_format(path := source if isinstance(source, Path) else Path(os.fsdecode(source.name)))
     with contextlib.suppress(*CORRUPTION_ERRORS):
-        if _may_read_frames(source if isinstance(source, Path) else Path(os.fsdecode(source.name))):
+        if frame_map := _read_map_if_damaged(path):
+            yield from frame_map.iter_frames(path, frame_numbers)
+        elif is_present_format(path):
             with open_wedge_file(source) as file:
-                yield from _iter_views(file, frame_numbers, verifies_chunks)
+                yield from iter_file_views(file, int(file[FRAMES_PATH].attrs["first_frame"]), frame_numbers, read_chunk)
 
 
 def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]], list[h5py.Dataset]]:
@@ -401,21 +362,6 @@ def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]],
     chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()]
     datasets = [file[get_channel_path(index)] for index in range(chunk_offsets.shape[-1])]
     return file[FRAMES_PATH]["index"][()], chunk_offsets.tolist(), datasets
-
-
-def _iter_views(
-    file: h5py.File, frame_numbers: Container[int] | None, verifies_chunks: bool
-) -> Iterator[tuple[Row, memoryview]]:
-    def read_chunk(dataset: h5py.h5d.DatasetID, chunk_index: tuple[int, ...], output: "NDArray[np.uint8]") -> int:
-        stored_chunk = dataset.read_direct_chunk(chunk_index, out=output)[1]
-        if file[FRAMES_PATH].attrs["format_version"] == 1:
-            return len(stored_chunk)
-        chunk, checksum = stored_chunk[: -FLETCHER32.size], stored_chunk[-FLETCHER32.size :]
-        if verifies_chunks and compute_fletcher32(chunk) != checksum:
-            raise ValueError(f"chunk {chunk_index} of {file.filename} fails its Fletcher-32")
-        return len(chunk)
-
-    return iter_file_views(file, int(file[FRAMES_PATH].attrs["first_frame"]), frame_numbers, read_chunk)
 
 
 def iter_file_views(
@@ -444,61 +390,45 @@ def iter_file_views(
             yield (number, size, checksum), view
 
 
-def _read_superblock_version(path: Path) -> int | None:
-    """Return None unless `path` is a file that starts with HDF5's signature."""
-    try:
-        with path.open("rb", buffering=0) as file:
-            head = file.read(len(HDF5_SIGNATURE) + 1)
-    except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
-        return None
-    return head[-1] if head[:-1] == HDF5_SIGNATURE else None
-
-
-def is_present_format(path: Path) -> bool:
-    """Return whether `path` is an HDF5 file whose structures have checksums, as all from version 0.4.0 on are."""
-    return _read_superblock_version(path) == SUPERBLOCK_VERSION
-
-
-def is_earlier_format(path: Path) -> bool:
-    """Return whether `path` is an HDF5 file of a version before 0.4.0. No single flipped bit makes another look so."""
-    return _read_superblock_version(path) == 0
-
-
 def open_wedge_file(source: Path | io.RawIOBase) -> h5py.File:
     return h5py.File(source, "r", rdcc_nbytes=0, locking=False)
 
 
 def _read_contents(file: h5py.File) -> WedgeContents:
-    group = file[FRAMES_PATH]
-    if (version := group.attrs["format_version"]) not in (1, FORMAT_VERSION):
+    attributes = file[FRAMES_PATH].attrs
+    if (version := attributes["format_version"]) != FORMAT_VERSION:
         raise ProtocolError(f"{file.filename} has format version {version}, expected {FORMAT_VERSION}")
-    channels = msgspec.json.decode(group.attrs["channels"], type=list[Channel])
-    first_frame, frame_count = int(group.attrs["first_frame"]), int(group.attrs["frame_count"])
-    origin, has_start_message = None, None
-    if "registry_id" in group.attrs:
-        origin = FileOrigin(group.attrs["registry_id"], int(group.attrs["frame_set_id"]))
-    if "has_start_message" in group.attrs:
-        has_start_message = bool(group.attrs["has_start_message"])
-    index = group["index"][()]
-    return WedgeContents(first_frame, frame_count, channels, index, origin=origin, has_start_message=has_start_message)
+    has_origin = "registry_id" in attributes
+    return WedgeContents(
+        int(attributes["first_frame"]),
+        int(attributes["frame_count"]),
+        msgspec.json.decode(attributes["channels"], type=list[Channel]),
+        file[FRAMES_PATH]["index"][()],
+        read_metadata(file),
+        FileOrigin(attributes["registry_id"], int(attributes["frame_set_id"])) if has_origin else None,
+        read_file_stubs(file),
+        bool(attributes["has_start_message"]),
+    )
 
 
 def read_file_stubs(file: h5py.File) -> dict[int, FrameStub]:
     try:
-        return {entry[0]: FrameStub(*entry) for entry in cbor2.loads(file[STUBS_PATH][()].tobytes())}
+        return _decode_stubs(file[STUBS_PATH][()].tobytes())
     except (*CORRUPTION_ERRORS, cbor2.CBORDecodeError):  # The dataset is absent, or fails its checksum.
         return {}
 
 
-def _parse_frame(number: int, payload: bytes, is_image: bool | None = None) -> _ParsedFrame:
-    """If `is_image` is None, the frame is an image if its pixels can be decoded."""
+def _decode_stubs(encoded_stubs: bytes) -> dict[int, FrameStub]:
+    return {entry[0]: FrameStub(*entry) for entry in cbor2.loads(encoded_stubs)}
+
+
+def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
+    """The frame is an image if its pixels can be decoded."""
     image = None
     try:
         image = parse_image(payload)
-        if is_image is False:
-            return _ParsedFrame(number, payload, image, [])
         for pixels in image.channels.values():
-            if pixels.compression and not is_image:  # A corrupt chunk would fail every read that includes it.
+            if pixels.compression:  # A corrupt chunk would fail every read that includes it.
                 pixels.to_array()
     except ProtocolError:
         return _ParsedFrame(number, payload, image, [])

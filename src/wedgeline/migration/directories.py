@@ -6,6 +6,7 @@ it concerns.
 """
 
 import contextlib
+import logging
 import multiprocessing
 import os
 import signal
@@ -14,6 +15,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, BrokenExecutor, Executor, Future, ProcessPoolExecutor, wait
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -24,9 +26,13 @@ from wedgeline.migration import old_layout
 from wedgeline.migration.planning import DirectoryPlan, RunPlan, plan_directory
 from wedgeline.migration.runs import complete_run
 from wedgeline.migration.wedges import OldWedge, convert_wedge, get_inode
+from wedgeline.protocol.gaps import format_gaps
 from wedgeline.storage.fenced_file import name_path_in_errors
+from wedgeline.storage.migration_lock import lock_for_migration
 
 TASKS_PER_PROCESS = 2  # Submitted at a time, so that the completion of a run does not wait behind all other wedges.
+
+logger = logging.getLogger(__name__)
 
 _Item = TypeVar("_Item")
 
@@ -54,22 +60,36 @@ def migrate_path(
     process_count: int,
     report_finding: Callable[[Finding], None] = lambda _: None,
     report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
+    repairs_current_runs: bool = True,
 ) -> MigrationReport:
-    """`path` is an archive, the directory of one of its runs, or an export. One process means this process."""
+    """`path` is an archive, the directory of one of its runs, or an export. One process means this process.
+
+    With `repairs_current_runs`, the derived files of the runs that need no migration are brought up to date too.
+    """
     if not path.is_dir():
         raise InvalidRequestError(f"{path} is not a directory; name an archive, a run's directory in it, or an export")
-    with name_path_in_errors("read", path):
-        directories = _list_directories(path)
-    with _create_executor(process_count) as executor:
+    with _lock_archive(path), _create_executor(process_count) as executor:
+        with name_path_in_errors("read", path):
+            directories = _list_directories(path)
         migration = _Migration(executor, TASKS_PER_PROCESS * process_count, report_finding, report_progress)
         try:
             plans = migration.plan_directories(directories)
             if not (any(plan.runs for plan in plans) or migration.report.findings or (path / MARKER_NAME).exists()):
                 raise InvalidRequestError(f"neither {path} nor a directory in it has the files of a run")
+            for plan in () if repairs_current_runs else plans:
+                plan.runs[:] = [run for run in plan.runs if run.is_unmigrated or run.has_old_wedge_files]
             migration.execute_plans(plans)
         except BrokenExecutor:
             raise StorageError("a process of the migration was killed; nothing is lost, repeat the command") from None
     return migration.report
+
+
+def _lock_archive(path: Path) -> contextlib.AbstractContextManager[None]:
+    for archive_path in (path, path.resolve().parent):
+        if (archive_path / MARKER_NAME).exists():
+            report_wait = partial(logger.warning, "waiting for another migration of %s to end", archive_path)
+            return lock_for_migration(archive_path, report_wait)
+    return contextlib.nullcontext()
 
 
 def _list_subdirectories(path: Path) -> list[Path]:
@@ -194,16 +214,15 @@ class _Migration:
                     self._add_finding(Finding("failed", *key, str(error)))
             return
         if isinstance(task, RunPlan):
-            problems, earlier_paths = outcome
+            problems, earlier_gaps = outcome
             is_migrated = task.is_unmigrated or task.has_old_wedge_files
             self.report.migrated_run_count += is_migrated
             self.report.current_run_count += not is_migrated
             for text in problems:
                 self._add_finding(Finding("damaged", *_get_key(task), text))
-            for text in earlier_paths:
-                self._add_finding(
-                    Finding("earlier archive", *_get_key(task), f"migrate {text} too, which has its other frames")
-                )
+            if earlier_gaps:
+                text = f"frames {format_gaps(earlier_gaps)} are {earlier_gaps[0].reason}; migrate that archive too"
+                self._add_finding(Finding("earlier archive", *_get_key(task), text))
             return
         self.report.converted_wedge_count += outcome is not None
         self.report.converted_bytes += outcome or 0

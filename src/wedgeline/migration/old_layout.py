@@ -16,7 +16,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from wedgeline.formats.export_layout import ExportLayout
-from wedgeline.formats.wedge_file import is_present_format
+from wedgeline.formats.file_version import is_present_format
 from wedgeline.migration.kept_files import KEPT_INFIX
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 

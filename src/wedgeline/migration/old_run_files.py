@@ -17,14 +17,15 @@ import msgspec
 import numpy as np
 from pyroaring import BitMap
 
+from wedgeline.archive.run_files import EARLIER_ARCHIVE_REASON
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
 from wedgeline.formats.hdf5 import create_file, h5py
-from wedgeline.formats.hdf5_probe import run_probe
 from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.formats.nxmx import DATA_PATH, Channel, get_channel_path, write_entry
 from wedgeline.formats.run_descriptor import AttachmentEntry, OriginalRun, RunDescriptor
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import CORRUPTION_ERRORS, FRAMES_PATH, open_wedge_file
+from wedgeline.migration.hdf5_probe import run_probe
 from wedgeline.protocol.control import GapPolicy
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -270,4 +271,4 @@ def read_earlier_frames(path: Path) -> list[Gap] | None:
     paths = ", ".join(
         os.fsdecode(location.directory[1]).encode(errors="replace").decode() for location in stored.locations
     )
-    return [Gap(*interval, paths) for interval in list_intervals(frames)]
+    return [Gap(*interval, EARLIER_ARCHIVE_REASON.format(paths)) for interval in list_intervals(frames)]

@@ -17,7 +17,6 @@ import numpy as np
 
 from wedgeline.formats.file_checksum import MAGIC, ChecksumState, verify_checksum
 from wedgeline.formats.hdf5 import h5py
-from wedgeline.formats.hdf5_probe import run_probe
 from wedgeline.formats.wedge_file import (
     CORRUPTION_ERRORS,
     FRAMES_PATH,
@@ -28,6 +27,7 @@ from wedgeline.formats.wedge_file import (
     open_wedge_file,
     read_file_stubs,
 )
+from wedgeline.migration.hdf5_probe import run_probe
 from wedgeline.protocol.records import Row
 
 if TYPE_CHECKING:

@@ -16,12 +16,13 @@ from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import MARKER_NAME, ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
+from wedgeline.formats.file_version import is_earlier_format, is_present_format
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.result_file import format_checksum
 from wedgeline.formats.run_descriptor import AttachmentEntry, RunDescriptor, encode_descriptor
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
-from wedgeline.formats.wedge_file import FileOrigin, is_earlier_format, is_present_format, read_contents
+from wedgeline.formats.wedge_file import FileOrigin, read_contents
 from wedgeline.migration import old_layout
 from wedgeline.migration.old_run_files import (
     UNKNOWN_REGISTRY_ID,
@@ -37,6 +38,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_name
 from wedgeline.storage.fenced_file import name_path_in_errors
 from wedgeline.units import format_count
 
+MIGRATED_GENERATION = 0  # Of the manifest. An archiver or an export replaces it with one of a higher generation.
 UNKNOWN_CREATION_TIME = 0.0
 DEFAULT_WEDGE_SIZE = 100
 
@@ -127,14 +129,15 @@ def _plan_run(path: Path, name: str, data_names: set[str]) -> RunPlan | None:
         if not (master and (master.data_name == name or has_own_files)):
             return None
     run = _plan_unmigrated_run(layout, description, master, data_names)
-    if manifest and manifest.descriptor.creation_time != UNKNOWN_CREATION_TIME:
+    if manifest:
         _adopt_manifest(run, manifest)
     return run
 
 
 def _adopt_manifest(run: RunPlan, manifest: Manifest) -> None:
     """The manifest can have ids that the old description lacks, and an archiver can have chosen other wedge files."""
-    if not (run.has_damaged_description or manifest.describes_run(run.descriptor)):
+    is_anonymous = manifest.descriptor.creation_time == UNKNOWN_CREATION_TIME
+    if not (run.has_damaged_description or is_anonymous or manifest.describes_run(run.descriptor)):
         raise StorageError(
             f"{run.layout.description_path} describes another run than {run.layout.manifest_directory} does, so a "
             "backup of another run was copied there; move the files of that backup to a directory of their own"
@@ -142,7 +145,9 @@ def _adopt_manifest(run: RunPlan, manifest: Manifest) -> None:
     if manifest.data_name != run.layout.data_name:
         run.master = None
     run.layout = ExportLayout(run.layout.path, run.layout.run_name, manifest.data_name)
-    run.descriptor, run.file_wedge_size = manifest.descriptor, manifest.file_wedge_size
+    run.file_wedge_size = manifest.file_wedge_size
+    if manifest.descriptor.registry_id != UNKNOWN_REGISTRY_ID or run.has_damaged_description:
+        run.descriptor = manifest.descriptor
 
 
 def _plan_unmigrated_run(

@@ -6,24 +6,29 @@ the registry gave up, which must not come back as accepted ones. So it gives onl
 reports as lost. `RUN_results.bin.superseded-copy-*` and `.RUN_results.bin.backup` are copies of accepted results.
 """
 
+import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.archive.write_once import write_staged_file
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState
-from wedgeline.formats.json_checksum import verify_json_checksum
-from wedgeline.formats.result_file import ExportedResult, format_checksum, get_index_path
+from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
+from wedgeline.formats.result_file import INDEX_SUFFIX, ExportedResult, ResultIndex, format_checksum, get_index_path
 from wedgeline.migration.kept_files import keep_file
 from wedgeline.migration.old_layout import list_result_paths
 from wedgeline.migration.old_run_files import JSON_ERRORS
 from wedgeline.protocol.gaps import get_interval_numbers
 from wedgeline.protocol.records import format_numbers
 from wedgeline.protocol.status import Gap
+from wedgeline.storage.fenced_file import Staging, update_file
 
 
 class OldResultIndex(msgspec.Struct, frozen=True):
@@ -140,3 +145,30 @@ def remove_replaced_results(layout: ExportLayout) -> None:
         if path != layout.results_path:
             path.unlink(missing_ok=True)
             get_index_path(path).unlink(missing_ok=True)
+
+
+def upgrade_exported_indexes(layout: ExportLayout, creation_time: float) -> None:
+    """Complete each index that `export results` of version 0.1.0 wrote for the run into its directory.
+
+    It has neither the run's creation time nor checksums. They confirm nothing by themselves, because whoever relies on
+    an exported result compares it with the registry's checksum.
+    """
+
+    def write_index(path: Path, index: ResultIndex, staging: Staging) -> None:
+        write_staged_file(get_index_path(path), encode_with_checksum(index), staging)
+        staging.publish_file(get_index_path(path))
+
+    for index_path in layout.path.glob(f"*{INDEX_SUFFIX}"):
+        path = index_path.with_name(index_path.name.removesuffix(INDEX_SUFFIX))
+        with contextlib.suppress(FileNotFoundError, *JSON_ERRORS), path.open("rb") as file:
+            fields = msgspec.json.decode(index_path.read_bytes(), type=dict[str, Any])
+            if "creation_time" in fields or fields.get("run_name") != layout.run_name:
+                continue
+            index = msgspec.convert(fields | {"creation_time": creation_time}, ResultIndex)
+            if sum(entry.size for entry in index.results) == index.size == path.stat().st_size:
+                checksums = [format_checksum(file.read(entry.size)) for entry in index.results]
+                index.results = [
+                    msgspec.structs.replace(entry, checksum=checksum)
+                    for entry, checksum in zip(index.results, checksums, strict=True)
+                ]
+                update_file(path, partial(write_index, path, index))

@@ -14,36 +14,42 @@ from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.archive.write_once import WRITE_PERMISSIONS
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.file_version import is_present_format
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, iter_manifests
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
-from wedgeline.formats.wedge_file import is_present_format, read_contents
+from wedgeline.formats.wedge_file import read_contents
 from wedgeline.migration import old_layout, old_run_files
 from wedgeline.migration.kept_files import describe_kept_files, keep_file
-from wedgeline.migration.planning import UNKNOWN_CREATION_TIME, RunPlan
-from wedgeline.migration.results import convert_results, read_old_result_index, remove_replaced_results
+from wedgeline.migration.planning import MIGRATED_GENERATION, RunPlan
+from wedgeline.migration.results import (
+    convert_results,
+    read_old_result_index,
+    remove_replaced_results,
+    upgrade_exported_indexes,
+)
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
 from wedgeline.protocol.records import format_numbers
 from wedgeline.protocol.status import Gap
 from wedgeline.storage.fenced_file import name_path_in_errors
 
-MIGRATED_GENERATION = 0  # Every manifest of an archiver or an export has a higher one.
 LOSS_REASON = "its wedge file was damaged or absent when the directory was migrated"
 
 
-def complete_run(run: RunPlan) -> tuple[list[str], list[str]]:
-    """Return what is damaged or absent, and the earlier archives that have frames of the run."""
+def complete_run(run: RunPlan) -> tuple[list[str], list[Gap]]:
+    """Return what is damaged or absent, and the frames that only an earlier archive has."""
     directory, layout = run.open_directory(), run.layout
-    problems, earlier_paths = [], []
+    problems, earlier_gaps = [], []
     with name_path_in_errors("migrate", layout.path):
         if run.is_unmigrated:
             _replace_links_to_migrated_files(directory)
             problems += _check_run_files(run, directory)
+            upgrade_exported_indexes(run.layout, run.descriptor.creation_time)
             manifest = _create_manifest(run, directory)
             if lost_frames := get_gap_frames(gap for gap in manifest.lost_frames if gap.reason == LOSS_REASON):
                 problems.append(f"no file has the frames {format_numbers(lost_frames)}, which the master file listed")
-            earlier_paths = sorted({gap.reason for gap in manifest.earlier_frames})
-            _publish_manifest(directory, manifest)
+            earlier_gaps = manifest.earlier_frames
+            _publish_manifest(run, directory, manifest)
             if run.is_archived:
                 remove_replaced_results(layout)
         if run.is_unmigrated or run.has_old_wedge_files:
@@ -52,7 +58,7 @@ def complete_run(run: RunPlan) -> tuple[list[str], list[str]]:
             prefixes += [f"{layout.run_name}_{suffix}" for suffix in ("run.", "master.", "results.", "earlier.")]
             problems += describe_kept_files(layout.path, prefixes)
         directory.regenerate_derived_files()
-    return problems, earlier_paths
+    return problems, earlier_gaps
 
 
 def _replace_links_to_migrated_files(directory: RunDirectory) -> None:
@@ -154,13 +160,22 @@ def _create_manifest(run: RunPlan, directory: RunDirectory) -> Manifest:
     )
 
 
-def _publish_manifest(directory: RunDirectory, manifest: Manifest) -> None:
-    """A manifest that exists stays, unless a migration has derived it from an earlier state of the run."""
-    old = directory.read_manifest()
-    is_later = old and (manifest.is_finished, manifest.frame_count) > (old.is_finished, old.frame_count)
-    if old is None or (old.generation == MIGRATED_GENERATION and is_later):
+def _publish_manifest(run: RunPlan, directory: RunDirectory, manifest: Manifest) -> None:
+    """The manifest of an archiver or an export stays. That of an earlier migration gets what it has lacked.
+
+    Such a one exists if an old backup was copied over the directory, or if a lost description was put back.
+    """
+    stored = list(iter_manifests(directory.layout))
+    if stored and (old := stored[0][1]).generation != MIGRATED_GENERATION:
+        return
+    if stored and not (run.master and _get_progress(manifest) > _get_progress(old)):
+        manifest = msgspec.structs.replace(old, descriptor=manifest.descriptor)
+    if not stored or manifest != old:
         directory.write_manifest(manifest, MIGRATED_GENERATION)
-    if manifest.descriptor.creation_time != UNKNOWN_CREATION_TIME:  # The user can have put the description back.
-        for path, other in list(iter_manifests(directory.layout)):
-            if other.descriptor.creation_time == UNKNOWN_CREATION_TIME:
-                path.unlink()
+    for path, other in stored:
+        if other.descriptor != manifest.descriptor:
+            path.unlink(missing_ok=True)
+
+
+def _get_progress(manifest: Manifest) -> tuple[bool, int, bool]:
+    return manifest.is_finished, manifest.frame_count, not manifest.is_frame_count_uncertain

@@ -26,8 +26,9 @@ from pyroaring import BitMap
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.archive.wedge_union import Wedge, get_frame_numbers
+from wedgeline.formats.file_version import is_present_format
 from wedgeline.formats.run_descriptor import decode_descriptor
-from wedgeline.formats.wedge_file import FileOrigin, FrameStub, is_present_format
+from wedgeline.formats.wedge_file import FileOrigin, FrameStub
 from wedgeline.migration.kept_files import keep_file
 from wedgeline.migration.old_wedge_file import OldWedgeIndex, iter_old_frames, read_old_index
 from wedgeline.protocol.records import Row, compute_checksum, format_numbers, pack_rows

@@ -2,15 +2,14 @@
 
 import random
 import shutil
-import struct
 
 import h5py
 import numpy as np
 import pytest
 
 from tests.compatibility.exported_data import ARCHIVE_DIRECTORY
+from wedgeline.errors import PreconditionError
 from wedgeline.formats.file_checksum import FOOTER
-from wedgeline.formats.legacy_files import is_complete_file
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
@@ -29,7 +28,6 @@ START = load_start_message({START_ATTACHMENT: SERIES.encode_start()})
 FRAMES = [(number, SERIES.encode_image(number, user_data={"delay": 1.25 + number})) for number in range(2)]
 FRAMES.append((2, SyntheticSeries(4, (32, 48), compression="lz4").encode_image(2)))  # It is compressed again.
 STUB = FrameStub.create(3, SERIES.encode_image(3))
-UINT16_TYPE = bytes.fromhex("10000000 02000000 0000 1000")
 
 
 @pytest.fixture
@@ -38,18 +36,10 @@ def path(tmp_path):
     return tmp_path / "wedge.h5"
 
 
-@pytest.fixture
-def old_file(tmp_path):
-    """A wedge file of version 0.2.0, and its start message."""
-    shutil.unpack_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz", tmp_path)
-    start = (tmp_path / "released_attachments" / START_ATTACHMENT).read_bytes()
-    return tmp_path / "released_data_000000.h5", load_start_message({START_ATTACHMENT: start})
-
-
 def is_verified(path, start):
     contents = read_contents(path)
     has_frames = contents is not None and len(list(iter_intact_frames(path))) == len(contents.rows)
-    return has_frames and is_complete_file(path, contents, start)
+    return has_frames and not contents.lacks_start_message(start)
 
 
 def flip_bit(path, offset, mask=1):
@@ -83,37 +73,35 @@ def test_frames_and_stubs_survive_a_corrupt_global_heap(path):
     assert (read_contents(path), list(iter_intact_frames(path)), read_stubs(path)) == (None, FRAMES, [STUB])
 
 
-def test_corrupt_global_heap_of_an_old_file_ends_the_read(old_file):
-    path, start = old_file
-    frames = list(iter_intact_frames(path))
-    zero_global_heap(path)
-    assert (read_contents(path), list(iter_intact_frames(path))) == (None, frames)
-    assert is_verified(path.with_name("released_data_000001.h5"), start)
-
-
-@pytest.mark.parametrize("target", ["byte order", "symbol table", "metadata", "geometry", "filter mask"])
-def test_old_file_is_compared_with_its_frames_and_start_message(old_file, target):
-    path, start = old_file
-    assert is_verified(path, start)
+def test_flipped_bit_outside_a_frame_costs_no_record(path):
+    """HDF5 refuses a whole index or object header for one bit, so this needs the file's second index."""
     data = path.read_bytes()
     with h5py.File(path) as file:
-        images = file["/entry/data/data"].id
-        chunk = images.get_chunk_info(0)
-        offset = {
-            "byte order": data.index(UINT16_TYPE, h5py.h5o.get_info(images).addr) + 1,
-            "symbol table": data.rindex(b"SNOD"),
-            "metadata": file["/entry/metadata/pulse_id"].id.get_chunk_info(0).byte_offset,
-            "geometry": file["/entry/instrument/beam/incident_wavelength"].id.get_offset(),
-            "filter mask": data.index(struct.pack("<II4QQ", chunk.size, 0, 0, 0, 0, 0, chunk.byte_offset)) + 4,
-        }[target]
-    flip_bit(path, offset)
-    assert not is_verified(path, start)
+        chunks = []
+        for name in ("/entry/data/data", "/entry/frames/bytes"):
+            file[name].id.chunk_iter(chunks.append)
+    chunk_ranges = [range(chunk.byte_offset, chunk.byte_offset + chunk.size) for chunk in chunks]
+    offsets = [
+        offset for offset, value in enumerate(data) if value and not any(offset in each for each in chunk_ranges)
+    ]
+    for offset in [*range(12), *random.Random(0).sample(offsets, 400), *range(len(data) - FOOTER.size, len(data))]:
+        path.write_bytes(data)
+        flip_bit(path, offset)
+        assert (list(iter_intact_frames(path)), read_stubs(path)) == (FRAMES, [STUB]), offset
 
 
-def test_old_file_with_a_name_that_is_not_text_is_damaged(old_file):
-    path, start = old_file
-    flip_bit(path, path.read_bytes().index(b"incident_wavelength") + 18, 0x80)
-    assert not is_verified(path, start)
+def test_large_frames_survive_a_lost_superblock(path):
+    frames = [(number, random.Random(number).randbytes(size)) for number, size in enumerate([300_000, 5, 1_500_000])]
+    write_wedge_file(path, "run", range(3), frames, None)
+    path.write_bytes(bytes(48) + path.read_bytes()[48:])
+    assert (read_contents(path), list(iter_intact_frames(path))) == (None, frames)
+
+
+@pytest.mark.parametrize("read_file", [read_contents, read_stubs, lambda path: list(iter_intact_frames(path))])
+def test_file_of_an_earlier_version_is_refused_and_not_taken_for_damaged(tmp_path, read_file):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / "0.3.3.tar.xz", tmp_path)
+    with pytest.raises(PreconditionError, match=f"run `wedgeline migrate {tmp_path}`"):
+        read_file(tmp_path / "released_data_000000.h5")
 
 
 @pytest.mark.parametrize("origin", [None, FileOrigin("registry", 1)])

@@ -1,0 +1,12 @@
+"""`python -m tests.compatibility [VERSION]` writes the fixtures of the present code. It replaces none that exists."""
+
+import importlib.metadata
+import sys
+
+from tests.compatibility import exported_data, shared_files, stored_data
+
+if __name__ == "__main__":
+    file_name = f"{sys.argv[1] if sys.argv[1:] else importlib.metadata.version('wedgeline')}.tar.xz"
+    stored_data.write_archive(stored_data.ARCHIVE_DIRECTORY / file_name)
+    stored_data.write_archive(shared_files.FIXTURE_DIRECTORY / file_name, shared_files.write_runs)
+    exported_data.write_archive(exported_data.ARCHIVE_DIRECTORY / file_name)

@@ -1,0 +1,161 @@
+"""`run import` makes a new run of a run's directory, and names whatever it could not take."""
+
+import os
+import secrets
+import shutil
+
+import msgspec
+import pytest
+
+from tests.support import run_cli
+from tests.unit.formats.test_damaged_files import flip_bit
+from wedgeline.archive.importing import import_run
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.errors import InvalidRequestError, RunExistsError, StorageError
+from wedgeline.formats.result_file import format_checksum
+from wedgeline.formats.run_descriptor import AttachmentEntry, RunDescriptor
+from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
+from wedgeline.protocol.status import Gap
+
+
+def create_directory(path, name="run", numbers=range(9), expected_frame_count=None, **changes):
+    """The run has wedges of 3. By default it is finished, with frames 0 to 8 of 10, of which frame 1 is excluded."""
+    descriptor = RunDescriptor(
+        name=name,
+        registry_id="registry",
+        run_id=len(name),
+        frame_set_id=len(name),
+        creation_time=1.0,
+        processor=f"processor-{secrets.token_hex(4)}",
+        wedge_size=3,
+        metadata={"sample": name},
+        attachments={"mask": AttachmentEntry(1, 4, format_checksum(b"mask"))},
+        expected_frame_count=expected_frame_count,
+    )
+    (directory := RunDirectory(path, descriptor)).claim()
+    directory.add_attachment("mask", b"mask")
+    for index in {number // 3 for number in numbers}:
+        frames = [(number, b"%s %d" % (name.encode(), number)) for number in numbers if number // 3 == index]
+        directory.add_frames(index, frames.copy)
+    values = {
+        "frame_count": 10,
+        "is_finished": True,
+        "gaps": [Gap(9, 9, "unsent")],
+        "excluded_frames": [Gap(1, 1, "ice")],
+    }
+    directory.write_manifest(msgspec.structs.replace(directory.read_manifest(), **values | changes))
+    directory.regenerate_derived_files()
+    return directory
+
+
+@pytest.fixture
+def name():
+    return f"imported-{secrets.token_hex(4)}"
+
+
+def read_frames(run):
+    return {frame.number: bytes(frame.payload) for frame in run.iter_frames(range(100))}
+
+
+def import_incomplete_run(client, path, name):
+    with pytest.raises(StorageError) as error:
+        import_run(client, path, name)
+    return str(error.value), list(read_frames(client.get_run(name)))
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy, os.symlink], ids=["files", "symbolic links"])
+def test_imported_run_has_its_frames_settings_exclusions_and_last_gap(
+    client, shared_cluster, tmp_path, name, copy_function
+):
+    create_directory(
+        tmp_path / "export", numbers=[0, 1, 2, 3, 5, 6, 7, 8], gaps=[Gap(4, 4, "unsent"), Gap(9, 9, "unsent")]
+    )
+    shutil.copytree(tmp_path / "export", path := tmp_path / "copy", copy_function=copy_function)
+    files = {each: each.read_bytes() for each in tmp_path.rglob("*") if each.is_file()}
+    run_cli("run", "import", path, "--name", name, cluster=shared_cluster)
+    (run := client.get_run(name)).finish()
+    status = run.get_status()
+    assert read_frames(run) == {number: b"run %d" % number for number in range(9) if number != 4}
+    assert (run.wedge_size, run.metadata, dict(run.attachments)) == (3, {"sample": "run"}, {"mask": b"mask"})
+    assert (status.frame_count, status.missing_frame_count, status.is_paused) == (10, 2, False)
+    assert not status.is_frame_count_uncertain
+    assert [(gap.first_frame, gap.last_frame, gap.reason) for gap in status.excluded_frames] == [(1, 1, "ice")]
+    assert {each: each.read_bytes() for each in tmp_path.rglob("*") if each.is_file()} == files
+    with pytest.raises(RunExistsError):
+        import_run(client, path, name)
+
+
+@pytest.mark.parametrize("numbers", [range(9), ()], ids=["frames", "no frames"])
+@pytest.mark.parametrize("is_finished", [True, False], ids=["finished", "open"])
+def test_uncertain_count_stays_uncertain(client, tmp_path, name, is_finished, numbers):
+    changes = {"frame_count": len(numbers), "gaps": [], "excluded_frames": [], "is_finished": is_finished}
+    create_directory(tmp_path, numbers=numbers, is_frame_count_uncertain=True, **changes)
+    status = import_run(client, tmp_path, name).get_status()
+    assert (status.is_frame_count_uncertain, status.is_complete, status.saved_frame_count) == (
+        True,
+        False,
+        len(numbers),
+    )
+
+
+@pytest.mark.parametrize(("is_finished", "expected_count"), [(False, 12), (True, 10)], ids=["open", "finished early"])
+def test_import_of_an_open_run_keeps_its_expected_frame_count(client, tmp_path, name, is_finished, expected_count):
+    create_directory(tmp_path, expected_frame_count=12, is_finished=is_finished)
+    (run := import_run(client, tmp_path, name)).finish()
+    assert run.get_status().frame_count == expected_count
+
+
+def test_import_names_each_absent_or_changed_file(client, tmp_path, name):
+    create_directory(tmp_path)
+    (tmp_path / "run_data_000002.h5").unlink()
+    flip_bit(path := tmp_path / "run_data_000001.h5", path.read_bytes().index(b"run 4"))
+    flip_bit(tmp_path / "run_attachments/mask", 0)
+    text, numbers = import_incomplete_run(client, tmp_path, name)
+    assert (
+        "without attachment mask, the unreadable frames of run_data_000001.h5, frames 4, 6-8, which were saved" in text
+    )
+    assert numbers == [0, 1, 2, 3, 5]
+
+
+def test_import_takes_and_reports_the_frames_of_a_file_with_damaged_metadata(client, tmp_path, name):
+    create_directory(tmp_path)
+    flip_bit(tmp_path / "run_data_000001.h5", 20)
+    text, numbers = import_incomplete_run(client, tmp_path, name)
+    assert "the damaged file run_data_000001.h5" in text and numbers == list(range(9))
+
+
+def test_import_needs_no_derived_file(client, tmp_path, name):
+    create_directory(tmp_path, numbers=range(8), gaps=[Gap(8, 9, "unsent")])
+    for file_name in ("run_master.h5", "run_run.json", "run_data_000002.h5"):
+        (tmp_path / file_name).unlink()
+    assert list(read_frames(import_run(client, tmp_path, name))) == list(range(8))
+
+
+def test_import_names_the_earlier_archive_that_has_frames(client, tmp_path, name):
+    create_directory(tmp_path, numbers=range(3), earlier_frames=[Gap(3, 8, "in the earlier archive /old")])
+    assert "frames 3-8, which are in the earlier archive /old" in import_incomplete_run(client, tmp_path, name)[0]
+
+
+def test_import_omits_the_wedge_file_of_another_run(client, tmp_path, name):
+    create_directory(tmp_path)
+    write_wedge_file(
+        tmp_path / "run_data_000003.h5", "run", range(9, 12), [(9, b"foreign")], None, FileOrigin("other", 1)
+    )
+    text, numbers = import_incomplete_run(client, tmp_path, name)
+    assert "without run_data_000003.h5, which has the frames of another run" in text and numbers == list(range(9))
+
+
+def test_name_selects_a_run_of_a_shared_export(client, tmp_path, name):
+    for each in ("first", name):
+        create_directory(tmp_path, each)
+    with pytest.raises(InvalidRequestError, match="--name"):
+        import_run(client, tmp_path, None)
+    assert import_run(client, tmp_path, name).read_frame(5) == b"%s 5" % name.encode()
+
+
+def test_import_of_a_run_without_its_manifests_takes_no_other_run(client, tmp_path, name):
+    for each in ("first", name):
+        create_directory(tmp_path, each)
+    shutil.rmtree(tmp_path / f"{name}_manifests")
+    with pytest.raises(InvalidRequestError, match=f"but no {name}_manifests"):
+        import_run(client, tmp_path, name)
