@@ -40,6 +40,9 @@ registry confirms them: by having their id, or by listing it among those that it
 after the upgrade. It also ends an old bug, in which a receiver finalized the segments of another cluster before it was refused. A directory of 0.3.3 from another
 cluster that a receiver has open during the reset cannot be recognized, and is taken for an earlier registry's.
 
+A secret that changes while no registry runs makes the directories look like another cluster's. Unless a registry node still has its log,
+they follow only a reset under the earlier secret, which the receiver's error says.
+
 A list of earlier ids cannot order a registry that a receiver has never seen, such as the middle one of two missed resets. The
 generation does.
 

@@ -105,7 +105,9 @@ class RegistryBinding:
         )
         if not self.is_confirmed and self.registry_id not in identity.earlier_registry_ids:
             remedy = "mount this receiver's own disks, and check the cluster file"
-            if not self.is_of_other_cluster and identity.generation:
+            if self.is_of_other_cluster:
+                remedy += ", or, if the secret has changed since the receiver last served, use the earlier one"
+            elif identity.generation:
                 remedy += ", or, if they are its own, run `wedgeline registry reset` while it is running"
             raise RegistryMismatchError(f"{prefix}, which is of another cluster; {remedy}")
         if identity.generation <= self.generation:
