@@ -45,7 +45,7 @@ from wedgeline.formats.frame_metadata import (
     read_metadata,
     write_metadata,
 )
-from wedgeline.formats.hdf5 import create_file, create_group, h5py, write_field
+from wedgeline.formats.hdf5 import create_file, create_group, escape_name, h5py, write_field
 from wedgeline.formats.nxmx import Channel, get_array_types, get_channel_path, write_entry, write_times
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
@@ -78,6 +78,11 @@ class FileOrigin(NamedTuple):
 
     registry_id: str
     frame_set_id: int
+
+    @property
+    def group_path(self) -> str:
+        """A group that only the files of this origin have. A link through it cannot lead to another run's file."""
+        return f"/origin-{escape_name(self.registry_id)}-{self.frame_set_id}"
 
 
 class FrameStub(NamedTuple):
@@ -221,6 +226,8 @@ def write_wedge_file(
             start is not None,
         )
         write_entry(file, run_name, channels, start)
+        if origin:
+            file[f"{origin.group_path}/entry"] = h5py.SoftLink("/entry")
         write_metadata(file, contents.frame_count, {0: contents.metadata})
         group = create_group(file, FRAMES_PATH, "NXcollection")
         group.attrs.update(
