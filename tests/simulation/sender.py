@@ -45,6 +45,7 @@ class Sender(Process):
         self.run, self.partition, self.rows = run, partition, rows
         self.sent_count = 0
         self.has_opened = self.is_closing = False
+        self.stays_open = False  # While set, it does not close after its last row.
         self.is_interrupted = False  # As by Ctrl-C: it sends no further row, and closes.
         self.acknowledged_rows = []
         self._start_time = self.scheduler.now
@@ -98,8 +99,14 @@ class Sender(Process):
             while self._core.has_work or (archive.has_stored_frames([self]) and not frame_set.has_archive_loss):
                 yield IDLE_TICK_INTERVAL
             self.record_event("check: frames of an open sender released without a worker")
+        while self.stays_open:
+            yield IDLE_TICK_INTERVAL
         self.is_closing = True
         self._intake.post_event(events.FlushRequested(None, is_final=True))
+
+    @property
+    def session_id(self):
+        return self._core.session_id
 
     def list_buffered_frames(self):
         """Return the numbers of which no frame has an outcome yet."""

@@ -99,6 +99,8 @@ class Store(Process):
             return
         for (run_id, wedge_index), token in self._lease_tokens.items():
             if run_id == parent_id and self.history.stages.has_non_hit(token, decode_bitmap(exclusion.frames)):
+                if wedge_index not in self.history.runs[run_id].selected_frames:
+                    self.record_event("check: result deleted in the transaction of its commit")
                 self._observe_results(run_id, [wedge_index])
 
     def has_parent(self, stage):
@@ -124,6 +126,8 @@ class Store(Process):
                 if self._session_states.get(record.session_id) != record.state:
                     self._session_states[record.session_id] = record.state
                     self.record_event(f"registry: session {record.state.name.lower()}", record)
+                elif record.has_unconfirmed_repeats:
+                    self.record_event("registry: repeats unconfirmed", record)
                 elif record.disk_loss_domains:
                     self.record_event("registry: disk loss during a session", record)
             case schema.FrameLogRecord():

@@ -46,6 +46,9 @@ class User(Reader):
             yield POLL_INTERVAL
         self.is_done = True
 
+    def _choose_wedge_size(self):
+        return self.random.randint(2, 5)
+
     def _choose_expected_count(self):
         return None
 
@@ -164,7 +167,7 @@ class User(Reader):
                 continue
             fields = (
                 PROCESSOR,
-                self.random.randint(2, 5),
+                self._choose_wedge_size(),
                 b"{}",
                 {"geometry": pointer},
                 expected_count,

@@ -35,7 +35,7 @@ class World:
         self.scheduler = Scheduler(seed, write_trace)
         self.history, self.network = History(self.scheduler), Network(self.scheduler)
         choose = self.scheduler.random.choice
-        domains = choose(["ab", "abc", "abc", "abc", "aab", "aabc", "abcd"])
+        domains = self._choose_domains()
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
         self.registry_settings = Settings(
             infos,
@@ -48,7 +48,7 @@ class World:
             object_threshold=choose([0, 0, 0.05]),
             scrub_interval=choose([0.5, 2.0]),
         )
-        self.operation_limit = choose([1, 3, 2000])
+        self.operation_limit = self._choose_operation_limit()
         self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
         self.coordinator_names = [f"coordinator-{index}" for index in range(choose([1, 2, 2, 2, 3]))]
         self.hosts = {info.name: ReceiverHost(info) for info in infos}
@@ -66,6 +66,17 @@ class World:
             Coordinator(self, name)
         for name in self.hosts:
             Receiver(self, name)
+        self._start_clients()
+        Auditor(self, "auditor")
+
+    def _choose_domains(self):
+        return self.scheduler.random.choice(["ab", "abc", "abc", "abc", "aab", "aabc", "abcd"])
+
+    def _choose_operation_limit(self):
+        return self.scheduler.random.choice([1, 3, 2000])
+
+    def _start_clients(self):
+        choose, seed = self.scheduler.random.choice, self.seed
         for index in range(choose([1, 2, 3])):
             Worker(self, f"worker-{index}")
         reader = Reader(self, "reader")
@@ -77,7 +88,6 @@ class World:
             SealingRaceInjector(self)
         else:
             (FinishRaceInjector if seed in FINISH_SEEDS else RaceInjector)(self)
-        Auditor(self, "auditor")
 
     def run(self):
         """Return the coverage counts, or raise `SimulationError`."""

@@ -213,6 +213,9 @@ class Finisher:
         else:
             lowest_count = 0 if finish.stopped_early else expected_count
             frame_count = max(accepted_extent, finish.frame_count or lowest_count or 0)
+            if record.finish and record.finish.frame_count == finish.frame_count:
+                # The provisional count may cover a frame whose only receiver has not reported since a takeover.
+                frame_count = max(frame_count, record.provisional_frame_count or 0)
         is_declared = (
             finish.is_count_given
             or (frame_count == expected_count and finish.frame_count is None)
