@@ -86,6 +86,8 @@ class FinishLedger:
             is_covered = status.frame_count >= known.accepted_extent
             assert is_covered, f"finish: the frame count {status.frame_count} omits frame {known.accepted_extent - 1}"
         if status.is_frame_count_provisional:
+            omitted = sorted(number for number in known.acknowledged if number >= status.frame_count)
+            assert not omitted, f"promise 1: the provisional count {status.frame_count} omits the frames {omitted}"
             assert status.is_frame_count_uncertain, f"finish: the provisional count of {run.name} is shown as certain"
             self._scheduler.coverage["check: provisional count"] += 1
         lost_contents = self._history.copies.list_lost_contents(run.run_id)
