@@ -165,6 +165,12 @@ def test_count_that_a_caller_has_given_or_confirmed_is_never_corrected(harness, 
     assert admin.get_status(run).frame_count == 20
 
 
+def test_repeated_finish_replaces_the_reason_only_with_another(admin, run):
+    for reason in ("the gateway was stopped", "the series ended", None):
+        admin.finish_run(run, reason=reason)
+    assert admin.get_status(run).finish_reason == "the series ended"
+
+
 def test_optional_gaps_outlive_the_run_for_which_they_were_stated(harness, admin, run):
     admin.save_frames(run, range(1, 10))
     second_run = admin.create_run("second", source=run)

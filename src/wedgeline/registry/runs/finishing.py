@@ -78,6 +78,7 @@ class Finisher:
         frame_set, record = run.frame_set, run.frame_set.record
         self._validate_same_count(run, request, record.frame_count)
         record.finish = self._merge_requests(call, frame_set, request)
+        record.finish_reason = request.reason or record.finish_reason
         record.is_frame_count_contradicted &= request.frame_count is None or request.may_lack_last_frames
         self._save_record(frame_set)
         if request.force:
