@@ -381,8 +381,9 @@ MUTATIONS = {
         [Replacement("storage/fenced_file.py", "                _fence_writers(staging)\n", "")],
     ),
     "recover-from-a-minority": Mutation(
-        "tests/faults/test_registry_recovery.py::test_recover_refuses_a_minority_of_the_logs_and_changes_nothing[empty]",
-        "exit status 0, expected 1",
+        "tests/unit/cluster/test_launch_policy.py"
+        "::test_lost_nodes_are_skipped_only_with_a_majority_of_logs_and_the_most_advanced_wins",
+        "AssertionError",
         [Replacement("cluster/launch_policy.py", "if len(empty_urls) * 2 > len(voters) or (", "if (")],
     ),
     "delete-unverified-run": Mutation(
