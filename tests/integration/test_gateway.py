@@ -475,6 +475,7 @@ def test_sigterm_leaves_the_count_undeclared_and_a_restart_resumes_the_run(start
     assert list(gateway.wait_for_finished_runs(client, 1)) == ["1"]
     assert_images(run, series, range(30))
     assert (run.get_status().frame_count, run.get_status().is_frame_count_uncertain) == (30, False)
+    assert run.get_status().finish_reason.endswith("saved 30 of 30 expected frames")
 
 
 def test_frames_are_saved_after_a_user_finishes_the_live_run(start_gateway, detector, client):
@@ -558,7 +559,7 @@ def test_real_capture(start_gateway, detector, client):
     detector.send_messages(start, image, end)
     run = gateway.wait_for_finished_runs(client, 1)["15614"]
     assert (run.read_frame(0), run.attachments[START_ATTACHMENT]) == (image, start)
-    assert next(run.iter_frames(range(1))).to_array().shape == (4362, 4148)
+    assert next(run.iter_frames(range(1))).to_array().shape == run.image_format.shape == (4362, 4148)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable, Mapping
 
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.geometry import Geometry
 from wedgeline.formats.geometry_checks import DETECTOR_AXIS_NAMES
 from wedgeline.formats.image_format import OPTIONAL_FIELDS, ImageFormat, convert_geometry
@@ -29,8 +29,11 @@ def find_image_format(
     if start.image_size_y and start.image_size_x and start.image_dtype and start.channels:
         shape, dtype, channel = (start.image_size_y, start.image_size_x), start.image_dtype, start.channels[0]
     elif (payload := read_any_frame()) is not None:
-        image = parse_image(payload)
-        channel = next((name for name in start.channels if name in image.channels), image.default_channel)
+        try:
+            image = parse_image(payload)
+            channel = next((name for name in start.channels if name in image.channels), image.default_channel)
+        except ProtocolError:  # The frames are opaque, or have an unknown encoding.
+            return None
         shape, dtype = image.channels[channel].shape, image.channels[channel].dtype.name
     else:
         return None
