@@ -123,14 +123,15 @@ def check_stored_bytes(context: Context, audits: dict[Run, history.Audited], is_
 
 
 def check_empty_disks(context: Context) -> None:
-    """Call when every run of a cluster on this host is deleted."""
+    """Call when every run with frames of a cluster on this host is deleted. The other runs keep their descriptors."""
+    kept_prefixes = tuple(f"{run.info.run_id:016x}-" for run in retry_call(context.client.list_runs))
 
     def measure_files() -> tuple[int, int]:
         byte_count = 0
         for receiver in load_config(context.cluster_file).receivers:
             for path in receiver.data_directories[0].glob("*-*.*"):
                 with contextlib.suppress(FileNotFoundError):
-                    byte_count += path.stat().st_size
+                    byte_count += 0 if path.name.startswith(kept_prefixes) else path.stat().st_size
         return byte_count, 0
 
     _check_space(context, "the files of the deleted runs", measure_files)
