@@ -265,13 +265,14 @@ def test_start_message_that_arrives_after_the_run_was_created_is_not_lost(
     series = create_series(28, shape=(256, 256), compression=None)  # 131 kB each, and all fit.
     start = series.encode_start(pixel_mask=None, user_data={"store_only": is_store_only})
     with Detector() as other:
-        gateway = start_gateway(other.endpoint, "--buffer", "4MiB")
+        gateway = start_gateway(other.endpoint, "--buffer", "4MiB", "--stage", "index=indexer")
         detector.send_images(series, range(25))  # They take more than three quarters of the buffer.
         run = wait_for_saved_frames(gateway, client, 25)
         other.send_messages(start, *map(series.encode_image, range(25, 28)), series.encode_end())
         gateway.wait_for_events("run_finished")
     run_names = [run.name for run in client.list_runs() if run.name.startswith(gateway.prefix)]
-    assert run_names == [run.name, f"{run.name}-with-start"]
+    stage_names = [] if is_store_only else [f"{run.name}-with-start.index"]
+    assert run_names == [run.name, f"{run.name}-with-start", *stage_names]
     run = client.get_run(f"{run.name}-with-start")
     assert_images(run, series, range(28))
     assert run.attachments[START_ATTACHMENT] == start

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any
 
 from wedgeline.client.client import Client
-from wedgeline.client.creation import build_run_request, register_run
+from wedgeline.client.creation import build_run_request, build_stage_requests, register_run
 from wedgeline.client.run import Run
 from wedgeline.errors import RunExistsError
 from wedgeline.formats.geometry_checks import list_geometry_problems
@@ -57,7 +57,8 @@ class RunCreator:
 
         def create_run(name: str) -> Run:
             request = build_run_request(name, processor, run.wedge_size, metadata, self._series.armed_count)
-            info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT, source=run.info)
+            stages = build_stage_requests(request, attachments, self._settings.stages if processor else ())
+            info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT, stages, run.info)
             return Run(client.registry, client.records, info)
 
         new_run = _create_with_unused_name(self._add_suffix(run, "with-start"), create_run)
