@@ -7,7 +7,6 @@ import sys
 import pytest
 
 import wedgeline
-from tests.faults.test_registry_disks import restart_coordinators
 from tests.support import wait_until
 from wedgeline.cli.common import EXIT_GAPS
 from wedgeline.cli.run import finish_run
@@ -23,6 +22,13 @@ with wedgeline.connect(sys.argv[1]) as client, client.get_run("run").open_sender
     sender.send_frames(100, [b"frame"] * 150)
     os.kill(os.getpid(), signal.SIGSTOP)
 """
+
+
+def restart_coordinators(cluster):
+    for index in range(3):
+        cluster.signal_node(f"coordinator-{index}", signal.SIGKILL)
+    for index in range(3):
+        cluster.start_node(f"coordinator-{index}")
 
 
 def commit_results(client, processor, wedge_count):

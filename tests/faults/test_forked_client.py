@@ -39,7 +39,7 @@ def test_finish_returns_while_the_forked_child_of_a_killed_sender_is_alive(share
         process.kill()
         run.finish(timeout=60)
         status = run.get_status()
-        assert (status.frame_count, status.is_frame_count_uncertain) == (2, False)
+        assert (status.frame_count, status.is_frame_count_uncertain) == (2, True)  # A killed sender declares no count.
 
 
 def test_forked_child_keeps_a_file_with_the_descriptor_of_a_closed_connection(shared_cluster):

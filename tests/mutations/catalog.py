@@ -19,7 +19,7 @@ SKIP_ADOPTION = [
     Replacement("registry/frame_sets/sealing.py", "if not self._is_adoptable(series):", "if True:"),
     # Otherwise sealing waits for the frames, and nothing is lost.
     Replacement(
-        "registry/frame_sets/sealing.py", "is_listed and not self.find_blocking_frames(session):", "is_listed:"
+        "registry/frame_sets/sealing.py", "(is_listed and not self.find_blocking_frames(session))", "is_listed"
     ),
 ]
 

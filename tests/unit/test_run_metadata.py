@@ -51,5 +51,5 @@ def test_integer_key_overrides_an_inherited_key():
     run.info.expected_frame_count = None
     patch = mock.patch("wedgeline.client.run.register_run", side_effect=InterruptedError)
     with patch as register_run, pytest.raises(InterruptedError):
-        Run.reprocess(run, "copy", metadata={1: 2.0})
+        Run.reprocess(run, "copy", metadata={1: 2.0}, keeps_stages=False)
     assert b'{"1":2.0,"2":0.5}' in [getattr(each, "metadata_json", None) for each in register_run.call_args.args]

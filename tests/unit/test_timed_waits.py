@@ -26,7 +26,8 @@ def signal_timer():
 def test_idle_worker_stops_after_a_slow_signal_handler(monkeypatch, signal_timer):
     monkeypatch.setattr(supervisor, "CHECK_INTERVAL", WAIT_TIMEOUT)
     refusal = mock.Mock(reason="", unfinished_wedge_count=0, open_run_count=0)
-    worker = supervisor.Supervisor(mock.Mock(), [mock.Mock(refusal=refusal, count_leases=lambda: 0)])
+    context = mock.Mock(**{"client.registry.reset_event": threading.Event()})
+    worker = supervisor.Supervisor(context, [mock.Mock(refusal=refusal, count_leases=lambda: 0)])
     signal_timer.start()
     assert worker._wait_for_stop_request() is None
 

@@ -26,6 +26,7 @@ def start_attempt():
 
         def start(lease_duration=3600, **outcomes):
             lease = mock.Mock(is_stored=False, **{f"{name}.side_effect": values for name, values in outcomes.items()})
+            lease.is_client_closed = False
             events = []
             attempt = Attempt(lease, "worker/0", lease_duration, events.append)
             stack.callback(attempt.has_ended.set)

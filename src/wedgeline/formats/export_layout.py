@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.errors import PreconditionError
-from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol.control import RunInfo
+from wedgeline.protocol.records import START_ATTACHMENT
 
 DATA_DIRECTORY_NAME = "data"
 WEDGE_SUFFIX = ".h5"
