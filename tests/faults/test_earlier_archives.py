@@ -1,6 +1,8 @@
 """Released frames that only an earlier archive holds, on the cluster of `test_archive`."""
 
 import os
+import shutil
+import subprocess
 
 import h5py
 import pytest
@@ -12,11 +14,13 @@ from tests.faults.test_archive import (
     create_run,
     restore_frames,
     send_frames,
+    try_deletion,
     wait_for_release,
 )
 from tests.faults.test_archive_files import is_on_receiver, stop_archiver
 from tests.support import wait_until
 from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.result_file import read_index
 from wedgeline.protocol import control
 
@@ -67,7 +71,10 @@ sys.addaudithook(block_read)
 """
 
 
-def test_no_job_reads_an_earlier_archive(client, archive, start_archiver, release_run, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_no_job_reads_an_earlier_archive(
+    client, archive, start_archiver, release_run, tmp_path, monkeypatch, is_merged
+):
     run = client.create_run("run", None, WEDGE_SIZE)
     send_frames(run, range(12))
     stop_archiver(client, release_run(run))
@@ -85,7 +92,13 @@ def test_no_job_reads_an_earlier_archive(client, archive, start_archiver, releas
             (0, 11, b"only in an earlier archive, at %b/run" % bytes(archive))
         ]
     assert [frame.payload for frame in run.iter_frames(range(20))] == list(map(create_frame, range(20)))
-    run.delete()
+    if is_merged:
+        subprocess.run(["cp", "-af", f"{archive}/run/.", tmp_path / "second/run"], check=True)
+        shutil.rmtree(archive)
+        wait_until(lambda: restore_frames(tmp_path / "second/run") == list(range(20)) and try_deletion(run))
+        assert len(read_frame_lists(tmp_path / "second/run/run_master.h5").exported_frames) == 20
+    else:
+        run.delete()
 
 
 def test_released_results_stay_in_the_earlier_archive(client, archive, start_archiver, tmp_path):

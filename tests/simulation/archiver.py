@@ -1,4 +1,6 @@
-"""A model of `archive.jobs.Slot`, with its steps in the same order. It can pause or crash between any two.
+"""A model of `archive.jobs.Slot`, with one file for each wedge. It can pause or crash between any two steps.
+
+tests/unit/archive/test_random_schedules.py runs the real slots on real files.
 
 To test the registry's fences, it commits after its lease is over, and some archivers do not compare markers.
 """

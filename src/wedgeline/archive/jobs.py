@@ -6,7 +6,6 @@ import logging
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -43,6 +42,17 @@ def _format_reason(text: str) -> str:
     return " ".join(text.encode(errors="replace").decode().split())[:MAX_TEXT_LENGTH]
 
 
+@contextlib.contextmanager
+def _log_errors_of_other_run() -> Iterator[None]:
+    """A job never fails for the directory of another run over the same frames. That run's own jobs report it."""
+    try:
+        yield
+    except StaleTokenError:
+        raise
+    except (WedgelineError, OSError) as error:
+        logger.warning("will retry the directory of another run: %s", error, extra={"event": "failed"})
+
+
 class Slot:
     def __init__(
         self, client: Client, settings: control.ArchiveSettings | control.ExportSettings, destination: Destination
@@ -52,7 +62,7 @@ class Slot:
         self._settings = settings
         self._destination = destination
         self._get_run = functools.lru_cache(CACHED_RUN_COUNT)(self._fetch_run)
-        self._run_files: dict[tuple[int, Path], RunFiles] = {}  # By run id and directory, least recently used first.
+        self._run_files: dict[int, RunFiles] = {}  # By run id, least recently used first.
 
     def iter_outcomes(self) -> Iterator[WedgeOutcome | None]:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
@@ -118,11 +128,12 @@ class Slot:
         return run, fetch_descriptor(client, run)
 
     def open_run_files(self, run_id: int, sources: Sequence[control.FrameLocation] = ()) -> RunFiles:
-        """The directory is chosen for each job, because a user can have renamed it."""
+        """The directory is chosen again if a user has moved it, or if another slot has recorded another one."""
         (run, descriptor), destination = self._get_run(run_id), self._destination
-        directory, is_recorded = destination.choose_directory(run.info, descriptor, sources)
-        files = self._run_files.pop((run_id, directory.path), None)
-        if files is None or not files.directory.is_claimed():
+        files = self._run_files.pop(run_id, None)
+        recorded_names = {get_layout(each).path.name for each in sources if each.run_id == run_id}
+        if files is None or recorded_names - {files.directory.path.name} or not files.directory.is_claimed():
+            directory, is_recorded = destination.choose_directory(run.info, descriptor, sources)
             destination.claim_directory(directory, is_recorded)
             if isinstance(self._settings, control.ArchiveSettings):
                 files = RunFiles(self._client, run, directory, destination.select_locations)
@@ -133,7 +144,7 @@ class Slot:
                 files.load_original_start()
         if len(self._run_files) >= CACHED_RUN_COUNT:
             del self._run_files[next(iter(self._run_files))]
-        self._run_files[run_id, directory.path] = files
+        self._run_files[run_id] = files
         return files
 
     def _create_commit(self, token: int, run_files: list[RunFiles]) -> control.CommitArchiveJob:
@@ -159,14 +170,16 @@ class Slot:
         history: LinkHistory,
         wedge_index: int | None = None,
     ) -> None:
-        """Share the files of other runs' directories, except of those that are gone or now belong to another run."""
+        """Share the files of other runs' directories, except of those that are unusable or belong to another run."""
         for location in self._destination.select_locations(sources):
             layout = get_layout(location)
             if layout.path == files.directory.path:
                 continue
-            if wedge_index is not None and list_record_paths(files.directory.layout, wedge_index):
-                return
-            with contextlib.suppress(PermissionError):
+            with _log_errors_of_other_run():
+                if wedge_index is not None and (
+                    list_record_paths(files.directory.layout, wedge_index) or not list_record_paths(layout, wedge_index)
+                ):
+                    continue
                 if (manifest := read_manifest(layout)) and manifest.descriptor.run_id == location.run_id:
                     files.directory.link_wedge_files(layout, None if wedge_index is None else [wedge_index], history)
 
@@ -182,17 +195,11 @@ class Slot:
         files.add_outcome(outcome)
         run_files = [files]
         for run_id in job.run_ids[1:]:
-            try:
+            with _log_errors_of_other_run():
                 other = self.open_run_files(run_id, job.sources)
                 if current_file:
                     share_wedge_file(files.directory, current_file, other.directory, job.wedge_index, numbers, history)
                 run_files.append(other)
-            except StaleTokenError:
-                raise
-            except (WedgelineError, OSError) as error:  # That run's own jobs report it. It must not block these frames.
-                logger.warning(
-                    "will retry the directory of a stage or reprocessed run: %s", error, extra={"event": "failed"}
-                )
         commit = replace(
             self._create_commit(job.token, run_files),
             frames=outcome.verified_frames.serialize(),

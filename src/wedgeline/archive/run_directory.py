@@ -28,6 +28,7 @@ from wedgeline.archive.wedge_union import RecordFile, Wedge, WedgeSummary, get_f
 from wedgeline.archive.write_once import (
     create_subdirectory,
     create_unique_name,
+    get_file_version,
     publish_once,
     remove_unpublished_files,
     write_staged_file,
@@ -319,7 +320,8 @@ class RunDirectory:
                 for path in () if own_paths and wedge_indexes is None else list_record_paths(source, wedge_index):
                     if not any(_is_same_file(path, own_path) for own_path in own_paths):
                         is_primary = path.parent == source.path
-                        self.wedges.add_shared_file(wedge_index, path, is_primary, history or LinkHistory())
+                        self.wedges.add_shared_file(wedge_index, path, is_primary, history or LinkHistory(), own_paths)
+                        own_paths = list_record_paths(self.layout, wedge_index)
 
     # Results
 
@@ -341,10 +343,11 @@ class RunDirectory:
                 raise StorageError(f"another process is writing results to {path}; repeat the command")
             is_consumed, temporary_path = True, staging.get_temporary_path(batch_path)
             if result_count := write_batch(temporary_path, creation_time, results):
+                version = get_file_version(temporary_path)
                 evict_file(temporary_path)
                 if sum(1 for _ in ResultBatches([temporary_path], creation_time).iter_results()) != result_count:
                     raise StorageError(f"{batch_path} differs from what was written to it; check the file system")
-                publish_once(temporary_path, batch_path)
+                publish_once(temporary_path, batch_path, version)
 
         with name_path_in_errors("write to", self.path):
             create_subdirectory(self.path, path)

@@ -26,16 +26,16 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.wedge_union import (
-    FileVersion,
     RecordFile,
     Wedge,
     WedgeSummary,
-    get_file_version,
     get_frame_numbers,
 )
 from wedgeline.archive.write_once import (
+    FileVersion,
     create_subdirectory,
     create_unique_name,
+    get_file_version,
     link_or_copy_file,
     publish_once,
     remove_unpublished_files,
@@ -55,6 +55,7 @@ from wedgeline.formats.wedge_file import (
     read_contents,
     write_wedge_file,
 )
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Row, compute_checksum, format_numbers
 from wedgeline.storage.disk_reader import limit_page_cache
 from wedgeline.storage.fenced_file import Staging, has_writer, name_path_in_errors, update_file
@@ -75,7 +76,8 @@ class LinkHistory:
     persist_frames: Callable[[BitMap], None] = lambda _: None  # Returns once further such frames are durable.
 
     def has_link(self, frame_numbers: range) -> bool:
-        return self.linked_frames.range_cardinality(frame_numbers.start, frame_numbers.stop) > 0
+        start, stop = (min(number, MAX_FRAME_COUNT) for number in (frame_numbers.start, frame_numbers.stop))
+        return self.linked_frames.range_cardinality(start, stop) > 0
 
     def record_links(self, wedges: Iterable[range]) -> None:
         if frames := BitMap(numbers.start for numbers in wedges if not self.has_link(numbers)):
@@ -240,7 +242,7 @@ class WedgeStore:
             file = self._write_file(temporary_path, frame_numbers, frames, old, [*old.stubs, *update.stubs])
         is_whole = len(file.rows) == len(frame_numbers)
         path = self._choose_path(wedge_index, is_whole and not has_link)
-        publish_once(temporary_path, path)
+        publish_once(temporary_path, path, file.file_version)
         if any(each.contents is None or len(each.rows) < len(each.contents.index) for each in old.files):
             logger.warning("%s is damaged, and is written again", primary_path, extra={"event": "file_replaced"})
         file = dataclasses.replace(file, path=path)
@@ -278,11 +280,18 @@ class WedgeStore:
         is_name_free = name and not (data_directory / name).exists()
         return data_directory / (name if name and is_name_free else create_unique_name(WEDGE_SUFFIX))
 
-    def add_shared_file(self, wedge_index: int, source_path: Path, is_primary: bool, history: LinkHistory) -> None:
-        """Give this directory the record file `source_path` of another run over the same frames."""
+    def add_shared_file(
+        self, wedge_index: int, source_path: Path, is_primary: bool, history: LinkHistory, known_paths: list[Path]
+    ) -> None:
+        """Give this directory the record file `source_path` of another run over the same frames.
+
+        Do nothing unless the wedge's files are still `known_paths`, because another job may have just shared it.
+        """
 
         def link_file(staging: Staging) -> None:
             require_present_format(source_path)
+            if self._list_paths(wedge_index) != known_paths:
+                return
             may_be_primary = is_primary and not history.has_link(self.get_frame_numbers(wedge_index))
             path = self._choose_path(wedge_index, may_be_primary, None if is_primary else source_path.name)
             temporary_path = staging.get_temporary_path(path)

@@ -6,19 +6,13 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
+from wedgeline.archive.write_once import FileVersion, get_file_version
 from wedgeline.client.archive_reader import restore_lost_rows
 from wedgeline.client.export_audit import read_intact_rows
 from wedgeline.formats.frame_metadata import MetadataTable
 from wedgeline.formats.nxmx import Channel
 from wedgeline.formats.wedge_file import FrameStub, WedgeContents, read_contents, read_stubs
 from wedgeline.protocol.records import Row
-
-FileVersion = tuple[int, int, int]  # The inode, the size and the modification time.
-
-
-def get_file_version(path: Path) -> FileVersion:
-    status = path.stat()
-    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def get_frame_numbers(rows: Iterable[Row]) -> BitMap:

@@ -205,7 +205,8 @@ def share_wedge_file(
         return any(each.contents and each.holds_records(file.rows, file.stubs) for each in files)
 
     if not has_records(files := store.read_files(wedge_index, [file])):
-        store.add_shared_file(wedge_index, file.path, file.path.parent == source.path, history)
+        known_paths = [each.path for each in files]
+        store.add_shared_file(wedge_index, file.path, file.path.parent == source.path, history, known_paths)
         files = store.read_files(wedge_index, [file, *files])
     if store.needs_update(wedge_index, numbers, wedge := Wedge.create(files, rows), history):
         wedge = store.update_wedge(

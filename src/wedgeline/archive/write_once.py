@@ -23,6 +23,8 @@ UNPUBLISHED_RETENTION_SECONDS = 60.0  # A younger file probably belongs to a wri
 WRITE_PERMISSIONS = stat.S_IWUSR | stat.S_IWGRP | stat.S_IWOTH
 NO_HARD_LINK_ERRNOS = frozenset({errno.EPERM, errno.EXDEV, errno.EOPNOTSUPP, errno.EMLINK})
 
+FileVersion = tuple[int, int, int]  # The inode, the size and the modification time.
+
 
 def create_unique_name(suffix: str) -> str:
     """Return a name that is never used again, whatever is lost or restored. Later names sort higher."""
@@ -37,8 +39,17 @@ def create_subdirectory(root: Path, path: Path) -> None:
         root /= name
 
 
-def publish_once(temporary_path: Path, path: Path) -> None:
-    """Sync the staged file and give it the name `path`. Raise `FileExistsError` if that name exists."""
+def get_file_version(path: Path) -> FileVersion:
+    status = path.stat()
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def publish_once(temporary_path: Path, path: Path, verified_version: FileVersion | None = None) -> None:
+    """Sync the staged file and give it the name `path`. Raise `FileExistsError` if that name exists.
+
+    A backup that was taken while the file was being written has a part of it under the staged name. If it is copied
+    back after the file was verified, the file no longer has `verified_version`. No backup has the hidden name.
+    """
     with open_descriptor(temporary_path, os.O_RDONLY) as descriptor:
         if (mode := stat.S_IMODE(os.fstat(descriptor).st_mode)) & WRITE_PERMISSIONS:
             os.fchmod(descriptor, mode & ~WRITE_PERMISSIONS)
@@ -46,6 +57,8 @@ def publish_once(temporary_path: Path, path: Path) -> None:
     hidden_path = path.with_name(f".{secrets.token_hex(8)}{UNPUBLISHED_SUFFIX}")
     temporary_path.rename(hidden_path)  # Fails if another writer has fenced this one.
     try:
+        if verified_version not in (None, get_file_version(hidden_path)):
+            raise StorageError(f"the new version of {path} was overwritten after its verification; write it again")
         os.link(hidden_path, path)
     finally:
         hidden_path.unlink(missing_ok=True)

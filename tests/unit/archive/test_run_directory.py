@@ -17,7 +17,9 @@ from tests.support.run_directories import (
     create_result,
     read_frame_numbers,
 )
+from wedgeline.archive import wedge_store
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory
+from wedgeline.archive.write_once import publish_once
 from wedgeline.errors import PreconditionError, StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.manifest import Manifest
@@ -92,6 +94,26 @@ def test_damaged_primary_file_becomes_a_link(directory):
     add_frames(directory, [1])
     assert len(directory.layout.list_data_paths(0)) == 1
     assert read_values(directory.layout.get_wedge_path(0)) == [0, 1, 2]
+
+
+def test_file_that_a_backup_overwrites_after_its_verification_is_not_published(directory, monkeypatch):
+    def truncate_and_publish(temporary_path, *arguments):
+        os.truncate(temporary_path, 1000)  # The backup was taken while the file was being written.
+        publish_once(temporary_path, *arguments)
+
+    add_frames(directory, [0, 1])
+    monkeypatch.setattr(wedge_store, "publish_once", truncate_and_publish)
+    with pytest.raises(StorageError, match="overwritten after its verification"):
+        add_frames(directory, [2])
+    assert read_frame_numbers(directory) == {0, 1}
+
+
+def test_copy_of_a_wedge_file_with_any_number_in_its_name_is_ignored(directory, tmp_path):
+    add_frames(directory, [0, 1, 2])
+    shutil.copy(directory.layout.get_wedge_path(0), directory.path / "run_data_9999999999.h5")
+    again = create_directory(tmp_path / "again", name="again", run_id=2, original_name="run")
+    again.link_wedge_files(directory.layout)
+    assert list(again.regenerate_derived_files().frames) == [0, 1, 2]
 
 
 def test_link_file_is_no_evidence(directory):
