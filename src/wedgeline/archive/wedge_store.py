@@ -281,16 +281,21 @@ class WedgeStore:
         return data_directory / (name if name and is_name_free else create_unique_name(WEDGE_SUFFIX))
 
     def add_shared_file(
-        self, wedge_index: int, source_path: Path, is_primary: bool, history: LinkHistory, known_paths: list[Path]
+        self,
+        wedge_index: int,
+        source_path: Path,
+        is_primary: bool,
+        history: LinkHistory,
+        known_paths: list[Path] | None = None,
     ) -> None:
         """Give this directory the record file `source_path` of another run over the same frames.
 
-        Do nothing unless the wedge's files are still `known_paths`, because another job may have just shared it.
+        Do nothing if the wedge's files differ from `known_paths`, because another job may have just shared it.
         """
 
         def link_file(staging: Staging) -> None:
             require_present_format(source_path)
-            if self._list_paths(wedge_index) != known_paths:
+            if known_paths not in (None, self._list_paths(wedge_index)):
                 return
             may_be_primary = is_primary and not history.has_link(self.get_frame_numbers(wedge_index))
             path = self._choose_path(wedge_index, may_be_primary, None if is_primary else source_path.name)

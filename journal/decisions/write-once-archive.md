@@ -1,0 +1,76 @@
+# Archive files are written once
+
+## The problem
+
+A name identified a wedge, and a wedge that grew was replaced under that name. After a release that file was the last copy, so
+an older backup erased frames. Versions 0.3.1 to 0.3.3 made a second copy of a file that "was written again after a loss", and needed
+two marker files, a loss bitmap in the registry and three kinds of kept file to guess which those were. Testers (models) still found
+seven ways past the guess: a filled gap, an export that hid the loss, a file linked again from another run, and so on. The results file
+had the same fault, and its own machinery of superseded copies and re-paired indexes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Copy every file that grows | Doubles the space of every wedge with a gap, and the copy has the same fault one level down |
+| Put every wedge below `data/`, and make every `RUN_data_N.h5` a link file | Safe with no memory at all, and the simplest. But every user who copies `*.h5` gets dangling links, and a reader needs two descriptors for each wedge |
+| A hard or symbolic link as `RUN_data_N.h5` | `cp` writes through both into the last copy |
+| A whole first file keeps its name; all others get unique names, and `RUN_data_N.h5` becomes a file of HDF5 external links | Chosen. The usual directory looks as before |
+
+A link file is one external link, `/entry`, so it does not repeat the pixel mask. It ends in a stamp, which tells it from a file with
+frames without HDF5, also when the rest of it is damaged. DIALS 3.26 and CrystFEL 0.13 return the same pixels and peaks through it,
+through the master file, and through the two levels of links of a reprocessed run (`tests/integration/test_real_readers.py`).
+
+## Why a backup is a set union
+
+A backup replaces a name's content with an earlier content of that name. Names below `data/`, batches and manifests have only ever had
+one content, and an attachment only the bytes of its checksum. Derived files hold nothing. That leaves `RUN_data_N.h5`. It holds a last copy
+only if it has never been anything else, so a backup has either the same frames there or no such name.
+
+**The first guess was that the listing shows whether a file is the first.** It does not. A wedge with a gap gets a link file, a backup takes
+it, the directory is lost, the wedge is sent again whole and looks like a first file, it is released, and the backup puts the link file
+over it. So the registry records each wedge before its first link file is published, in one bitmap for all archive directories of the
+frames and one for each export. One bitmap for both was tried on paper: `--keep hits` would then have turned every later export into link files.
+A whole file that a backup brings back to such a name is copied below `data/` by the next job.
+
+The same argument applies to a run's directory: its name could pass to a new run once the old directory was removed. The first fix kept
+the names of deleted runs in the registry, and failed the test that deleted runs leave nothing there. They are now files in
+`DIR/.wedgeline-names/`, which also survive a reset and need no registry.
+
+A backup from the middle of a job has half a file under its staged name, and could overwrite that file between its verification and its
+publication. So the file first moves to a random name, and its inode, size and time are compared there.
+
+## Publishing
+
+`RENAME_NOREPLACE` is missing on NFS and on most parallel file systems, so `link` publishes. The staged file is in a subdirectory, and
+some file systems link only within a directory, hence the hidden name beside the final one. Sharing between runs copies where it cannot link.
+Writers of one wedge still fence each other, because two of them could otherwise each remove the file that the other keeps.
+
+## One archive for each job
+
+A job used to copy released frames from an earlier archive, after a probe, and a slot that hung in spite of the probe was replaced after
+60 s. Now it reads nothing outside the present archive, and the probe and the replacement are gone. That first dropped the repair of a lost
+file from an export too. Users rely on that, so a separate process does it, which adds only record files.
+
+## Cost
+
+Results are stored twice, in batches and in the joined file. A wedge that is not a whole first file costs one more small file, a directory and
+one registry write.
+
+BENCHMARK
+
+## Tests
+
+`tests/unit/archive/test_backups.py` copies random snapshots over real directories. Its first version drew each step independently, and the
+mutation that ignores the registry's bitmap survived 12 seeds of 40 steps, twice: the loss, the whole wedge and the old snapshot must follow each other
+with no job between them. It now draws short sequences. `test_random_schedules.py` runs the real slots against the real coordinator core, one file
+operation at a time; 120 seeds found no fault, and it catches a mutation that reuses names.
+
+## Limits
+
+- **Two backups in a row.** If a wedge is lost, one backup brings back its whole file, and an older or newer one with a link file is copied before any job has
+  run, the frames are again only in the first backup. Nothing of ours runs between two `cp` commands, so only the rejected second option avoids it.
+- **A directory that neither a registry nor its files remember.** An export that is deleted and written again by `export cluster`, or after 32 later exports
+  of the same frames, cannot know of link files in backups of the first one. Nor can any directory know of backups of another run that were once at the path of an export.
+- **An interrupted `cp` as root** truncates the file that it was rewriting. Mode 0444 stops every other account.
+- **Derived files from a backup show an earlier state** until the scrub, an export or `wedgeline migrate` reaches them. They mask later frames, and never show wrong pixels.
