@@ -40,6 +40,9 @@ the names of deleted runs in the registry, and failed the test that deleted runs
 A backup from the middle of a job has half a file under its staged name, and could overwrite that file between its verification and its
 publication. So the file first moves to a random name, and its inode, size and time are compared there.
 
+HDF5 also searches the working directory for a link's target. A master file that was opened through a symbolic link could thus return the pixels of another
+run of the same name. Links to primary paths now lead through a group that is named after the origin of the frames, so such a read fails.
+
 ## Publishing
 
 `RENAME_NOREPLACE` is missing on NFS and on most parallel file systems, so `link` publishes. The staged file is in a subdirectory, and
@@ -57,7 +60,16 @@ file from an export too. Users rely on that, so a separate process does it, whic
 Results are stored twice, in batches and in the joined file. A wedge that is not a whole first file costs one more small file, a directory and
 one registry write.
 
-BENCHMARK
+Measured through the commands, with two slots, on a 32-core VM at a load average of 50 to 90, alternately, three times each. Both versions have
+Fletcher-32. The figures are CPU seconds of the command's processes. Elapsed times varied threefold with the other load, in both versions.
+
+| Case | Before | After |
+|---|---|---|
+| `export frames`, 200 images of 9 MB in 4 wedges | 8.0, 7.5, 7.2 | 7.0, 8.5, 7.4 |
+| `archive`, the same | 6.8, 8.2, 7.7 | 7.7, 8.2, 7.8 |
+| `export frames`, 4,000 images of 8 kB in 400 wedges | 13.7, 13.9, 15.6 | 11.8, 14.3, 15.1 |
+| `archive`, the same | 15.1, 15.4, 15.8 | 13.3, 15.1, 17.4 |
+| `archive --keep hits`, 300 wedges, each with a link file | 11.4, 12.8, 14.4 | 13.3, 13.6, 12.8 |
 
 ## Tests
 

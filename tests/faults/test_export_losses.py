@@ -105,7 +105,7 @@ def test_unreadable_wedge_file_with_a_lost_frame_is_kept(damaged_run):
     export, directory, lost_frames, *_ = damaged_run
     number = min(number for number in lost_frames if number ^ 1 not in lost_frames)
     path = directory / "frames" / f"run_data_{number // 2:06d}.h5"
-    data = b"?" + path.read_bytes()[1:]
+    data = b"?" + path.read_bytes()[1:-30]  # Neither of its two indexes can be read.
     path.write_bytes(data)
     export("frames", "frames", "--jobs", 1, expected_status=3)
     assert list(iter_intact_frames(path)) == [(number ^ 1, FRAMES[number ^ 1])]

@@ -64,7 +64,9 @@ class MasterWriter:
         return BitMap.union(BitMap(), *(summary.stub_frames for summary in self.summaries.values()))
 
     def _compute_source_checksum(self) -> int:
-        wedges = [(index, each.rows_checksum, len(each.stub_frames)) for index, each in self.summaries.items()]
+        wedges = [
+            (index, each.root_path, each.rows_checksum, len(each.stub_frames)) for index, each in self.summaries.items()
+        ]
         sources = self.manifest, wedges, list(self.corrupt_frames), self.start is not None
         return compute_checksum(msgspec.json.encode(sources))
 
@@ -157,9 +159,9 @@ class MasterWriter:
         )
 
     def _link_wedge_files(self, group: h5py.Group) -> None:
-        for wedge_index in self.summaries:
+        for wedge_index, summary in self.summaries.items():
             file_name = self.layout.get_wedge_path(wedge_index).name  # Relative, so the directory can be moved.
-            group[get_link_path(wedge_index)] = h5py.ExternalLink(file_name, "/")
+            group[get_link_path(wedge_index)] = h5py.ExternalLink(file_name, summary.root_path)
 
     def _list_image_wedges(self, contents: MasterContents) -> dict[int, range]:
         """Return the frame numbers of each wedge file that has the run's channels."""

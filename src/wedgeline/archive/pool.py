@@ -48,7 +48,7 @@ class SlotPool(Generic[_Report]):
         for _ in range(slot_count):
             connection, child_connection = context.Pipe()
             process = context.Process(target=_run_slot, args=(self._iter_reports, child_connection))
-            with child_connection, _block_interrupts():
+            with child_connection, block_interrupts():
                 process.start()
                 self._processes[connection] = process
 
@@ -82,7 +82,7 @@ def disable_blas_threads() -> None:
 
 
 @contextlib.contextmanager
-def _block_interrupts() -> Iterator[None]:
+def block_interrupts() -> Iterator[None]:
     """A child that starts meanwhile inherits the signal mask, so Ctrl-C never makes it print a traceback."""
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
     try:

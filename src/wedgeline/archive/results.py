@@ -396,10 +396,7 @@ class ResultExporter:
                 return f"has no valid index, and may hold the lost results of wedges {wedges}", None
             return None, None
         results, supplying_run = _list_tokens(old_index), None
-        is_same_run = old_index.run_name == self._run.name and old_index.creation_time in (
-            None,
-            self._index.creation_time,
-        )
+        is_same_run = (old_index.run_name, old_index.creation_time) == (self._run.name, self._index.creation_time)
         if is_same_run and self._group in (None, old_index.group):
             results -= _list_tokens(self._index)
         elif results:
@@ -414,7 +411,7 @@ class ResultExporter:
         """Return the wedge index and token of each readable result of the run of `index`, and that run."""
         try:
             run = self._client.get_run(index.run_name)
-            if index.creation_time not in (None, run.get_status(0).creation_time):
+            if index.creation_time != run.get_status(0).creation_time:
                 return set(), None
             lost_records = LostRecords(self._client, run.info.run_id)
             entries = [entry for entry in run.list_accepted_results() if not lost_records.has_object(entry.pointer)]

@@ -331,7 +331,12 @@ class WedgeStore:
             return
         history.record_links([summary.frame_numbers])
         path, target_name = self.layout.get_wedge_path(wedge_index), summary.path.relative_to(self.layout.path)
-        write_link_file(staging.get_temporary_path(path), os.fspath(target_name), _compute_source_checksum(summary))
+        write_link_file(
+            staging.get_temporary_path(path),
+            os.fspath(target_name),
+            summary.root_path,
+            _compute_source_checksum(summary),
+        )
         if path not in superseded_paths:
             _vacate_primary_path(self.layout, wedge_index)
         staging.publish_file(path)
@@ -347,6 +352,7 @@ class WedgeStore:
                 layout.run_name,
                 self.start,
                 target_name=self.layout.get_wedge_path(wedge_index).name,
+                root_path=summary.root_path,
                 record_path=summary.path,
                 frame_numbers=summary.frame_numbers,
                 channels=summary.channels,
@@ -434,7 +440,7 @@ class WedgeStore:
 
 
 def _compute_source_checksum(summary: WedgeSummary, has_own_start: bool = False) -> int:
-    sources = summary.path.name, summary.rows_checksum, summary.frame_numbers.stop, has_own_start
+    sources = summary.path.name, summary.rows_checksum, summary.frame_numbers.stop, summary.root_path, has_own_start
     return compute_checksum(msgspec.json.encode(sources))
 
 

@@ -32,6 +32,7 @@ class WedgeSummary:
     stub_frames: BitMap
     metadata: MetadataTable
     rows_checksum: int
+    root_path: str  # The group through which other files link to `entry`.
 
     @classmethod
     def create(cls, path: Path, file_version: FileVersion, contents: WedgeContents) -> "WedgeSummary":
@@ -45,6 +46,7 @@ class WedgeSummary:
             BitMap(contents.stubs),
             contents.metadata,
             contents.compute_rows_checksum(),
+            contents.origin.group_path if contents.origin else "/",
         )
 
 

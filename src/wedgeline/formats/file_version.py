@@ -11,11 +11,13 @@ EARLIER_SUPERBLOCK_VERSION = 0  # No single flipped bit turns one version into t
 
 
 def _read_superblock_version(path: Path) -> int | None:
-    """Return None unless `path` is a file that starts with the signature."""
+    """Return None unless `path` is a regular file that starts with the signature. Opening a pipe would block."""
+    if not path.is_file():
+        return None
     try:
         with path.open("rb", buffering=0) as file:
             head = file.read(len(HDF5_SIGNATURE) + 1)
-    except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
+    except FileNotFoundError:
         return None
     return head[-1] if head[:-1] == HDF5_SIGNATURE else None
 

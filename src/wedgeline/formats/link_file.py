@@ -1,6 +1,9 @@
 """A link file: a derived file that reads like a wedge file, through HDF5 external links to another file.
 
 It is neither a hard link nor a symbolic link, because `cp` would write a backup through those into a last copy.
+
+HDF5 also looks for the target of an external link in the working directory, where another run can have a file of that
+name. So a link to a primary path leads through `root_path`, a group that only the files of the same frames have.
 """
 
 from datetime import UTC, datetime
@@ -14,10 +17,12 @@ from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
 
 
-def write_link_file(path: Path, target_name: str, source_checksum: int) -> None:
+def write_link_file(path: Path, target_name: str, root_path: str, source_checksum: int) -> None:
     """Write a file that shows all of the wedge file `target_name`, which is relative to its final directory."""
     with create_file(path) as file:
         file["entry"] = h5py.ExternalLink(target_name, "/entry")
+        if root_path != "/":
+            file[f"{root_path}/entry"] = h5py.SoftLink("/entry")
     append_stamp(path, source_checksum)
 
 
@@ -27,6 +32,7 @@ def write_geometry_link_file(
     start: StartMessage | None,
     *,
     target_name: str,
+    root_path: str,
     record_path: Path,
     frame_numbers: range,
     channels: list[Channel],
@@ -45,5 +51,5 @@ def write_geometry_link_file(
         for channel_path in channel_paths:
             del file[channel_path]
         for link_path in (*channel_paths, FRAMES_PATH, *([METADATA_PATH] if has_metadata else [])):
-            file[link_path] = h5py.ExternalLink(target_name, link_path)
+            file[link_path] = h5py.ExternalLink(target_name, root_path.rstrip("/") + link_path)
     append_stamp(path, source_checksum)

@@ -116,6 +116,22 @@ def test_copy_of_a_wedge_file_with_any_number_in_its_name_is_ignored(directory, 
     assert list(again.regenerate_derived_files().frames) == [0, 1, 2]
 
 
+@pytest.mark.parametrize("numbers", [[0, 1, 2], [0, 1]])
+@pytest.mark.parametrize("name", ["again_master.h5", "again_data_000000.h5"])
+def test_file_of_another_run_in_the_working_directory_gives_no_pixels(directory, tmp_path, monkeypatch, numbers, name):
+    add_frames(directory, numbers)
+    again = create_directory(tmp_path / "again", name="again", run_id=2, original_name="run")
+    again.link_wedge_files(directory.layout)
+    again.regenerate_derived_files()
+    (link_path := tmp_path / name).symlink_to(again.path / name)
+    assert read_values(link_path)[:2] == [0, 1]
+    add_frames(other := create_directory(tmp_path / "other", run_id=7), [0, 1, 2])
+    monkeypatch.chdir(other.path)
+    with pytest.raises((OSError, KeyError)):
+        read_values(link_path)
+    assert read_values(again.path / name)[:2] == [0, 1]
+
+
 def test_link_file_is_no_evidence(directory):
     add_frames(directory, [0, 1])
     directory.layout.list_data_paths(0)[0].unlink()
