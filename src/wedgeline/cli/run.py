@@ -55,7 +55,7 @@ def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, clu
             f"{status.saved_frame_count:,}",
             f"{status.blocking_frame_count:,}",
             format_size(status.saved_bytes),
-            f"{status.completed_wedge_count:,}/{status.wedge_count:,}",
+            f"{status.completed_wedge_count:,}/{status.wedge_count - status.skipped_wedge_count:,}",
             "yes" if status.is_exported and status.saved_frame_count else "no",
             str(status.priority),
             status.processor or "-",

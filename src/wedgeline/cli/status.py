@@ -200,7 +200,8 @@ def show_failures(
     """List every wedge of a run that has failed and has no result yet."""
     wedges: list[FailingWedge] = []
     with Client(load_config(cluster)) as client:
-        info = client.get_run(run, timeout).info
+        named_run = client.get_run(run, timeout)
+        info, stages = named_run.info, named_run.get_status(0, timeout).stage_statuses
         while True:
             first_frame = (wedges[-1].wedge_index + 1) * info.wedge_size if wedges else 0
             request = control.ListFaults(info.run_id, first_frame, MAX_FAULT_PAGE_SIZE)
@@ -215,6 +216,10 @@ def show_failures(
         print_table(("WEDGE", "FAILURES", "REASON"), rows)
     else:
         print(f"run {run} has no failing wedge")
+    for stage in () if json else stages:
+        if stage.failing_wedge_count:
+            failures = format_count(stage.failing_wedge_count, "failing wedge")
+            print(f"its stage {stage.name} has {failures}; see `wedgeline failures {stage.name}`")
 
 
 def show_history(

@@ -28,12 +28,12 @@ def find_non_hits(status: RunStatus, wedge_size: int, results: Iterable[control.
                 frames -= decode_bitmap(result.excluded_frames)
             non_hits |= frames - decode_bitmap(result.hit_frames)
             classified_count += 1
-    if not classified_count:
+    if not (classified_count or status.non_hit_frame_count):
         raise PreconditionError(
             f"run {status.name} has no complete result with hit_frames, so its hits are unknown; "
             "an external program must report processed_frames too"
         )
-    if not status.is_drained or classified_count < status.completed_wedge_count:
+    if classified_count and (not status.is_drained or classified_count < status.completed_wedge_count):
         warnings.warn(
             f"only {classified_count:,} wedges of run {status.name} have a complete result with hit_frames, "
             "so the new run has every frame of the other wedges",

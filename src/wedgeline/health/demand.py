@@ -58,6 +58,8 @@ def estimate_demand(run: RunStatus, history: RunHistory, shared_load: SharedLoad
     run.read_share = history.compute_read_share()
     run.is_cost_measured = history.is_cost_measured
     is_arriving = run.sender_count > 0 and run.ingest_frames_per_second > 0
+    if run.parent:  # The wedges of a stage arrive with the results of its parent, also after the last frame.
+        is_arriving = is_arriving or (run.awaiting_parent_wedge_count > 0 and history.latest_sample.wedge_rate > 0)
     # The queue also shrinks when its wedges fail, but the backlog does not.
     is_completing = history.wedge_cost is not None and run.seconds_since_result < max(
         RECENT_SECONDS, history.wedge_cost

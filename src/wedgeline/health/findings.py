@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from wedgeline.protocol.status import ArchiveStatus, Finding, Health
+from wedgeline.protocol.status import ArchiveStatus, Finding, Health, RunStatus
 
 SEVERITIES = {Health.OK: 0, Health.WARNING: 1, Health.CRITICAL: 2}
 LIST_LIMIT = 5
@@ -72,6 +72,15 @@ def sort_findings(findings: Iterable[Finding]) -> list[Finding]:
 
 def format_list(values: Sequence[object], has_more: bool = False) -> str:
     return ", ".join(map(str, values[:LIST_LIMIT])) + (", ..." if has_more or len(values) > LIST_LIMIT else "")
+
+
+def format_reprocess_command(run: RunStatus) -> str:
+    """Return the command that processes the frames of `run` again, and gives an indexer no frame that is not a hit.
+
+    It names the parent of a stage, because a stage that is reprocessed by itself gets every frame.
+    """
+    option = " --hits-only" if run.non_hit_frame_count and not run.parent else ""
+    return f"wedgeline run reprocess {run.parent or run.name} NEW{option}"
 
 
 def describe_disk_remedy(names: Sequence[str]) -> str:

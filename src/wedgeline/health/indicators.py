@@ -162,13 +162,19 @@ def _describe_counter(run: RunStatus, name: str) -> Indicator:
     return Indicator(label, _format_rate(run, name, rate), f"{period}; mean {mean}, {total}")
 
 
+def count_wedges_to_process(run: RunStatus) -> int:
+    return count_planned_wedges(run) - run.skipped_wedge_count
+
+
 def _describe_progress(run: RunStatus) -> Indicator:
-    detail = f"of {format_count(count_planned_wedges(run) - run.skipped_wedge_count, 'wedge')}"
-    if run.eta_seconds and (run.is_finished or (run.expected_frame_count and is_ingesting(run))):
-        detail += f", {format_duration(run.eta_seconds)} left"
+    def format_time_left(status: RunStatus) -> str:
+        is_known = status.is_finished or (status.expected_frame_count and is_ingesting(status))
+        return f", {format_duration(status.eta_seconds)} left" if status.eta_seconds and is_known else ""
+
+    detail = f"of {format_count(count_wedges_to_process(run), 'wedge')}{format_time_left(run)}"
     for stage in run.stage_statuses:
-        planned_count = count_planned_wedges(stage) - stage.skipped_wedge_count
-        detail += f"; {stage.name}: {stage.completed_wedge_count:,} of {planned_count:,}"
+        counts = f"{stage.completed_wedge_count:,} of {count_wedges_to_process(stage):,}"
+        detail += f"; {stage.name}: {counts}{format_time_left(stage)}"
     return Indicator("Done", f"{run.completed_wedge_count:,}", detail)
 
 

@@ -2,18 +2,13 @@
 
 from collections.abc import Iterator
 
-from wedgeline.health.findings import StorageStatus
+from wedgeline.health.findings import StorageStatus, format_reprocess_command
 from wedgeline.protocol.groups import MISSING_GROUP
 from wedgeline.protocol.status import Finding, Health, RunStatus
 from wedgeline.units import format_count
 
 MIN_FAILED_CRYSTAL_COUNT = 5  # Fewer crystals can all fail by chance.
 MIN_UNINDEXED_HIT_COUNT = 20  # While further results are expected, fewer hits can all fail by chance.
-
-
-def _format_reprocess_command(run: RunStatus) -> str:
-    """Name the parent of a stage, because a stage that is reprocessed by itself gets every frame and not the hits."""
-    return f"wedgeline run reprocess {run.parent or run.name} NEW"
 
 
 def count_offered_hits(run: RunStatus) -> int:
@@ -27,7 +22,7 @@ def check_indexing(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.counters.get("indexed") == 0 and hit_count >= minimum_count and not run.stages:
         detail = (
             f"none of {format_count(hit_count, 'hit')} was indexed; check the distance, the beam center and the "
-            f"unit cell, then use `{_format_reprocess_command(run)}` with the corrections"
+            f"unit cell, then use `{format_reprocess_command(run)}` with the corrections"
         )
         yield Finding(Health.WARNING, "Nothing indexed", detail)
 
@@ -38,7 +33,7 @@ def check_integration(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.counters.get("integrated") == 0 and failed_count >= max(MIN_FAILED_CRYSTAL_COUNT, indexed_count):
         detail = (
             f"{format_count(failed_count, 'frame')} failed in refinement or integration, and none was integrated; "
-            f"check the parameters and the workers' memory, then use `{_format_reprocess_command(run)}`"
+            f"check the parameters and the workers' memory, then use `{format_reprocess_command(run)}`"
         )
         yield Finding(Health.WARNING, "Nothing integrated", detail, needs_action=True)
 

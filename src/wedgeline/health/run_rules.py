@@ -11,6 +11,7 @@ from wedgeline.health.findings import (
     apply_rules,
     describe_disk_remedy,
     format_list,
+    format_reprocess_command,
     shorten_reason,
     sort_findings,
 )
@@ -116,7 +117,7 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
         wedges = format_list(run.lost_result_wedges, run.lost_result_count > len(run.lost_result_wedges))
         detail = (
             f"no copy of the result of {format_count(run.lost_result_count, 'wedge')} ({wedges}) is reachable; "
-            f"{restart}use `wedgeline run reprocess {run.name} NEW`"
+            f"{restart}use `{format_reprocess_command(run)}`"
         )
         yield _create_blocker(Health.CRITICAL, "Data unreachable", detail)
     if run.hung_record_count:
@@ -355,7 +356,7 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.late_frame_count:
         detail = (
             f"{_format_frames(run.late_frame_count, run.late_frames[:LIST_LIMIT])} arrived after being excluded as "
-            f"missing; `wedgeline run reprocess {run.parent or run.name} NEW` processes every saved frame"
+            f"missing; `{format_reprocess_command(run)}` processes every saved frame"
         )
         yield Finding(Health.WARNING, "Frames not processed", detail)
     if run.is_frame_count_uncertain and run.frame_count is not None:

@@ -102,11 +102,17 @@ class SpaceHistory:
         return None if excess > BACKLOG_MARGIN_SECONDS * storage.ingest_frames_per_second else 0.0
 
 
+def _format_archive_command(archive: ArchiveStatus, adds_release: bool = False) -> str:
+    """Return the command of the archive's archivers. One with other options would change what the archive keeps."""
+    options = " --keep hits" * archive.keeps_only_hits + " --release" * (archive.releases_frames or adds_release)
+    return f"wedgeline archive {shlex.quote(archive.directory)}{options}"
+
+
 def describe_archive_fault(archive: ArchiveStatus) -> str | None:
     """Return why the archive makes no progress, if that is so."""
     if not archive.slot_count:
         return (
-            "no archiver is running, or its file system hangs; start `wedgeline archive`, "
+            f"no archiver is running, or its file system hangs; start `{_format_archive_command(archive)}`, "
             "or end the archive with its option --forget"
         )
     if archive.error:
@@ -126,7 +132,7 @@ def _describe_space_remedy(archive: ArchiveStatus | None) -> str:
     if archive is None:
         return "export and delete a run, or use `wedgeline archive DIR --release`"
     if not archive.slot_count:
-        return f"no archiver is running; start `wedgeline archive {shlex.quote(archive.directory)} --release`"
+        return f"no archiver is running; start `{_format_archive_command(archive, adds_release=True)}`"
     if fault := describe_archive_fault(archive):
         return f"the archive has stopped ({fault}); repair it"
     if not archive.releases_frames:

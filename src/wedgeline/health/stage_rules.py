@@ -32,16 +32,15 @@ def _find_slower_progress(run: RunStatus) -> list[Finding]:
 def add_stages(run: RunStatus, stages: list[RunStatus]) -> None:
     """Add the findings of the assessed `stages` to those of their assessed parent `run`.
 
-    A stage repeats each finding about the frames that it shares with its parent. Those are not added again.
+    A stage repeats word for word a finding about the frames that it shares with its parent. That is not added again.
     """
     run.stage_statuses = stages
     findings = [finding for finding in run.findings if finding.health != Health.OK]
-    own_kinds = {(finding.title, finding.health) for finding in findings}
     findings += [
         _attribute_finding(stage, finding)
         for stage in stages
         for finding in stage.findings
-        if finding.health != Health.OK and (finding.title, finding.health) not in own_kinds
+        if finding.health != Health.OK and finding not in run.findings
     ]
     run.findings = sort_findings(findings) or _find_slower_progress(run) or run.findings
     run.health, run.summary = run.findings[0].health, run.findings[0].summary

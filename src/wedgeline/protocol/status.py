@@ -167,6 +167,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
     pause_reason: str | None = None
     excluded_frame_count: int = 0
+    non_hit_frame_count: int = 0  # The excluded frames that are not hits of the parent, or of the source run.
     excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. It includes the optional gaps.
     blocking_frame_count: int = 0  # Frames in gaps that are neither pending nor excluded. Each blocks its wedge.
     late_frame_count: int = 0  # Excluded as gaps, and saved afterwards. Only a reprocessed run processes them.

@@ -103,6 +103,7 @@ def test_without_releases_the_disks_fill_at_the_ingest_rate(values):
     [
         (None, "export and delete a run", True),
         (create_archive(slot_count=0), "start `wedgeline archive '/beam time' --release`", True),
+        (create_archive(slot_count=0, keeps_only_hits=True), "archive '/beam time' --keep hits --release`", True),
         (create_archive(releases_frames=False), "restart them with the option --release", False),
         (create_archive(error="No space left on device"), "No space left on device", False),
         (create_archive(backlog_frame_count=5, stalled_seconds=200), "no file was completed", False),

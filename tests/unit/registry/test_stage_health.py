@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from tests.unit.registry.test_stages import claim_stage_wedge, format_hit_commit
+from tests.unit.registry.test_stages import claim_stage_wedge, commit_hits, format_hit_commit
+from wedgeline.client.reprocessing import find_non_hits
 from wedgeline.health import indicators
 from wedgeline.health.group_table import create_group_table
 from wedgeline.protocol import control
@@ -83,3 +84,41 @@ def test_deleted_stage_leaves_no_finding(harness, admin, parent):
     admin.wait_for_reply(control.DeleteRun(admin.call(control.GetRun("run.index")).run_id, force=True))
     harness.advance_time(6)
     assert admin.get_status(parent).summary.startswith("Complete: ")
+
+
+def test_finding_of_a_run_hides_no_other_finding_of_its_stage_with_that_title(harness, admin):
+    parent = admin.call(admin.format_staged_run())
+    admin.save_frames(parent, range(20))
+    commit_hits(admin, HITS)
+    harness.advance_time(6)
+    findings = [(finding.title, finding.stage_name) for finding in admin.get_status(parent).findings]
+    assert findings == [("No workers", None), ("No workers", "run.index")]
+
+
+def test_stage_that_falls_behind_after_the_last_frame_asks_for_workers(harness, admin):
+    parent = admin.call(admin.format_staged_run())
+    admin.save_frames(parent, range(2000))
+    admin.finish_run(parent, 2000)
+    grant = None
+    for second in range(20):
+        for wedge_index in range(5 * second, 5 * second + 5):
+            commit_hits(admin, [10 * wedge_index])
+        if grant:
+            admin.commit_result(grant)
+        grant = claim_stage_wedge(admin)
+        harness.advance_time(1)
+    status = admin.get_status(parent)
+    assert ("Falling behind", "run.index") in [(finding.title, finding.stage_name) for finding in status.findings]
+    assert status.stage_statuses[0].additional_worker_count >= 4
+
+
+def test_advice_for_a_run_of_hits_keeps_the_selection(harness, admin):
+    source = create_finished_run(admin, admin.format_staged_run(stage_names=()))
+    non_hits = (BitMap(range(10)) - BitMap(HITS)).serialize()
+    run_id = admin.call(control.ReserveRun("hits", 0)).run_id
+    run = admin.call(control.CreateRun(run_id, "hits", "index", 10, b"{}", {}, None, source.run_id, "wait", non_hits))
+    commit_stage_wedge(admin, claim_stage_wedge(admin), 0)
+    harness.advance_time(6)
+    status = admin.get_status(run)
+    assert "`wedgeline run reprocess hits NEW --hits-only`" in status.summary
+    assert find_non_hits(status, 10, []) == BitMap(range(10)) - BitMap(HITS)
