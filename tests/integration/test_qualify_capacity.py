@@ -105,7 +105,8 @@ def test_interrupted_trial_leaves_nothing_in_the_cluster_or_the_archive(cluster,
             wait_until(lambda: not any(run.sender_count for run in client.get_status().runs))
             assert "archive" in run_trial(cluster, "--rate", 10, "--duration", 2)["trials"][0]["lag_growth"]
         assert list_run_names(client) == ["real"]
-        assert [path.name for path in tmp_path.iterdir() if path.is_dir()] == ["real"]
+        assert sorted(path.name for path in tmp_path.iterdir() if path.is_dir()) == [".wedgeline-names", "real"]
+        assert [path.name for path in (tmp_path / ".wedgeline-names").iterdir()] == ["real"]
 
 
 def test_cleanup_waits_for_an_archive_job_of_the_deleted_run(cluster, tmp_path):

@@ -4,8 +4,10 @@ A *record file* holds frames, results, an attachment or a manifest, and is writt
 from the record files, and is replaced freely. docs/archive.md lists both kinds.
 """
 
+import contextlib
 import os
 import re
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -51,6 +53,13 @@ def get_results_file_name(run_name: str) -> str:
 def list_batch_paths(results_path: Path) -> list[Path]:
     """Return the batches from which the joined results `RUN_results.bin` are derived."""
     return _list_files(results_path.with_suffix(""), BATCH_SUFFIX)
+
+
+def remove_run_directory(archive_directory: Path, name: str) -> None:
+    """Remove what can be removed of a deleted run that has no backup, and let another run take its name."""
+    shutil.rmtree(archive_directory / name, ignore_errors=True)
+    with contextlib.suppress(OSError):
+        (archive_directory / NAMES_DIRECTORY_NAME / name).unlink()
 
 
 def read_marker(archive_directory: Path) -> str:

@@ -1,13 +1,12 @@
 """Reads the files of the archive directly, after a release and after a deletion."""
 
-import shutil
 import time
 from collections.abc import Iterable
 
 from pyroaring import BitMap
 
 from wedgeline import PreconditionError, Run, UnavailableError
-from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.export_layout import ExportLayout, remove_run_directory
 from wedgeline.formats.result_file import read_index
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap
@@ -83,4 +82,4 @@ def delete_run(context: Context, run: Run) -> None:
         raise UnavailableError(f"{timeout:g} s after its frames were archived, {refusal}")
     else:
         retry_call(lambda: run.delete(force=True))
-    shutil.rmtree(context.archive_directory / run.name, ignore_errors=True)
+    remove_run_directory(context.archive_directory, run.name)

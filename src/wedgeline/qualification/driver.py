@@ -2,11 +2,11 @@
 
 import contextlib
 import functools
-import shutil
 import threading
 import time
 
 from wedgeline import ConfigurationError, Run, RunExistsError, RunNotFoundError, Stage, UnavailableError
+from wedgeline.formats.export_layout import remove_run_directory
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import delete_run
 from wedgeline.qualification.audit import audit_run
@@ -200,7 +200,7 @@ class Driver:
     def _delete_run(self, run: Run) -> None:
         delete_run(self._context, run)
         for suffix in (STAGE_SUFFIX, REPROCESSED_SUFFIX):
-            shutil.rmtree(self._context.archive_directory / (run.name + suffix), ignore_errors=True)
+            remove_run_directory(self._context.archive_directory, run.name + suffix)
         for index in range(self._scenario.senders.count):
             if marker := self._context.find_run(get_marker_name(run.name, index)):
                 retry_call(functools.partial(marker.delete, force=True))

@@ -19,7 +19,7 @@ from wedgeline.archive.destination import DESCRIPTION_PATTERN
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import PreconditionError, StorageError
-from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.export_layout import ExportLayout, remove_run_directory
 from wedgeline.formats.manifest import read_manifest
 from wedgeline.protocol.control import RunInfo
 from wedgeline.protocol.placement import ReceiverState
@@ -144,7 +144,7 @@ class ScratchRuns:
         while True:
             archive = self._client.get_status().archive
             for directory in directories:
-                shutil.rmtree(directory, ignore_errors=True)  # An archiver or a worker may add a file meanwhile.
+                remove_run_directory(self.archive_directory, directory.name)  # A job may add a file meanwhile.
             if not (archive and archive.deleted_run_job_count) and not any(map(Path.exists, directories)):
                 return
             if time.monotonic() > deadline:
