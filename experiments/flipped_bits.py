@@ -5,13 +5,15 @@
     libtbx.python experiments/flipped_bits.py dxtbx DIRECTORY STRIDE
     python3 experiments/flipped_bits.py crystfel DIRECTORY STRIDE    # Needs libcrystfel.so and HDF5_PLUGIN_PATH.
 
-One random bit of every STRIDEth byte is flipped. Each read runs in a child process, because HDF5 can hang or crash on a
-corrupt global heap. journal/decisions/pixel-checksums.md has the results.
+One random bit of every STRIDEth byte of each `DIRECTORY/*.h5` is flipped, which can also be master and link files.
+Each read runs in a child process, because HDF5 can hang or crash on a corrupt global heap.
+journal/decisions/pixel-checksums.md has the results.
 """
 
 import ctypes
 import os
 import random
+import shutil
 import signal
 import sys
 from collections import Counter
@@ -19,7 +21,7 @@ from pathlib import Path
 
 SHAPE = (32, 48)
 IMAGE_COUNT = 3
-READ_TIMEOUT = 2
+READ_TIMEOUT = 4
 PADDING_SIZE = 256  # A byte with this many zeros on both sides is unused, and is skipped.
 OUTCOMES = {0: "right", 1: "error", 2: "WRONG PIXELS", 3: "WRONG MASK", -signal.SIGALRM: "hang"}
 
@@ -90,7 +92,8 @@ def flip_bits(reader_name, directory, stride):
     for source in sorted(directory.glob("*.h5")):
         data, expected, generator = source.read_bytes(), read_images(source), random.Random(0)
         path, counts, wrong_offsets = directory / reader_name / source.name, Counter(), []
-        path.parent.mkdir(exist_ok=True)
+        ignore_copies = shutil.ignore_patterns("h5py", "dxtbx", "crystfel")
+        shutil.copytree(directory, path.parent, ignore=ignore_copies, dirs_exist_ok=True)
         for offset in range(0, len(data), stride):
             if not any(data[max(0, offset - PADDING_SIZE) : offset + PADDING_SIZE]):
                 continue
