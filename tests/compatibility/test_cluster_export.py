@@ -32,7 +32,7 @@ def cluster_without_registry(request, tmp_path):
 def test_stored_records_and_a_dump_give_the_runs_with_their_results(cluster_without_registry, tmp_path):
     config, dump_path = cluster_without_registry.config, tmp_path / "old.dump"
     export_cluster(config, tmp_path / "unnamed", job_count=1)
-    exported_frames = list(map(read_frames, (tmp_path / "unnamed").glob("unnamed-*")))
+    exported_frames = list(map(read_frames, (tmp_path / "unnamed").glob("[!.]*/")))
     assert all(frames in exported_frames for frames in EXPECTED_FRAMES)
 
     records = msgspec.msgpack.decode((cluster_without_registry.directory / stored_data.REGISTRY_FILE).read_bytes())

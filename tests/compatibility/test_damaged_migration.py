@@ -164,6 +164,7 @@ def test_description_without_a_checksum_is_reported_as_unverified(tmp_path):
         ("0.3.3", {"run_id": 1}),
         ("0.3.0", {"metadata": {"a": 1}}),
         ("0.3.0", {"wedge_size": 5}),
+        ("0.3.0", {"registry_id": "other"}),
         ("0.2.0", {"wedge_size": 5}),
     ],
 )

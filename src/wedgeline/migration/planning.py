@@ -5,6 +5,8 @@ of an earlier version, as after an old backup was copied over it. Old wedge file
 """
 
 import contextlib
+import itertools
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -41,6 +43,7 @@ from wedgeline.units import format_count
 MIGRATED_GENERATION = 0  # Of the manifest. An archiver or an export replaces it with one of a higher generation.
 UNKNOWN_CREATION_TIME = 0.0
 DEFAULT_WEDGE_SIZE = 100
+SAMPLE_FILE_COUNT = 9
 
 
 @dataclass
@@ -77,9 +80,9 @@ class DirectoryPlan:
 class _FileSample:
     """What the wedge files with one data name say about themselves."""
 
-    wedge_size: int | None = None
-    origin: FileOrigin | None = None
-    first_frame_count: int = 0  # The number of images in the file of wedge 0.
+    wedge_sizes: list[int]  # The most common one first.
+    origin: FileOrigin | None
+    first_frame_count: int  # The number of images in the file of wedge 0.
 
 
 def plan_directory(path: Path) -> DirectoryPlan:
@@ -155,7 +158,7 @@ def _plan_unmigrated_run(
 ) -> RunPlan:
     name, result_index = layout.run_name, read_old_result_index(layout.results_path)
     is_archived = _is_in_archive(layout.path) or bool(result_index and result_index.generation is not None)
-    is_damaged = description is None or _is_damaged(description, master)
+    is_damaged = description is None or _is_damaged(layout, description, master)
     if description and not is_damaged:
         descriptor = description.descriptor
     else:
@@ -183,7 +186,7 @@ def _plan_unmigrated_run(
     return run
 
 
-def _is_damaged(description: OldDescription, master: OldMaster | None) -> bool:
+def _is_damaged(layout: ExportLayout, description: OldDescription, master: OldMaster | None) -> bool:
     descriptor = description.descriptor
     if description.checksum_state is not ChecksumState.ABSENT:
         return description.checksum_state is ChecksumState.INVALID
@@ -193,7 +196,16 @@ def _is_damaged(description: OldDescription, master: OldMaster | None) -> bool:
         *([descriptor.original_run.name] if descriptor.original_run else []),
     ]
     is_valid = all(map(_is_run_name, names)) and 0 < descriptor.wedge_size <= MAX_FRAME_COUNT
-    return not is_valid or bool(master and master.wedge_size != descriptor.wedge_size)
+    if not is_valid or (master and master.wedge_size != descriptor.wedge_size):
+        return True
+    if descriptor.registry_id == UNKNOWN_REGISTRY_ID:
+        return False
+    # Version 0.3.0 wrote no checksum into the description, but its wedge files have one, and repeat these values.
+    data_name = master.data_name if master else None
+    sample = _sample_files(ExportLayout(layout.path, layout.run_name, data_name), trusts_unverified=False)
+    sizes = {descriptor.wedge_size, descriptor.original_run.wedge_size if descriptor.original_run else None}
+    has_other_size = bool(sample.wedge_sizes) and sizes.isdisjoint(sample.wedge_sizes)
+    return has_other_size or sample.origin not in (None, (descriptor.registry_id, descriptor.frame_set_id))
 
 
 def _recover_descriptor(
@@ -218,7 +230,9 @@ def _recover_descriptor(
         name=layout.run_name,
         registry_id=UNKNOWN_REGISTRY_ID,
         creation_time=creation_time or stored.creation_time,
-        wedge_size=master.wedge_size if master else sample.wedge_size or sample.first_frame_count or DEFAULT_WEDGE_SIZE,
+        wedge_size=master.wedge_size
+        if master
+        else next(iter(sample.wedge_sizes), sample.first_frame_count or stored.wedge_size),
         original_run=None,
     )
 
@@ -231,12 +245,12 @@ def _list_attachments(layout: ExportLayout) -> dict[str, AttachmentEntry]:
 
 def _choose_wedge_size(layout: ExportLayout, descriptor: RunDescriptor, is_archived: bool, is_damaged: bool) -> int:
     """Return the number of frames in each of the wedge files of `layout`."""
-    sample, original_run = _sample_files(layout, trusts_unverified=is_damaged), descriptor.original_run
-    if sample.wedge_size:
-        return sample.wedge_size
+    wedge_size, original_run = descriptor.wedge_size, descriptor.original_run
     if original_run and original_run.name == layout.data_name and (is_archived or not layout.has_own_wedge_files):
-        return original_run.wedge_size
-    return max(descriptor.wedge_size, sample.first_frame_count)
+        wedge_size = original_run.wedge_size
+    if not is_damaged or wedge_size in (sample := _sample_files(layout, trusts_unverified=True)).wedge_sizes:
+        return wedge_size
+    return sample.wedge_sizes[0] if sample.wedge_sizes else max(wedge_size, sample.first_frame_count)
 
 
 def _iter_file_headers(
@@ -260,14 +274,21 @@ def _has_wedge_file(layout: ExportLayout) -> bool:
 
 
 def _sample_files(layout: ExportLayout, trusts_unverified: bool) -> _FileSample:
-    first_frame_count, first_origin = 0, None
-    for wedge_index, first_frame, frame_count, origin in _iter_file_headers(layout, trusts_unverified):
-        first_origin = first_origin or origin
+    """Return the values of the majority of the first files, so that one foreign or corrupt file decides nothing."""
+    sizes, origins, first_frame_count = Counter[int](), Counter[FileOrigin](), 0
+    for wedge_index, first_frame, frame_count, origin in itertools.islice(
+        _iter_file_headers(layout, trusts_unverified), SAMPLE_FILE_COUNT
+    ):
+        origins.update([origin] if origin else [])
         if wedge_index == first_frame == 0 and 0 < frame_count <= MAX_FRAME_COUNT:
             first_frame_count = frame_count
         elif wedge_index and first_frame % wedge_index == 0 and 0 < frame_count <= first_frame // wedge_index:
-            return _FileSample(first_frame // wedge_index, first_origin, first_frame_count)
-    return _FileSample(None, first_origin, first_frame_count)
+            sizes[first_frame // wedge_index] += 1
+    return _FileSample(
+        [size for size, _ in sizes.most_common()],
+        max(origins, key=origins.__getitem__, default=None),
+        first_frame_count,
+    )
 
 
 def _plan_wedges(data_name: str, paths: dict[int, list[Path]], users: list[RunPlan]) -> list[OldWedge]:
