@@ -21,9 +21,10 @@ from pathlib import Path
 
 SHAPE = (32, 48)
 IMAGE_COUNT = 3
+MASK_VALUE = 65535
 READ_TIMEOUT = 4
 PADDING_SIZE = 256  # A byte with this many zeros on both sides is unused, and is skipped.
-OUTCOMES = {0: "right", 1: "error", 2: "WRONG PIXELS", 3: "WRONG MASK", -signal.SIGALRM: "hang"}
+OUTCOMES = {0: "right", 1: "error", 2: "WRONG PIXELS", 3: "WRONG MASK", 4: "masked image", -signal.SIGALRM: "hang"}
 
 
 def write_files(directory):
@@ -46,7 +47,8 @@ def create_h5py_reader(directory):
 
     def read_images(path):
         with h5py.File(path) as file:
-            return file["/entry/data/data"][()].tolist(), file["/entry/instrument/detector/pixel_mask"][()].tolist()
+            pixels = [image.ravel().tolist() for image in file["/entry/data/data"][()]]
+            return pixels, file["/entry/instrument/detector/pixel_mask"][()].tolist()
 
     return read_images
 
@@ -70,7 +72,8 @@ def create_crystfel_reader(directory):
 
     def read_images(path):
         images = [library.image_read(template, bytes(path), b"//%d" % i, 0, 0, None) for i in range(IMAGE_COUNT)]
-        return [[ctypes.string_at(image[field][0], 4 * SHAPE[0] * SHAPE[1]) for image in images] for field in (0, 1)]
+        fields = [[ctypes.string_at(image[field][0], 4 * SHAPE[0] * SHAPE[1]) for image in images] for field in (0, 1)]
+        return [memoryview(data).cast("f").tolist() for data in fields[0]], fields[1]
 
     return read_images
 
@@ -84,7 +87,9 @@ def run_reader(read_images, path, expected):
         pixels, mask = read_images(path)
     except Exception:
         os._exit(1)
-    os._exit(2 if pixels != expected[0] else 3 if mask != expected[1] else 0)
+    if wrong_images := [image for image, right in zip(pixels, expected[0], strict=False) if image != right]:
+        os._exit(4 if all(image == [MASK_VALUE] * len(image) for image in wrong_images) else 2)
+    os._exit(2 if len(pixels) != len(expected[0]) else 3 if mask != expected[1] else 0)
 
 
 def flip_bits(reader_name, directory, stride):

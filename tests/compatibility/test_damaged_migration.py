@@ -16,6 +16,7 @@ from tests.compatibility.old_directories import (
     unpack_fixture,
 )
 from tests.unit.formats.test_damaged_files import flip_bit, zero_global_heap
+from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.formats.file_checksum import FOOTER, append_checksum
 from wedgeline.formats.json_checksum import CHECKSUM_KEY
 
@@ -267,3 +268,12 @@ def test_damaged_results_are_kept(tmp_path, suffix):
     text, _, _ = migrate_run(path.parent)
     assert text and read_kept_files(path.parent)[path.name] == old_bytes
     assert path.read_bytes() == (b"" if suffix else b"result 1")
+
+
+def test_old_backup_of_a_lost_file_cannot_overwrite_the_frames_that_are_written_again(tmp_path):
+    (unpack_fixture("copied_archives/0.3.3", tmp_path) / "run_data_000000.h5").unlink()
+    migrate_directory(tmp_path)
+    directory, frames = RunDirectory.open(tmp_path, "run"), [(number, b"frame") for number in range(5)]
+    directory.add_frames(0, frames.copy)
+    (tmp_path / "run_data_000000.h5").unlink()  # As `rsync` does when it replaces the file.
+    assert list(directory.iter_frames(0)) == frames

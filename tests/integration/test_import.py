@@ -159,3 +159,26 @@ def test_import_of_a_run_without_its_manifests_takes_no_other_run(client, tmp_pa
     shutil.rmtree(tmp_path / f"{name}_manifests")
     with pytest.raises(InvalidRequestError, match=f"but no {name}_manifests"):
         import_run(client, tmp_path, name)
+
+
+def test_late_frames_are_processed_and_rejected_ones_stay_excluded(client, shared_cluster, tmp_path, name):
+    def send_frames(numbers):
+        with source.open_sender() as sender:
+            sender.send_frames(numbers[0], [b"frame"] * len(numbers))
+
+    source = client.create_run(f"{name}-source", name, 6)
+    send_frames(range(3))
+    source.finish(6)
+    source.exclude_frames([1], "ice")
+    source.exclude_gaps("the sender stopped")
+    client.claim_wedge(name, timeout=30).commit(b"result")
+    send_frames(range(3, 5))
+    run_cli("export", "frames", source.name, tmp_path, "--jobs", 1, cluster=shared_cluster)
+    import_run(client, tmp_path, name).finish()
+    assert list(client.claim_wedge(name, timeout=30).frame_numbers) == [0, 2, 3, 4]
+
+
+def test_gap_that_was_filled_after_the_manifest_is_not_excluded(client, tmp_path, name):
+    create_directory(tmp_path, gaps=[Gap(8, 9, "unsent")], excluded_frames=[Gap(8, 9, "stopped")])
+    status = import_run(client, tmp_path, name).get_status()
+    assert [(gap.first_frame, gap.last_frame) for gap in status.excluded_frames] == [(9, 9)]

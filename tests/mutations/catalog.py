@@ -26,6 +26,26 @@ SKIP_ADOPTION = [
 GATEWAY_SCHEDULES = "tests/unit/gateway/test_schedules.py::test_random_schedules_keep_the_invariants"
 
 MUTATIONS = {
+    "write-hdf5-structures-without-checksums": Mutation(
+        "tests/unit/formats/test_pixel_checksums.py::test_flipped_bit_gives_the_right_pixels_or_an_error",
+        r"AssertionError: \d+ assert",
+        [Replacement("formats/hdf5.py", '("v110", "v110")', '("earliest", "v110")')],
+    ),
+    "read-a-damaged-file-without-its-frame-map": Mutation(
+        "tests/unit/formats/test_damaged_files.py::test_flipped_bit_outside_a_frame_costs_no_record",
+        r"AssertionError: \d+ assert",
+        [Replacement("formats/wedge_file.py", "is ChecksumState.INVALID else None", "is None else None")],
+    ),
+    "migrate-shared-files-separately": Mutation(
+        "tests/compatibility/test_migration.py::test_linked_files_stay_shared_and_each_directory_is_whole",
+        r"assert \d+ == 9",
+        [Replacement("migration/wedges.py", "for other in written_wedges:", "for other in []:")],
+    ),
+    "remove-an-old-file-with-a-corrupt-frame": Mutation(
+        "tests/compatibility/test_damaged_migration.py::test_corrupt_pixels_cost_only_their_frame",
+        r"lists the frames 5",
+        [Replacement("migration/wedges.py", "if absent_rows:", "if False:")],
+    ),
     "pass-all-frames-to-stage": Mutation(
         "stages",
         "promise 3: .*other frames than the hits of the parent's result",

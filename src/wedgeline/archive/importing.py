@@ -58,12 +58,15 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         stages=[stage for stage, _ in stages],
     )
     run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
-    omissions += _send_frames(run, directory, manifest, wedge_paths)
-    for reason, frames in _group_exclusions(manifest).items():
+    sent_frames = _send_frames(run, directory, wedge_paths, omissions)
+    omissions += _describe_absent_frames(manifest, sent_frames)
+    arrived_frames = sent_frames & manifest.find_gap_exclusions()
+    for reason, frames in _group_exclusions(manifest, arrived_frames).items():
         run.exclude_frames(frames, reason)
     for stage, stage_manifest in stages:
         stage_run = client.get_run(control.format_stage_run_name(run.name, stage.name))
-        for reason, frames in _group_exclusions(stage_manifest).items():
+        stage_arrived_frames = arrived_frames | (sent_frames & stage_manifest.find_gap_exclusions())
+        for reason, frames in _group_exclusions(stage_manifest, stage_arrived_frames).items():
             if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
                 stage_run.exclude_frames(frames, reason)
     run.resume()
@@ -108,11 +111,12 @@ def _read_run_files(directory: RunDirectory, omissions: list[str]) -> tuple[dict
     return attachments, manifest
 
 
-def _group_exclusions(manifest: Manifest) -> dict[str, BitMap]:
+def _group_exclusions(manifest: Manifest, arrived_frames: BitMap) -> dict[str, BitMap]:
+    """Return the frames to exclude, by reason. `arrived_frames` were excluded as gaps, and the new run has them."""
     frames: dict[str, BitMap] = {}
     for gap in manifest.excluded_frames:
         frames.setdefault(gap.reason, BitMap()).add_range(gap.first_frame, gap.last_frame + 1)
-    return frames
+    return {reason: remainder for reason, numbers in frames.items() if (remainder := numbers - arrived_frames)}
 
 
 def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[Stage, Manifest]]:
@@ -132,11 +136,9 @@ def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[S
             omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
 
 
-def _send_frames(
-    run: Run, directory: RunDirectory, manifest: Manifest, wedge_paths: dict[int, list[Path]]
-) -> list[str]:
-    """Return a description of each set of frames that could not be read. Of two versions, the newer file's is sent."""
-    omissions, sent_frames, store = [], BitMap(), directory.wedges
+def _send_frames(run: Run, directory: RunDirectory, wedge_paths: dict[int, list[Path]], omissions: list[str]) -> BitMap:
+    """Return the frames that were sent, and add each unusable file to `omissions`. The newest version counts."""
+    sent_frames, store = BitMap(), directory.wedges
     with run.open_sender() as sender:
         for wedge_index, paths in wedge_paths.items():
             numbers, listed_frames = store.get_frame_numbers(wedge_index), BitMap()
@@ -155,6 +157,11 @@ def _send_frames(
                     omissions.append(f"proof that the damaged file {path.relative_to(directory.path)} is this run's")
             if listed_frames - sent_frames:
                 omissions.append(f"the unreadable frames of {directory.layout.get_wedge_path(wedge_index).name}")
+    return sent_frames
+
+
+def _describe_absent_frames(manifest: Manifest, sent_frames: BitMap) -> list[str]:
+    omissions = []
     absent_frames = sent_frames.flip(0, manifest.frame_count) - sent_frames
     absent_frames -= get_gap_frames(manifest.gaps + manifest.lost_frames) | get_interval_numbers(
         manifest.discarded_frames

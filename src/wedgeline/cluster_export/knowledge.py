@@ -76,7 +76,7 @@ class RunKnowledge:
             get_interval_numbers(manifest.discarded_frames),
             group_gaps(gap for gap in final_gaps if gap.reason != UNREADABLE_REASON),
             group_gaps(manifest.earlier_frames),
-            select_reasons(exclusions, saved_frames),
+            select_reasons(exclusions, saved_frames - manifest.find_gap_exclusions()),
             exclusions,
             get_interval_numbers(manifest.accepted_wedges),
         )

@@ -8,12 +8,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.status import Gap
 
@@ -36,9 +38,15 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     lost_frames: list[Gap] = []  # Saved frames that the cluster could not supply.
     earlier_frames: list[Gap] = []  # Frames that were released into an earlier archive, which `reason` names.
     excluded_frames: list[Gap] = []
+    late_frames: list[tuple[int, int]] = []  # Saved frames that are excluded only because they arrived after a result.
     discarded_frames: list[tuple[int, int]] = []
     accepted_wedges: list[tuple[int, int]] = []  # The wedges that are known to have an accepted result.
     earlier_wedges: list[tuple[int, int]] = []  # Those whose result was released into an earlier archive.
+
+    def find_gap_exclusions(self) -> BitMap:
+        """Return the excluded frames that a new run would process if it had them, since nobody has rejected them."""
+        unsaved_frames = get_gap_frames(self.gaps) | get_interval_numbers(self.late_frames)
+        return get_gap_frames(self.excluded_frames) & unsaved_frames
 
     def describes_run(self, descriptor: RunDescriptor) -> bool:
         """A directory from before 0.3.0 names no registry, so the creation time identifies its run."""

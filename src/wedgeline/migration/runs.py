@@ -12,7 +12,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.wedge_store import LinkHistory
-from wedgeline.archive.write_once import WRITE_PERMISSIONS
+from wedgeline.archive.write_once import WRITE_PERMISSIONS, create_subdirectory
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_version import is_present_format
 from wedgeline.formats.link_stamp import list_record_paths
@@ -29,7 +29,7 @@ from wedgeline.migration.results import (
     upgrade_exported_indexes,
 )
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
-from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.protocol.status import Gap
 from wedgeline.storage.fenced_file import name_path_in_errors
 
@@ -49,6 +49,7 @@ def complete_run(run: RunPlan) -> tuple[list[str], list[Gap]]:
             if lost_frames := get_gap_frames(gap for gap in manifest.lost_frames if gap.reason == LOSS_REASON):
                 problems.append(f"no file has the frames {format_numbers(lost_frames)}, which the master file listed")
             earlier_gaps = manifest.earlier_frames
+            _reserve_primary_paths(run, manifest)
             _publish_manifest(run, directory, manifest)
             if run.is_archived:
                 remove_replaced_results(layout)
@@ -158,6 +159,15 @@ def _create_manifest(run: RunPlan, directory: RunDirectory) -> Manifest:
         excluded_frames=master.excluded_frames,
         discarded_frames=list_intervals(discarded_frames),
     )
+
+
+def _reserve_primary_paths(run: RunPlan, manifest: Manifest) -> None:
+    """Give each wedge with lost frames a data directory, so that its primary path never gets pixels.
+
+    An old backup can have the lost file, and would overwrite the frames that are sent again or added later.
+    """
+    for wedge_index in find_wedges(get_gap_frames(manifest.lost_frames), run.file_wedge_size):
+        create_subdirectory(run.layout.path, run.layout.get_data_directory(wedge_index))
 
 
 def _publish_manifest(run: RunPlan, directory: RunDirectory, manifest: Manifest) -> None:
