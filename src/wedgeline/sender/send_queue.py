@@ -31,7 +31,6 @@ class SendQueue(Generic[_Batch]):
 
     def __init__(self, wedge_size: int, split_batch: Callable[[_Batch, Sequence[int]], dict[int, _Batch]]) -> None:
         self.wedge_size = wedge_size
-        self.wedge_offset = 0  # The number of the first frame of any wedge.
         self.missing_frames = BitMap()
         self.frame_count = self.sheddable_bytes = self.sheddable_frame_count = 0
         self._split_batch = split_batch
@@ -130,15 +129,15 @@ class SendQueue(Generic[_Batch]):
 
     def _get_wedge_bounds(self, first_number: int, last_number: int) -> tuple[int, int]:
         """Return the start and the stop of the frames in the wedges from `first_number` to `last_number`."""
-        size, offset = self.wedge_size, self.wedge_offset
-        return max(first_number - (first_number - offset) % size, 0), last_number - (last_number - offset) % size + size
+        size = self.wedge_size
+        return first_number // size * size, (last_number // size + 1) * size
 
     def _classify_batch(self, batch: _Batch) -> None:
         if not self.has_broken_wedge((numbers := batch.number_set).min(), numbers.max()):
             self._append_intact(batch)
             return
-        size, offset = self.wedge_size, self.wedge_offset
-        wedge_ends = [number - (number - offset) % size + size - 1 for number in batch.numbers]
+        size = self.wedge_size
+        wedge_ends = [number - number % size + size - 1 for number in batch.numbers]
         broken_ends = {number for number in set(wedge_ends) if self.has_broken_wedge(number, number)}
         for is_broken, part in self._split_batch(batch, [number in broken_ends for number in wedge_ends]).items():
             if is_broken:

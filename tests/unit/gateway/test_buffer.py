@@ -38,7 +38,6 @@ def test_overload_breaks_few_wedges(load_percent, min_whole_share, series_size):
 @given(st.lists(st.integers(-1, 12), max_size=60))
 def test_each_image_is_taken_or_dropped_once_and_none_is_dropped_while_it_fits(steps):
     buffer, queue, next_id, taken_ids = create_buffer(12), create_image_queue(5), 0, []
-    queue.wedge_offset = 7
     for count in [*steps, *[0] * 12]:
         if count > 0:
             dropped_count = buffer.dropped_frame_count
