@@ -39,6 +39,7 @@ class FrameSetHistory:
     excludes_gaps: bool = False  # Its runs have on_gap="exclude", which a placeholder for them does not show.
     frame_count: int | None = None  # The declared count.
     expected_count: int | None = None
+    session_ids: set = field(default_factory=set)  # Of the sessions that are durable.
     stored_counts: set = field(default_factory=set)  # Each count that was ever in effect, declared or provisional.
 
 

@@ -123,6 +123,7 @@ class Store(Process):
                 counts = {record.frame_count, record.provisional_frame_count} - {None}
                 self.history.frame_sets[record.frame_set_id].stored_counts |= counts
             case schema.SessionRecord():
+                self.history.frame_sets[record.frame_set_id].session_ids.add(record.session_id)
                 if self._session_states.get(record.session_id) != record.state:
                     self._session_states[record.session_id] = record.state
                     self.record_event(f"registry: session {record.state.name.lower()}", record)

@@ -19,6 +19,7 @@ class User(Reader):
     def __init__(self, world, name):
         super().__init__(world, name)
         self.is_done = False
+        self._partition_count = 1
         self._gap_policy = self.random.choice(["wait", "wait", "exclude"])
         self._controlled_run_count = 0
         self._frame_count = self.random.randint(5, world.frame_count_limit)
@@ -29,6 +30,7 @@ class User(Reader):
         runs = yield from self._create_first_runs()
         run = runs[0]
         count, block_size = self.random.choice([1, 1, 2, 3]), self.random.choice([1, 4])
+        self._partition_count = count
         for index in range(count):
             self._start_sender(run, Partition(index, count, block_size))
         if draw_chance(0.1):
@@ -70,9 +72,14 @@ class User(Reader):
             while self._has_sender(run):
                 yield POLL_INTERVAL
         frame_count = self.random.choice([None, self._frame_count])
+        session_ids = self.history.frame_sets[run.frame_set_id].session_ids
+        session_count = len(session_ids)
         yield from self.request_finish(run, frame_count)
         while not (status := (yield from self.read_status(run))).is_finished:
-            assert status.is_finish_pending, "promise 4: the run is open after FinishRun"
+            # Without partitions, only a session that has withdrawn a provisional count can make the run open again.
+            may_be_reopened = frame_count is None and len(session_ids) > session_count
+            may_be_pending = self._partition_count > 1 or may_be_reopened
+            assert status.is_finish_pending and may_be_pending, "promise 4: the run is open after FinishRun"
             self.record_event("user: finish pending")
             yield POLL_INTERVAL
             if not self._has_sender(run):  # One may have crashed.
