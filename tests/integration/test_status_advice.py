@@ -9,6 +9,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import wedgeline
 from tests.support import run_cli, wait_until
 
 COMMAND = re.compile(r"`wedgeline (run (?:finish|exclude|reprocess) [^`]*)`")
@@ -105,3 +106,29 @@ def test_advised_reprocessing_covers_late_frames(shared_cluster, client):
     paste_command(shared_cluster, run, command.replace("NEW", "advice-late-again"))
     process_wedges(client, run)
     assert client.get_run("advice-late-again").wait_until_complete(60).completed_frame_count == 20
+
+
+def test_advised_reprocessing_excludes_a_frame_that_has_a_result(shared_cluster, client):
+    run = client.create_run("advice-excluded", "advice-excluded", 10)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 10)
+    process_wedges(client, run)
+    refusal = run_cli("run", "exclude", run.name, "--frames", 5, cluster=shared_cluster, expected_status=1).stderr
+    [command] = COMMAND.findall(refusal)
+    with ThreadPoolExecutor() as executor:
+        claim = executor.submit(client.claim_wedge, run.name, timeout=60)
+        paste_command(shared_cluster, run, command.replace("NEW", "advice-excluded-again").replace("FRAMES", "5"))
+        assert claim.result().excluded_frames == [5]
+
+
+def test_exclusion_of_the_gaps_of_a_stage_advises_that_of_its_parent(shared_cluster, client):
+    run = client.create_run("advice-stage", "advice-stage", 10, stages=[wedgeline.Stage("index", "advice-stage")])
+    with run.open_sender() as sender:
+        sender.send_frames(1, [b"frame"] * 9)
+    run.finish()
+    [command] = COMMAND.findall(
+        run_cli("run", "exclude", "advice-stage.index", "--gaps", cluster=shared_cluster).stdout
+    )
+    paste_command(shared_cluster, run, command)
+    process_wedges(client, run)
+    assert client.get_run("advice-stage.index").wait_until_complete(60).completed_frame_count == 9

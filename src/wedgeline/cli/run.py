@@ -179,7 +179,10 @@ def exclude_frames(
     print(f"run {run} has {format_count(status.excluded_frame_count, 'excluded frame')}{ranges}")
     if gaps and status.pending_frame_count:
         print(f"an open sender may still save {format_count(status.pending_frame_count, 'missing frame')}")
-    if gaps and status.blocking_frame_count:
+    if gaps and status.parent and status.excludable_frame_count:
+        frames = format_count(status.excludable_frame_count, "missing frame")
+        print(f"its parent still waits for {frames}; use `wedgeline run exclude {status.parent} --gaps`")
+    elif gaps and status.blocking_frame_count:
         print(
             f"the sender of a partition with {format_count(status.blocking_frame_count, 'missing frame')} has not "
             f"closed; if it will not, use `wedgeline run finish {status.owner or run} --stopped-early`, "
@@ -230,6 +233,7 @@ def reprocess_run(
     metadata: Sequence[str] = (),
     wedge_size: int | None = None,
     hits_only: bool = False,
+    exclude: str | None = None,
     no_stages: bool = False,
     distance: float | None = None,
     beam_center: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
@@ -256,6 +260,8 @@ def reprocess_run(
         The number of frames in a wedge of the new run.
     hits_only
         Exclude the frames that the results of RUN have so far shown not to be hits.
+    exclude
+        Exclude these frame numbers and inclusive ranges, such as 3,50-52, from the new run.
     no_stages
         Create none of the stages of RUN. By default the new run has them, with the same overrides.
     distance
@@ -278,7 +284,15 @@ def reprocess_run(
             start = attachments.get(START_ATTACHMENT) or source.attachments.get(START_ATTACHMENT)
             attachments[START_ATTACHMENT] = adjust_geometry(start, *corrections)
         new_run = source.reprocess(
-            new, processor, wedge_size, overrides, attachments, timeout, hits_only=hits_only, keeps_stages=not no_stages
+            new,
+            processor,
+            wedge_size,
+            overrides,
+            attachments,
+            timeout,
+            hits_only=hits_only,
+            keeps_stages=not no_stages,
+            excluded_frames=None if exclude is None else parse_frame_numbers("--exclude", exclude),
         )
         status = new_run.get_status(GAP_LIMIT, timeout)
     for warning in issued_warnings:

@@ -142,12 +142,14 @@ class Run(RunReader):
         hits_only: bool = False,
         geometry: "Geometry | None" = None,
         keeps_stages: bool = True,
+        excluded_frames: Iterable[int] | None = None,
     ) -> "Run":
         """Create a run over the same frames. `metadata` and `attachments` add to and override those of this run.
 
         `hits_only` excludes the frames that this run's results have so far shown not to be hits. `geometry` replaces
         the one in the start message. With `keeps_stages`, the new run has the stages of this one, with the same
-        overrides, except for a stage whose processor is `processor`.
+        overrides, except for a stage whose processor is `processor`. `excluded_frames` are excluded from the new run
+        before any of its wedges is granted.
         """
         from wedgeline.formats.geometry_correction import replace_geometry  # Imports NumPy, as does the next line.
         from wedgeline.formats.stream_v2 import START_ATTACHMENT
@@ -167,6 +169,7 @@ class Run(RunReader):
                 f"the files {name}_data_*.h5 of these frames keep the geometry of the first run named {name}; "
                 "choose another name"
             )
+        exclusions = None if excluded_frames is None else encode_frame_numbers("excluded_frames", excluded_frames)
         non_hits = None
         if hits_only:
             status = self.get_status(timeout=timeout)
@@ -182,7 +185,7 @@ class Run(RunReader):
         request = build_run_request(
             name, processor or self.processor, wedge_size, metadata, self.info.expected_frame_count
         )
-        request = msgspec.structs.replace(request, non_hit_frames=non_hits)
+        request = msgspec.structs.replace(request, non_hit_frames=non_hits, excluded_frames=exclusions)
         stage_requests = build_stage_requests(request, attachments, stages)
         info = register_run(self.registry, self._records, request, attachments, timeout, stage_requests, self.info)
         return Run(self.registry, self._records, info)

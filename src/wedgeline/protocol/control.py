@@ -179,6 +179,7 @@ class CreateRun(Message, frozen=True):
     reserved_frame_set_id: Identifier | None = None  # This and the next are from the reservation.
     creation_time: float | None = None
     descriptors: list[ObjectPointer] = []  # Of the run and its stages.
+    excluded_frames: bytes | None = None  # Roaring bitmap. They are excluded before any wedge can be granted.
 
     def describe_runs(self, frame_set_id: int, primaries: list[str], source: RunInfo | None) -> list[RunInfo]:
         """Return the run that this request creates, followed by its stages. `source` is the run `source_run_id`."""

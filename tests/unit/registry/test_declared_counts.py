@@ -171,6 +171,18 @@ def test_repeated_finish_replaces_the_reason_only_with_another(admin, run):
     assert admin.get_status(run).finish_reason == "the series ended"
 
 
+def test_run_over_the_hits_keeps_the_frames_that_were_saved_after_the_result_of_their_wedge(harness, admin, run):
+    kill_sender(harness, run, range(4))
+    admin.finish_run(run)
+    admin.complete_wedges()
+    non_hits = BitMap(
+        range(1, 10)
+    )  # A client takes the rest of the wedge for non-hits, as the result lists no exclusion.
+    admin.save_frames(run, range(4, 10))
+    admin.create_run("hits", source=run, non_hit_frames=non_hits.serialize())
+    assert list_frame_numbers(admin.claim_wedge()) == [0, *range(4, 10)]
+
+
 def test_optional_gaps_outlive_the_run_for_which_they_were_stated(harness, admin, run):
     admin.save_frames(run, range(1, 10))
     second_run = admin.create_run("second", source=run)

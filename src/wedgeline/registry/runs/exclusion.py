@@ -107,9 +107,11 @@ class Excluder:
         self._validate_frame_number(run, frames.max())
         wedge_indexes = bitmaps.find_overlapping_blocks(frames, run.info.wedge_size)
         if completed := wedge_indexes & run.completed:
+            command = f"wedgeline run reprocess {(run.parent or run).info.name} NEW --exclude FRAMES"
+            stage_remedy = f", or exclude them from a stage, such as {run.stages[0].info.name}" if run.stages else ""
             raise PreconditionError(
                 f"no frame was excluded, because wedges {format_numbers(completed)} of run {run.info.name} "
-                "already have a result; use `wedgeline run reprocess`, and exclude the frames from the new run"
+                f"already have a result; use `{command}`{stage_remedy}"
             )
         records = run.exclusions.create_records(frames, gaps, reason)
         size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)

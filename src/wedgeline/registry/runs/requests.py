@@ -15,7 +15,8 @@ from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
 MAX_PRIORITY = 1000
-MAX_NON_HIT_BITMAP_SIZE = 2 << 20  # Bytes, for 16 million frames. It is stored in one transaction.
+EXCLUSION_REASON = "excluded by number"
+MAX_INITIAL_BITMAP_SIZE = 2 << 20  # Bytes, for 16 million frames. It is stored in one transaction.
 
 
 class RunRequests:
@@ -42,7 +43,7 @@ class RunRequests:
     def create_run(self, _: PendingCall, request: control.CreateRun) -> control.Reply:
         state = self._state
         if (run := state.runs.get(request.run_id)) and run.info.name == request.name:
-            self._exclude_non_hits(request)  # A takeover may have lost the writes that followed the run's record.
+            self._exclude_initial_frames(request)  # A takeover may have lost the writes that followed the run's record.
             return run.info
         if request.run_id in state.damaged_records.collection_ids:
             return state.get_run(request.run_id).info  # Raises the error that names the record.
@@ -75,13 +76,18 @@ class RunRequests:
             if info.parent_run_id is not None:
                 run.attach_parent(state.runs[info.parent_run_id])
             state.batches.put_record(run.record)
-        self._exclude_non_hits(request)
+        self._exclude_initial_frames(request)
         return infos[0]
 
-    def _exclude_non_hits(self, request: control.CreateRun) -> None:
+    def _exclude_initial_frames(self, request: control.CreateRun) -> None:
+        run, source = self._state.runs[request.run_id], self._state.runs.get(request.source_run_id or 0)
+        if request.excluded_frames is not None:
+            frames = run.frame_set.select_possible_frames(decode_bitmap(request.excluded_frames))
+            self._excluder.add_exclusion(run, frames, EXCLUSION_REASON)
         if request.non_hit_frames is not None:
-            run = self._state.runs[request.run_id]
             non_hits = decode_bitmap(request.non_hit_frames) & run.frame_set.saved
+            if source:  # No result has classified a late frame, although one past a provisional count is not listed.
+                non_hits -= source.exclusions.gaps
             self._excluder.add_exclusion(run, non_hits, control.NON_HIT_REASON)
 
     def _validate_new_run(self, request: control.CreateRun) -> None:
@@ -95,9 +101,11 @@ class RunRequests:
         validate_group_key(request.group_by)
         limits.validate_range("metadata size", len(request.metadata_json), 0, limits.MAX_METADATA_SIZE)
         limits.validate_range("attachment count", len(request.attachments), 0, limits.MAX_ATTACHMENT_COUNT)
-        if request.non_hit_frames is not None:
-            limits.validate_range("the size of non_hit_frames", len(request.non_hit_frames), 0, MAX_NON_HIT_BITMAP_SIZE)
-            decode_bitmap(request.non_hit_frames)  # Raises now, before the run exists, for a malformed bitmap.
+        for name, data in (("non_hit_frames", request.non_hit_frames), ("excluded_frames", request.excluded_frames)):
+            if data is not None:  # An error must precede the creation of the run.
+                limits.validate_range(f"the size of {name}", len(data), 0, MAX_INITIAL_BITMAP_SIZE)
+                if frames := decode_bitmap(data):
+                    limits.validate_range("frame number", frames.max(), 0, limits.MAX_FRAME_COUNT - 1)
         for name, pointer in request.attachments.items():
             limits.validate_name("attachment name", name)
             limits.validate_range(f"the size of attachment {name}", pointer.size, 0, limits.MAX_OBJECT_SIZE)
