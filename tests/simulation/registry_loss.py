@@ -68,16 +68,23 @@ class RollbackWorld(World):
         self._rolled_back_data = Revisions(self.store.data.revisions[: kept_count + 1])
         operator.record_event("fault: registry rolled back", heads[kept_count - 1].position)
         self._restart_coordinators(operator.random.choice([[], [Phase.STANDBY]]))
+        yield from self._wait_for_halt(operator)
+        self._restart_coordinators([Phase.HALTED])
+        self._rolled_back_data = None
+        operator.record_event("user: newest registry disks returned")
+
+    def _wait_for_halt(self, operator):
+        """Return early if other faults have erased every receiver's disk that proves the rollback."""
         deadline = self.scheduler.now + HALT_TIMEOUT
         while not (halt_reason := decode_head(self._rolled_back_data.revisions[-1][0]).halt_reason):
+            if self._lost_positions.isdisjoint(self._list_receiver_positions()):
+                operator.record_event("fault: every witness of the rollback lost")
+                return
             assert self.scheduler.now < deadline, "rollback: the registry has not halted"
             yield POLL_INTERVAL
         operator.record_event("registry: halted", halt_reason)
         yield operator.random.uniform(0, 1)
         assert decode_head(self._rolled_back_data.revisions[-1][0]).halt_reason, "rollback: the halt was cleared"
-        self._restart_coordinators([Phase.HALTED])
-        self._rolled_back_data = None
-        operator.record_event("user: newest registry disks returned")
 
     def _list_receiver_positions(self):
         return [host.disk.seen_position for host in self.hosts.values() if host.disk.registry_id]

@@ -19,7 +19,7 @@ def run_worlds(world_type):
 
 def test_rollback_halts_the_registry_and_the_promises_hold_after_the_newest_disks_return():
     coverage = run_worlds(RollbackWorld)
-    assert coverage["user: newest registry disks returned"] >= len(SEEDS) // 2
+    assert coverage["registry: halted"] >= len(SEEDS) // 2
     assert coverage["registry: answer of a rolled-back registry dropped"]
 
 
