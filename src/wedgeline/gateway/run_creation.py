@@ -58,7 +58,9 @@ class RunCreator:
         def create_run(name: str) -> Run:
             request = build_run_request(name, processor, run.wedge_size, metadata, self._series.armed_count)
             stages = build_stage_requests(request, attachments, self._settings.stages if processor else ())
-            info = register_run(client.registry, client.records, request, attachments, NO_TIMEOUT, stages, run.info)
+            info = register_run(
+                client.registry, client.records, request, attachments, NO_TIMEOUT, stages, source=run.info
+            )
             return Run(client.registry, client.records, info)
 
         new_run = _create_with_unused_name(self._add_suffix(run, "with-start"), create_run)
