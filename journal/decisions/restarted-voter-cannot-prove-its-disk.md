@@ -34,7 +34,7 @@ With five nodes, one host down and one restart leave three running voters, so no
 ## Two limits that follow
 
 **A rollback is detected only when a witness answers.** If every registry disk is reverted together, the nodes are in a state that they really had, and would have served from. Only a receiver, a client or a coordinator
-that has seen a later position can tell. The guards ask the receivers before they launch, and the coordinator checks the position in every call. While no witness is reachable, the registry serves new clients.
+that has seen a later position can tell. The guards ask the receivers before they launch, and the coordinator checks the position in every call. While no witness is reachable, the registry serves new clients, and may issue tokens and accept results again.
 `test_rollback_halts_until_the_newest_disks_return[late receivers]` has the witnesses return late.
 
 **After that, neither history may be complete.** If the rolled-back registry has confirmed a write, the newest disks lack it, and its witness halts them too. No choice of disks has every confirmed write,

@@ -403,7 +403,7 @@ MUTATIONS = {
     "recover-from-a-minority": Mutation(
         "tests/unit/cluster/test_launch_policy.py"
         "::test_lost_nodes_are_skipped_only_with_a_majority_of_logs_and_the_most_advanced_wins",
-        "AssertionError",
+        r"assert \(not \['c'\]\)",
         [Replacement("cluster/launch_policy.py", "if len(empty_urls) * 2 > len(voters) or (", "if (")],
     ),
     "delete-unverified-run": Mutation(

@@ -28,8 +28,9 @@ def serve_registry(*, cluster: ClusterFile = None, name: str | None = None, only
 
 @app.command(name="recover")
 def recover_quorum(*, cluster: ClusterFile = None, lost: list[str] | None = None) -> None:
-    """Continue the registry without nodes that are lost. It loses nothing, and needs a majority of the etcd logs.
+    """Continue the registry without nodes that are lost. It needs a majority of the etcd logs.
 
+    It loses nothing, provided that no survivor's disk is an older copy.
     First run `registry serve` on every node that has survived. Run this command on a registry host.
 
     Parameters

@@ -162,12 +162,17 @@ def decide_launch(
         )
     usable_positions = {url: position for url, position in positions.items() if not states[url].is_failing}
     if empty_urls := _find_empty_voters(configurations, usable_positions if lost_urls else positions, bool(lost_urls)):
-        return Decision(
-            Action.WAIT_FOR_OPERATOR,
-            halt_reason
-            or f"too many voters have lost their log ({_join_names(names, empty_urls)}), so confirmed writes may be "
-            f"lost; put back their data directories, or {RESET_HINT}",
-        )
+        if _find_empty_voters(configurations, usable_positions):
+            reason = (
+                f"too many voters have lost their log ({_join_names(names, empty_urls)}), so confirmed writes may be "
+                f"lost; put back their data directories, or {RESET_HINT}"
+            )
+        else:  # Every majority includes one of the other half, so no confirmed write is lost.
+            reason = (
+                f"half of the voters have no log ({_join_names(names, empty_urls)}), and the others have every "
+                "confirmed write but no quorum; start each lost node or its replacement, whose disk may be empty"
+            )
+        return Decision(Action.WAIT_FOR_OPERATOR, halt_reason or reason)
     if not _find_empty_voters(configurations, usable_positions):
         positions = usable_positions
 

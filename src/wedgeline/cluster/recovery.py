@@ -59,8 +59,9 @@ def recover_registry(config: ClusterConfig, lost_names: Sequence[str] = ()) -> s
     if not absent_nodes:
         return "Every registry node answers, and the registry has started by itself."
     return (
-        f"The registry continues without {', '.join(node.name for node in absent_nodes)}, and has lost nothing. "
-        "Start or replace each lost node, on an empty disk or on its old one."
+        f"The registry continues without {', '.join(node.name for node in absent_nodes)}. It has lost nothing, "
+        "provided that no survivor's disk is an older copy. Start or replace each lost node, on an empty disk or on "
+        "its old one."
     )
 
 

@@ -133,6 +133,15 @@ def test_lost_nodes_are_skipped_only_with_a_majority_of_logs_and_the_most_advanc
             assert max(filter(None, positions.values())) in [positions[url] for url in quorum]
 
 
+def test_recovery_of_one_of_two_voters_names_the_lossless_remedy():
+    """Node c is rejoining, so a and b are the voters, and each has every confirmed write. Then b is lost."""
+    states = {"a": create_state("a", (2, 9), ["ab"]), "c": create_state("c", None)}
+    decision = decide_launch("a", NAMES, states, lost_urls=["b"])
+    assert decision.action == Action.WAIT_FOR_OPERATOR
+    assert "(node-b)" in decision.reason and "disk may be empty" in decision.reason and "reset" not in decision.reason
+    assert decide_launch("a", NAMES, states | {"b": create_state("b", None)}).action == Action.START_FROM_DISK
+
+
 def test_log_that_cannot_start_is_no_survivor():
     states = {"a": create_state("a", (2, 9)), "b": create_state("b", (2, 9), failure_count=3)}
     assert "registry reset" in decide_launch("a", NAMES, states, lost_urls="c").reason
