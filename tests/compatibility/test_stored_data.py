@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,6 +12,9 @@ from tests.compatibility import archived_run, stored_data
 from tests.compatibility.old_directories import migrate_directory
 from tests.compatibility.stored_data import OPEN_FRAMES, PACKED_FRAMES, commit_wedges, create_frame, create_result
 from tests.support import run_cli, wait_until
+from wedgeline.cluster_export.catalog import read_catalog
+from wedgeline.cluster_export.source import RecordSource
+from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.wedge_file import iter_intact_frames
 
 ARCHIVE_PATHS = sorted(stored_data.ARCHIVE_DIRECTORY.iterdir())
@@ -47,10 +51,23 @@ def assert_content(run, source_name, frame_numbers, wedge_count):
     assert (status.watermark, status.counters.get("hits", 0)) == (wedge_count, wedge_count)
 
 
+def wait_for_descriptors(cluster, client):
+    """Wait until the receivers have the descriptor of every run, which no earlier version has stored."""
+
+    def has_every_descriptor():
+        with RecordSource(cluster.config, client.registry.registry_id) as source:
+            stored = [each for entry in read_catalog(source, []).frame_sets for each in entry.descriptors]
+        return all(info in map(RunDescriptor.to_run_info, stored) for info in expected_infos)
+
+    expected_infos = [msgspec.structs.replace(run.info, primaries=[]) for run in client.list_runs()]
+    wait_until(has_every_descriptor)
+
+
 def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
     with wedgeline.connect(restored_cluster.config_path) as client:
         packed_run, reprocessed_run, open_run = runs = [run for run in client.list_runs() if run.name != "images"]
         assert [run.name for run in runs] == ["packed", "reprocessed", "open"]
+        wait_for_descriptors(restored_cluster, client)
         assert_content(packed_run, "packed", PACKED_FRAMES, 3)
         assert_content(reprocessed_run, "packed", PACKED_FRAMES, 0)
         assert_content(open_run, "open", OPEN_FRAMES, 1)
