@@ -293,3 +293,22 @@ def test_runs_of_two_registries_with_one_name_get_two_directories(cluster, tmp_p
     assert "frames 0-2 of run run" in purge_cluster(cluster, tmp_path / "second", expected_status=1)
     assert export_cluster(cluster, tmp_path / "first")["registry_ids"] == report["registry_ids"][:1]
     assert read_frames(tmp_path / "first/run") == create_frames("first", range(3))
+
+
+def test_receiver_on_an_empty_mount_point_is_named_before_and_after_the_reset(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        create_run(client, "run", range(4))
+    destroy_registry(cluster)
+    cluster.signal_node("receiver-0", signal.SIGKILL)
+    (cluster.directory / "receiver-0").rename(tmp_path / "unmounted")
+    cluster.start_node("receiver-0")
+    (problem,) = export_cluster(cluster, tmp_path / "export", expected_status=1)["problems"]
+    assert problem.startswith("receiver-0: ") and "mount point" in problem
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    (problem,) = export_cluster(cluster, tmp_path / "export", expected_status=1)["problems"]
+    assert problem.startswith("receiver-0: ") and "mount point" in problem
+
+    run_cli("receiver", "accept-disks", "receiver-0", cluster=cluster)
+    wait_until(lambda: not export_cluster(cluster, tmp_path / "export", expected_status=None)["problems"])
+    assert read_frames(tmp_path / "export/run") == create_frames("run", range(4))

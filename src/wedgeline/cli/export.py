@@ -228,8 +228,8 @@ def write_cluster(
 
 def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
     for run in export.runs:
-        count = f"an uncertain {run.frame_count}" if run.is_frame_count_uncertain else run.frame_count
-        contents = f"{run.exported_frame_count} of {count} frames, {format_count(run.result_count, 'result')}"
+        contents = f"{run.exported_frame_count} of {run.frame_count} frames, {format_count(run.result_count, 'result')}"
+        contents += "; the frame count is uncertain" if run.is_frame_count_uncertain else ""
         print(escape_text(f"{run.directory}: {contents}"))
         for reason, frames in group_gaps(list_unexcluded_gaps(run.gaps, run.excluded_frames)).items():
             print(escape_text(f"  frames {format_numbers(frames)} are missing: {reason}"))

@@ -9,7 +9,6 @@ import contextlib
 import functools
 import multiprocessing
 import os
-import signal
 import threading
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
@@ -21,6 +20,7 @@ from typing import Any, Self, TypeVar
 
 from pyroaring import BitMap
 
+from wedgeline.archive.pool import _block_interrupts
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.wedge_store import ForeignFileError, summarize_file
 from wedgeline.archive.wedge_union import Wedge, WedgeSummary, get_frame_numbers
@@ -138,7 +138,6 @@ def _start_child(config: ClusterConfig, registry_id: str) -> None:
             os._exit(1)
 
     global _processor
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
     _processor = WedgeProcessor(RecordSource(config, registry_id))
 
@@ -188,7 +187,8 @@ class WedgePool:
         futures: deque[Future[Any]] = deque()
         try:
             for task in tasks:
-                futures.append(self._executor.submit(_run_in_child, method, task))
+                with _block_interrupts():  # A submission can start a process.
+                    futures.append(self._executor.submit(_run_in_child, method, task))
                 if len(futures) >= TASKS_PER_PROCESS * self._job_count:
                     yield futures.popleft().result()
             while futures:

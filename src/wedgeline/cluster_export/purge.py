@@ -10,6 +10,7 @@ Rules:
 - A record of which no intact copy exists goes only with `drops_corrupt_records`, because a read error may pass.
 """
 
+import contextlib
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -26,7 +27,7 @@ from wedgeline.cluster_export.frames import ReadTask, WedgePool, WedgeProcessor
 from wedgeline.cluster_export.knowledge import UNREADABLE_REASON, group_gaps
 from wedgeline.cluster_export.objects import ObjectVersion, StoredObjects, UnassignedFiles, list_directory_objects
 from wedgeline.cluster_export.report import ClusterPurge, Remainder
-from wedgeline.cluster_export.source import BLOCK_FRAME_COUNT, NO_COPIES, RecordSource, group_versions, list_rows
+from wedgeline.cluster_export.source import NO_COPIES, CopySpool, RecordSource, group_versions, list_rows
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.manifest import Manifest
@@ -146,22 +147,21 @@ class _RegistryPurger:
                 yield ReadTask(locations, wedge_index, {row for row in list_rows(copies) if row[0] in accounted_frames})
 
         remaining_frames, remaining_bytes = defaultdict[str, BitMap](BitMap), defaultdict[str, int](int)
-        purgeable, purgeable_count = [NO_COPIES], 0
-        for held_rows in self.pool.map_tasks(WedgeProcessor.select_held_rows, iter_tasks()):
-            copies = submitted_copies.popleft()
-            is_held = np.array([row in held_rows for row in list_rows(copies)])
-            intact, corrupt = self._separate_corrupt(entry.frame_set_id, copies.compress(~is_held), unreadable_frames)
-            kept_corrupt, dropped = (NO_COPIES, corrupt) if self.drops_corrupt_records else (corrupt, NO_COPIES)
-            for reason, kept in ((UNEXPORTED_REASON, intact), (CORRUPT_REASON, kept_corrupt)):
-                if len(kept):
-                    remaining_frames[reason] |= get_numbers(kept)
-                    remaining_bytes[reason] += _sum_sizes(kept)
-            purgeable += [copies.compress(is_held), dropped]
-            purgeable_count += len(copies)
-            if purgeable_count >= BLOCK_FRAME_COUNT:
-                self._purge_copies(entry.frame_set_id, np.concatenate(purgeable))
-                purgeable, purgeable_count = [NO_COPIES], 0
-        self._purge_copies(entry.frame_set_id, np.concatenate(purgeable))
+        with contextlib.closing(CopySpool()) as purgeable:
+            for held_rows in self.pool.map_tasks(WedgeProcessor.select_held_rows, iter_tasks()):
+                copies = submitted_copies.popleft()
+                is_held = np.array([row in held_rows for row in list_rows(copies)])
+                absent, corrupt = self._separate_corrupt(entry.frame_set_id, copies[~is_held], unreadable_frames)
+                kept_corrupt, dropped = (NO_COPIES, corrupt) if self.drops_corrupt_records else (corrupt, NO_COPIES)
+                for reason, kept in ((UNEXPORTED_REASON, absent), (CORRUPT_REASON, kept_corrupt)):
+                    if len(kept):
+                        remaining_frames[reason] |= get_numbers(kept)
+                        remaining_bytes[reason] += _sum_sizes(kept)
+                for selection in (copies[is_held], dropped):
+                    purgeable.add_copies(selection, selection["segment_nonce"])
+            # One request for a whole segment deletes its file. Several would each punch holes around what remains.
+            for copies in purgeable.iter_groups():
+                self._purge_copies(entry.frame_set_id, copies)
         for reason, frames in remaining_frames.items():
             records = f"frames {format_numbers(frames)} of run {descriptor.name}"
             self.report.remainders.append(Remainder(records, remaining_bytes[reason], reason))

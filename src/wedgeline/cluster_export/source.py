@@ -26,6 +26,7 @@ COPY_DTYPE = np.dtype([*STORED_RECORD_DTYPE.descr, ("receiver_index", "<u2")])
 NO_COPIES: RecordArray = np.empty(0, COPY_DTYPE)
 BLOCK_FRAME_COUNT = 1 << 16  # The listing of about this many frame numbers is in memory at once.
 MAX_SPOOL_SIZE = 32 << 20  # A larger listing of one frame set moves to a temporary file.
+UNBOUND_PROBLEM = "its data directories belong to no registry, so they may be the empty mount points of its disks"
 
 Versions = dict[Row, list[int]]  # The indexes of each version's copies in an array, in the order of preference.
 _Reply = TypeVar("_Reply")
@@ -62,6 +63,30 @@ def group_versions(copies: RecordArray, rotation: int = 0) -> Versions:
 
 def _convert_to_records(copies: RecordArray) -> RecordArray:
     return copies[list(STORED_RECORD_DTYPE.names or ())].astype(STORED_RECORD_DTYPE)
+
+
+class CopySpool:
+    """Groups copies by a key in a temporary file, so that only one group has to be in memory."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.SpooledTemporaryFile(MAX_SPOOL_SIZE)  # noqa: SIM115
+        self._extents: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)  # Offsets and sizes, by key.
+
+    def close(self) -> None:
+        self._file.close()
+
+    def add_copies(self, copies: RecordArray, keys: np.ndarray) -> None:
+        for key, group in split_copies(copies, keys):
+            self._extents[key].append((self._file.tell(), self._file.write(group.tobytes())))
+
+    def iter_groups(self) -> Iterator[RecordArray]:
+        """Yield the groups in ascending order of their keys. No copy may be added afterwards."""
+        for _, extents in sorted(self._extents.items()):
+            parts = []
+            for offset, size in extents:
+                self._file.seek(offset)
+                parts.append(self._file.read(size))
+            yield np.frombuffer(b"".join(parts), COPY_DTYPE)
 
 
 class RecordSource:
@@ -110,7 +135,7 @@ class RecordSource:
     def list_registries(self) -> list[data.StoredRegistries]:
         replies = self._call_receivers(self._client.list_registries)
         for index, reply in replies.items():
-            self._add_problems(index, reply.problems)
+            self._add_problems(index, reply.problems if reply.registry_id else [UNBOUND_PROBLEM, *reply.problems])
         if not replies:
             raise UnavailableError(f"no receiver answered: {'; '.join(self.problems)}")
         return list(replies.values())
@@ -142,23 +167,16 @@ class RecordSource:
     def iter_wedge_copies(self, frame_set_id: int, wedge_size: int) -> Iterator[tuple[int, RecordArray]]:
         """Yield each wedge index in ascending order, with the copies of its frames.
 
-        A segment has frames of any wedge, so the whole listing is first sorted into blocks in a temporary file.
+        A segment has frames of any wedge, so the whole listing is first sorted into blocks of wedges.
         """
         block_size = max(BLOCK_FRAME_COUNT // wedge_size, 1) * wedge_size
-        extents: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)  # Offsets and sizes, by block index.
         wedge_indexes = BitMap()
-        with tempfile.SpooledTemporaryFile(MAX_SPOOL_SIZE) as file:
+        with contextlib.closing(CopySpool()) as spool:
             for copies in map(select_frame_copies, self.iter_copies(frame_set_id)):
                 wedge_indexes.update(np.unique(copies["number"] // wedge_size).tolist())
-                for block_index, block in split_copies(copies, copies["number"] // block_size):
-                    extents[block_index].append((file.tell(), file.write(block.tobytes())))
+                spool.add_copies(copies, copies["number"] // block_size)
             self.listed_wedge_count += len(wedge_indexes)
-            for block_index in sorted(extents):
-                parts = []
-                for offset, size in extents[block_index]:
-                    file.seek(offset)
-                    parts.append(file.read(size))
-                copies = np.frombuffer(b"".join(parts), COPY_DTYPE)
+            for copies in spool.iter_groups():
                 yield from split_copies(copies, copies["number"] // wedge_size)
 
     # Reading
