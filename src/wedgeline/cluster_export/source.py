@@ -14,6 +14,7 @@ from typing import Self, TypeVar
 import numpy as np
 from pyroaring import BitMap
 
+from wedgeline.cluster import probes
 from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
@@ -27,6 +28,10 @@ NO_COPIES: RecordArray = np.empty(0, COPY_DTYPE)
 BLOCK_FRAME_COUNT = 1 << 16  # The listing of about this many frame numbers is in memory at once.
 MAX_SPOOL_SIZE = 32 << 20  # A larger listing of one frame set moves to a temporary file.
 UNBOUND_PROBLEM = "its data directories belong to no registry, so they may be the empty mount points of its disks"
+UNEXAMINED_PROBLEM = (
+    "its data directory is new, and may be the empty mount point of a disk with earlier records; mount that disk and "
+    "restart the receiver, or run `wedgeline receiver accept-disks`"
+)
 
 Versions = dict[Row, list[int]]  # The indexes of each version's copies in an array, in the order of preference.
 _Reply = TypeVar("_Reply")
@@ -97,7 +102,8 @@ class RecordSource:
         self.problems: dict[str, None] = {}  # An ordered set of the reasons why a listing or a read may be incomplete.
         self.failed_indexes = set(failed_indexes)  # Of `config.receivers`.
         self.listed_wedge_count = 0  # Of all calls of `iter_wedge_copies` that have ended their listing.
-        self._client = StoredRecordClient(config.load_credential())
+        self._credential = config.load_credential()
+        self._client = StoredRecordClient(self._credential)
         self._holder_indexes: dict[int, list[int]] = {}  # By collection id.
 
     def __enter__(self) -> Self:
@@ -138,6 +144,12 @@ class RecordSource:
             self._add_problems(index, reply.problems if reply.registry_id else [UNBOUND_PROBLEM, *reply.problems])
         if not replies:
             raise UnavailableError(f"no receiver answered: {'; '.join(self.problems)}")
+        # Only the new registry knows that a receiver which has joined it has not shown its earlier disks.
+        statuses = probes.probe_nodes(probes.get_cluster_status, self.config.registry_nodes, self._credential)
+        names = {each.name for status in statuses.values() for each in status.receivers if each.has_unexamined_disk}
+        for index, reply in replies.items():
+            if self.config.receivers[index].name in names and not reply.problems:
+                self._add_problems(index, [UNEXAMINED_PROBLEM])
         return list(replies.values())
 
     def list_collections(self) -> list[int]:
