@@ -127,6 +127,7 @@ def test_export_without_a_dump_has_every_frame_and_marks_each_count_as_uncertain
         "finished": create_frames("finished", range(10)),
         "finished.index": create_frames("finished", range(10)),
         "again": create_frames("finished", range(10)),
+        "again.index": create_frames("finished", range(10)),
         "growing": create_frames("growing", [*range(8), 9]),
         "later": create_frames("later", range(3)),
         "successor": create_frames("source", range(4)),

@@ -240,7 +240,7 @@ def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
         if run.lost_wedges:
             print(f"  the results of wedges {format_intervals(run.lost_wedges)} are missing, and are computed again")
         if run.is_unnamed:
-            print("  these frames have no descriptor, so only --dump can supply their name and their attachments")
+            print("  these frames have no descriptor: their run was being deleted, or only a --dump has its name")
     written_size = format_size(sum(run.written_bytes for run in export.runs))
     runs = format_count(len(export.runs), "run")
     print(f"exported {runs} of registry {', '.join(export.registry_ids)}, and wrote {written_size}")

@@ -20,7 +20,7 @@ from wedgeline.cluster import probes
 from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
 from wedgeline.cluster_export.directories import VERSION_INFIX, find_run_directories, format_version_id
 from wedgeline.cluster_export.dump_reader import DumpReader
-from wedgeline.cluster_export.frames import WedgePool, WedgeProcessor, WriteTask
+from wedgeline.cluster_export.frames import Location, WedgePool, WedgeProcessor, WriteTask
 from wedgeline.cluster_export.knowledge import (
     FoundFrames,
     RunKnowledge,
@@ -201,7 +201,7 @@ class _RegistryExporter:
         parts = ObjectExporter(source, frame_set_id, [self.root])
 
         def iter_tasks() -> Iterator[WriteTask]:
-            location, is_archive = (directory.path, directory.layout.run_name), self.report.is_archive
+            location, is_archive = Location.create(directory), self.report.is_archive
             for wedge_index, copies in wedges:
                 rows = dump.list_saved_rows(frame_set_id, get_numbers(copies), parts.read_object) if dump else []
                 yield WriteTask(location, wedge_index, copies, rows, frame_count, is_archive, source.failed_indexes)

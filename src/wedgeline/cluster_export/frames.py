@@ -15,7 +15,6 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from pyroaring import BitMap
@@ -28,6 +27,8 @@ from wedgeline.cluster_export.directories import is_version_directory
 from wedgeline.cluster_export.source import RecordSource, Versions, group_versions
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import WedgelineError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.records import Row
 from wedgeline.protocol.tables import RecordArray
 
@@ -38,8 +39,25 @@ _Outcome = TypeVar("_Outcome")
 
 
 @dataclass(frozen=True)
+class Location:
+    """A claimed directory. The descriptor in its manifest can lack the ids, if version 0.2.0 has written it."""
+
+    layout: ExportLayout
+    wedge_size: int
+    descriptor: RunDescriptor = field(compare=False)
+
+    @classmethod
+    def create(cls, directory: RunDirectory) -> Self:
+        return cls(directory.layout, directory.wedges.wedge_size, directory.descriptor)
+
+    def open_directory(self) -> RunDirectory:
+        layout = self.layout
+        return RunDirectory(layout.path, self.descriptor, layout.data_name, self.wedge_size, layout.run_name)
+
+
+@dataclass(frozen=True)
 class WriteTask:
-    location: tuple[Path, str]  # The path and the run name of a claimed directory.
+    location: Location
     wedge_index: int
     copies: RecordArray
     saved_rows: list[Row]  # From a dump.
@@ -61,7 +79,7 @@ class WriteOutcome:
 
 @dataclass(frozen=True)
 class ReadTask:
-    locations: list[tuple[Path, str]]  # Of directories with one wedge size.
+    locations: list[Location]  # Of directories with one wedge size.
     wedge_index: int
     rows: set[Row]
 
@@ -71,12 +89,12 @@ class WedgeProcessor:
     """What one process keeps between its tasks."""
 
     source: RecordSource
-    open_directory: Callable[[Path, str], RunDirectory] = field(
-        default_factory=lambda: functools.lru_cache(4)(RunDirectory.open)
+    open_directory: Callable[[Location], RunDirectory] = field(
+        default_factory=lambda: functools.lru_cache(4)(Location.open_directory)
     )
 
     def write_wedge(self, task: WriteTask) -> WriteOutcome:
-        source, directory = self.source, self.open_directory(*task.location)
+        source, directory = self.source, self.open_directory(task.location)
         source.failed_indexes |= task.failed_indexes
         wedge = old_wedge = directory.read_wedge(task.wedge_index)
         versions = group_versions(task.copies, rotation=task.wedge_index)
@@ -111,7 +129,7 @@ class WedgeProcessor:
         held_rows: set[Row] = set()
         for location in task.locations:
             if held_rows != task.rows:
-                directory = self.open_directory(*location)
+                directory = self.open_directory(location)
                 with contextlib.suppress(ForeignFileError):
                     wedge = directory.read_wedge(task.wedge_index)
                     directory.wedges.confirm_wedge(wedge, has_link=False)

@@ -23,7 +23,7 @@ from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, sync_ancestors
 from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
 from wedgeline.cluster_export.directories import find_run_directories
-from wedgeline.cluster_export.frames import ReadTask, WedgePool, WedgeProcessor
+from wedgeline.cluster_export.frames import Location, ReadTask, WedgePool, WedgeProcessor
 from wedgeline.cluster_export.knowledge import UNREADABLE_REASON, group_gaps
 from wedgeline.cluster_export.objects import ObjectVersion, StoredObjects, UnassignedFiles, list_directory_objects
 from wedgeline.cluster_export.report import ClusterPurge, Remainder
@@ -138,7 +138,7 @@ class _RegistryPurger:
             absences = manifest.gaps + manifest.lost_frames + manifest.earlier_frames
             accounted_frames |= BitMap(range(manifest.frame_count)) - get_gap_frames(absences)
             unreadable_frames |= group_gaps(absences).get(UNREADABLE_REASON, BitMap())
-        locations = [(directory.path, directory.layout.run_name) for directory in manifests]
+        locations = list(map(Location.create, manifests))
         submitted_copies: deque[RecordArray] = deque()
 
         def iter_tasks() -> Iterator[ReadTask]:
