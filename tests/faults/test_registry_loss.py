@@ -21,7 +21,9 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.protocol.records import count_overlaps
 from wedgeline.protocol.tables import get_numbers
 
-FRAME_COUNT = 100_000  # The series never ends.
+# Nothing is released without a registry, so all the images must fit on the receivers. The series never ends.
+RELEASE_FRAME_COUNT = 620  # They fill the receivers by more than half.
+SENT_FRAME_COUNT = 850
 
 
 def list_frames_with_two_copies(cluster, run):
@@ -36,12 +38,12 @@ def list_frames_with_two_copies(cluster, run):
 def test_every_acknowledged_frame_returns_with_its_name_mask_and_geometry(create_cluster, tmp_path):
     cluster = create_cluster(receiver_settings=RELEASING_SETTINGS | {"capacity": "48MiB"})
     archive_path, is_stopped = tmp_path / "archive", threading.Event()
-    series = create_series(FRAME_COUNT, shape=(128, 256), compression=None)
+    series = create_series(2 * SENT_FRAME_COUNT, shape=(128, 256), compression=None)
 
     def send_images():
-        for image_id in range(FRAME_COUNT):
+        for image_id in range(RELEASE_FRAME_COUNT, SENT_FRAME_COUNT):
             detector.send_images(series, [image_id])
-            if is_stopped.wait(0.01):
+            if is_stopped.wait(0.05):
                 return
 
     with (
@@ -52,13 +54,14 @@ def test_every_acknowledged_frame_returns_with_its_name_mask_and_geometry(create
     ):
         gateway = start_gateway(cluster, detector.endpoint, "--wedge-size", 20)
         detector.send_messages(series.encode_start())
+        detector.send_images(series, range(RELEASE_FRAME_COUNT))
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().released_frame_count)
+        wait_until(lambda: run.get_status().saved_frame_count == RELEASE_FRAME_COUNT)
         (thread := threading.Thread(target=send_images)).start()
         try:
-            (run,) = wait_until(lambda: gateway.list_runs(client))
-            wait_until(lambda: run.get_status().released_frame_count)
-            saved_count = run.get_status().saved_frame_count
             destroy_registry(cluster)
-            wait_until(lambda: list_frames_with_two_copies(cluster, run).max() > saved_count + 50)
+            wait_until(lambda: list_frames_with_two_copies(cluster, run).max() > RELEASE_FRAME_COUNT + 30)
             acknowledged_frames = list_frames_with_two_copies(cluster, run)
             cluster.start_registry_nodes()
             reset_time = time.monotonic()
@@ -66,7 +69,10 @@ def test_every_acknowledged_frame_returns_with_its_name_mask_and_geometry(create
         finally:
             is_stopped.set()
             thread.join()
-    with wedgeline.connect(cluster.config_path) as client, client.create_run("next", None).open_sender() as sender:
+    with (
+        wedgeline.connect(cluster.config_path) as client,
+        client.create_run("next", None).open_sender(timeout=60) as sender,
+    ):
         sender.send_frame(0, b"frame").result()
         assert time.monotonic() - reset_time < 60
     wait_for_earlier_records(cluster, True)
@@ -74,7 +80,7 @@ def test_every_acknowledged_frame_returns_with_its_name_mask_and_geometry(create
     report = export_cluster(cluster, archive_path, expected_status=None)
     assert (report["problems"], report["runs"][run.name]["is_frame_count_uncertain"]) == ([], True)
     frames = read_frames(archive_path / run.name)
-    assert frames.keys() >= {*range(saved_count), *acknowledged_frames}
+    assert frames.keys() >= {*range(RELEASE_FRAME_COUNT), *acknowledged_frames}
     assert frames == {number: series.encode_image(number) for number in frames}
     with h5py.File(archive_path / run.name / f"{run.name}_master.h5") as master:
         detector_group = master["entry/instrument/detector"]
