@@ -19,7 +19,7 @@ from typing import Any, Self, TypeVar
 
 from pyroaring import BitMap
 
-from wedgeline.archive.pool import _block_interrupts
+from wedgeline.archive.pool import block_interrupts
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.wedge_store import ForeignFileError, summarize_file
 from wedgeline.archive.wedge_union import Wedge, WedgeSummary, get_frame_numbers
@@ -205,7 +205,7 @@ class WedgePool:
         futures: deque[Future[Any]] = deque()
         try:
             for task in tasks:
-                with _block_interrupts():  # A submission can start a process.
+                with block_interrupts():  # A submission can start a process.
                     futures.append(self._executor.submit(_run_in_child, method, task))
                 if len(futures) >= TASKS_PER_PROCESS * self._job_count:
                     yield futures.popleft().result()

@@ -3,7 +3,7 @@
 | Records                                                 | Target                                       |
 |---------------------------------------------------------|----------------------------------------------|
 | Saved frames, at one address each, and accepted results | `COPY_COUNT` failure domains                 |
-| Metadata: attachments and packed parts                  | Every domain, up to `METADATA_COPY_COUNT`    |
+| Metadata: attachments, descriptors and packed parts     | Every domain, up to `METADATA_COPY_COUNT`    |
 | Released frames and objects, and orphaned objects       | None                                         |
 | Any other record is *unclaimed*                         | Unknown: no copy is made, and none given up  |
 
