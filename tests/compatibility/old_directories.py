@@ -1,6 +1,8 @@
 """Unpacks and migrates the fixtures, and reads a directory as users do: through h5py and the joined results."""
 
+import contextlib
 import json
+import os
 import tarfile
 from pathlib import Path
 
@@ -73,7 +75,8 @@ def read_records(root):
 def list_old_files(root):
     return [
         path
-        for path in root.rglob("*")
+        for directory, directory_names, file_names in os.walk(root)
+        for path in (Path(directory, name) for name in directory_names + file_names)
         if path.is_symlink() or is_earlier_format(path) or any(part in path.name for part in OLD_NAME_PARTS)
     ]
 
@@ -84,4 +87,9 @@ def count_record_files(root):
 
 
 def get_file_states(root):
-    return {path: (path.stat().st_ino, path.stat().st_mtime_ns) for path in root.rglob("*") if path.is_file()}
+    """An archiver may be at work, so a file can vanish after it is listed."""
+    states = {}
+    for path in (Path(directory, name) for directory, _, names in os.walk(root) for name in names):
+        with contextlib.suppress(FileNotFoundError):
+            states[path] = (status := path.stat()).st_ino, status.st_mtime_ns
+    return states

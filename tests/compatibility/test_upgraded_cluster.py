@@ -14,7 +14,7 @@ from tests.compatibility.old_directories import count_record_files, get_file_sta
 from tests.compatibility.shared_files import FIRST_VALUES, HIT_FRAMES
 from tests.compatibility.test_stored_data import start_restored_cluster
 from tests.support import run_cli, wait_until
-from wedgeline.storage.migration_lock import lock_for_migration
+from wedgeline.storage.migration_lock import is_being_migrated, lock_for_migration
 
 FIXTURE_PATHS = sorted(shared_files.FIXTURE_DIRECTORY.iterdir())
 OLD_FIXTURE_PATH = shared_files.FIXTURE_DIRECTORY / "0.3.3.tar.xz"
@@ -82,13 +82,14 @@ def test_unmigrated_archive_is_refused_without_a_loss_until_an_archiver_has_migr
                 read = executor.submit(run.read_frame, 1)
                 assert not wait([read], timeout=0.5).done
             assert read.result()
-            wait_until(lambda: not list_old_files(archive))
+            wait_until(lambda: not is_being_migrated(archive))
             for name in ("earlier", "export"):
                 migrate_directory(tmp_path / name)
             check_frames(client)
             wait_until(lambda: all(run.get_status().is_archived for run in client.list_runs()))
         assert count_lost_frames(client) == 0
         assert not list(archive.glob("*@*"))
+        assert [path for path in list_old_files(archive) if ".partial" not in path.name] == []
 
 
 def test_old_backup_over_a_migrated_archive_costs_no_frame(tmp_path):
