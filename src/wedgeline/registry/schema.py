@@ -129,7 +129,7 @@ class Finish(msgspec.Struct, frozen=True, array_like=True):
     stopped_early: bool = False
     may_lack_last_frames: bool = False
     abandons_partitions: bool = False  # A request has stated that no further partition will be sent.
-    writer_client_id: str | None = None  # The client whose sender of the whole run left the count provisional.
+    writer_client_id: str | None = None  # Of the whole run's sender that left the count provisional, or "".
 
     @property
     def is_count_given(self) -> bool:

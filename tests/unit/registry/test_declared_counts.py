@@ -53,6 +53,21 @@ def test_later_frames_are_processed_and_only_those_of_the_last_wedge_are_late(ha
     assert admin.get_status(second_run).completed_frame_count == 35
 
 
+def test_finish_before_the_first_sender_refuses_no_frame(admin, run):
+    admin.finish_run(run)
+    for numbers in (range(5), range(5, 10)):
+        assert admin.get_status(run).is_frame_count_provisional
+        admin.save_frames(run, numbers)
+    admin.finish_run(run)
+    admin.complete_wedges()
+    assert (admin.get_status(run).frame_count, admin.get_status(run).is_complete) == (10, True)
+
+
+def test_run_that_stopped_before_its_first_sender_is_complete(admin, run):
+    admin.finish_run(run, stopped_early=True)
+    assert (admin.get_status(run).frame_count, admin.get_status(run).is_complete) == (0, True)
+
+
 def test_last_wedge_waits_again_if_a_sender_opens_before_its_grant(harness, admin, run):
     kill_sender(harness, run, range(5))
     admin.finish_run(run)

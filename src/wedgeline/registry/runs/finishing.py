@@ -6,7 +6,8 @@ Rules:
   listed by a receiver. Its count covers those frames, and every frame that a sender has reported in its buffer. No
   timeout ends the wait for the receivers. `force` does.
 - A count is *declared* if it was given, if it is the expected count, or if the last writer of every frame number has
-  closed or has stated its extent in answer to the request. Only a declared count is final.
+  closed or has stated its extent in answer to the request. Only a declared count is final. Before the first
+  session, only `stopped_early` states that a run has no frames.
 - Any other count is *provisional*. It releases the short last wedge, and fixes nothing: the next session opens the run
   again, and no frame is refused. It makes no difference why a sender has said nothing.
 - The open session of a whole run is sealed after a report that was built after the request. That report states the
@@ -222,8 +223,8 @@ class Finisher:
             or (frame_count == expected_count and finish.frame_count is None)
             or self._have_writers_declared(frame_set, finish, last_writers, answered_session_ids)
         )
-        if not is_declared and last_writers and not finish.writer_client_id and not writers.is_partitioned(frame_set):
-            finish = replace(finish, writer_client_id=last_writers[0].client_id)
+        if not is_declared and finish.writer_client_id is None and not writers.is_partitioned(frame_set):
+            finish = replace(finish, writer_client_id=last_writers[0].client_id if last_writers else "")
         if record.frame_count is not None or frame_count < (record.provisional_frame_count or 0):
             self._state.withdraw_frame_count(frame_set)
         if is_declared:
@@ -250,7 +251,7 @@ class Finisher:
 
         if finish.may_lack_last_frames or not all(map(has_declared, last_writers)):
             return False
-        return finish.stopped_early or not writers.has_outdated_close(frame_set)
+        return finish.stopped_early or (bool(last_writers) and not writers.has_outdated_close(frame_set))
 
     def apply_stored_finish(self, frame_set: FrameSet) -> None:
         """Call after a change to the sessions of `frame_set`, and after a takeover."""
