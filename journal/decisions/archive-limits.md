@@ -9,14 +9,15 @@ Take two hosts with equal mount tables, configurations, directories and registri
 mount a file system over it tomorrow. The archiver has the same inputs on both, so it acts alike, and on the first it must release, or acquisition stops.
 A delay does not help, since the mount can come after any delay. A marker made in advance could be made on the wrong disk too.
 
-Nothing is lost: once the mount hides the marker, nothing is written or released, status says so, and copying the hidden files to the mount repairs it.
+Once the mount hides the marker, nothing is written or released, status says so, and copying the hidden files to the mount repairs it. Until then, the only
+copy of the released frames is on that host's local disk.
 `test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved`. See also [the first report](../bug-first-archiver-on-wrong-disk.md).
 
 ## A wedge whose result has lost both copies is not computed again
 
 A reader may have seen the result, and the registry cannot know that none has. A processor need not be deterministic, and a result has its own token. A second
 accepted result would therefore let two readers see different results of one wedge, which promise 2 forbids. Accepting it only if it has the same bytes would
-help only deterministic processors, and would retry the others for ever. Status is critical and names `run reprocess`, whose results belong to a new run.
+help only deterministic processors, and would retry the others for ever. This is an exception to promise 3. Status is critical and names `run reprocess`, whose results belong to a new run.
 `test_wedge_of_a_lost_result_is_not_granted_again`.
 
 ## One open dataset of a master file cannot read more wedge files than the process has descriptors

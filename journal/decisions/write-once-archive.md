@@ -30,7 +30,8 @@ only if it has never been anything else, so a backup has either the same frames 
 **The first guess was that the listing shows whether a file is the first.** It does not. A wedge with a gap gets a link file, a backup takes
 it, the directory is lost, the wedge is sent again whole and looks like a first file, it is released, and the backup puts the link file
 over it. So the registry records each wedge before its first link file is published, in one bitmap for all archive directories of the
-frames and one for each export. One bitmap for both was tried on paper: `--keep hits` would then have turned every later export into link files.
+frames and one for all their exports. With a single bitmap, `--keep hits` would have turned every later export into link files. One for each export's path was
+built first, and a reviewer (a model) showed that it forgets an export that is moved. The upgrade marks every wedge that an earlier version has archived.
 A whole file that a backup brings back to such a name is copied below `data/` by the next job.
 
 The same argument applies to a run's directory: its name could pass to a new run once the old directory was removed. The first fix kept
@@ -48,6 +49,8 @@ run of the same name. Links to primary paths now lead through a group that is na
 `RENAME_NOREPLACE` is missing on NFS and on most parallel file systems, so `link` publishes. The staged file is in a subdirectory, and
 some file systems link only within a directory, hence the hidden name beside the final one. Sharing between runs copies where it cannot link.
 Writers of one wedge still fence each other, because two of them could otherwise each remove the file that the other keeps.
+
+A reviewer (a model) also found that regenerating `RUN_results.bin` could replace a user's export of more results. A file that lists a result which no batch has is now kept.
 
 ## One archive for each job
 
@@ -82,7 +85,7 @@ operation at a time; 120 seeds found no fault, and it catches a mutation that re
 
 - **Two backups in a row.** If a wedge is lost, one backup brings back its whole file, and an older or newer one with a link file is copied before any job has
   run, the frames are again only in the first backup. Nothing of ours runs between two `cp` commands, so only the rejected second option avoids it.
-- **A directory that neither a registry nor its files remember.** An export that is deleted and written again by `export cluster`, or after 32 later exports
-  of the same frames, cannot know of link files in backups of the first one. Nor can any directory know of backups of another run that were once at the path of an export.
+- **Backups of something else.** The argument covers backups of one run's directories of one kind, archive or export. It does not cover an export that is copied
+  over an archive, another run that once had an export's path, or a backup from before 0.4.0 of an exported wedge that was lost before its migration.
 - **An interrupted `cp` as root** truncates the file that it was rewriting. Mode 0444 stops every other account.
 - **Derived files from a backup show an earlier state** until the scrub, an export or `wedgeline migrate` reaches them. They mask later frames, and never show wrong pixels.

@@ -139,6 +139,7 @@ def test_deletion_of_the_other_holder_of_an_attachment_during_the_verification_b
     export_attachments(client, run, tmp_path)
     monkeypatch.setattr(ExportAudit, "verify_contents", verify_and_delete)
     run.delete()
+    assert {run.name, other_run.name}.isdisjoint(each.name for each in client.list_runs())
 
 
 def test_successor_of_a_deleted_original_exports_the_files_that_results_name(client, export, tmp_path):

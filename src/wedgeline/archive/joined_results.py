@@ -1,6 +1,8 @@
 """`RUN_results.bin` and its index: the results of all batches in wedge order, as `export results` writes them."""
 
 import contextlib
+import logging
+import secrets
 from collections.abc import Callable
 
 import msgspec
@@ -10,11 +12,20 @@ from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_batch import ResultBatches
-from wedgeline.formats.result_file import ExportedResult, ResultIndex, format_checksum, get_index_path
+from wedgeline.formats.result_file import (
+    SUPERSEDED_INFIX,
+    ExportedResult,
+    ResultIndex,
+    format_checksum,
+    get_index_path,
+    read_index,
+)
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
 from wedgeline.protocol.records import find_wedges
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
+
+logger = logging.getLogger(__name__)
 
 
 def _create_index(manifest: Manifest, entries: list[ExportedResult]) -> ResultIndex:
@@ -54,6 +65,12 @@ def _has_intact_files(layout: ExportLayout, index: ResultIndex) -> bool:
     return False
 
 
+def _has_other_results(old: ResultIndex, new: ResultIndex) -> bool:
+    """Return whether the old file is a stream that a user exported, or lists a result that no batch has."""
+    old_keys, new_keys = ({(part.wedge_index, part.token) for part in index.results} for index in (old, new))
+    return not old_keys <= new_keys or (old.generation is None and old.format != "raw")
+
+
 def update_joined_results(
     layout: ExportLayout, manifest: Manifest, batches: ResultBatches, validate_lease: Callable[[], None]
 ) -> None:
@@ -67,7 +84,13 @@ def update_joined_results(
             for entry, payload in batches.iter_results():
                 entries.append(entry)
                 file.write(payload)
-        staging.get_temporary_path(index_path).write_bytes(encode_with_checksum(_create_index(manifest, entries)))
+        index = _create_index(manifest, entries)
+        staging.get_temporary_path(index_path).write_bytes(encode_with_checksum(index))
+        if (old_index := read_index(path)) and _has_other_results(old_index, index):
+            kept_path = path.with_name(f"{path.name}{SUPERSEDED_INFIX}{secrets.token_hex(4)}")
+            staging.link_file(path, kept_path)
+            staging.link_file(index_path, get_index_path(kept_path))
+            logger.warning("%s has results that no batch has, or was exported, and is kept as %s", path, kept_path)
         staging.remove_file(index_path)
         staging.publish_file(path)
         staging.publish_file(index_path)

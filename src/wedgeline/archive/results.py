@@ -45,6 +45,7 @@ from wedgeline.formats.dials import InvalidDialsOutputError, validate_archive
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_batch import create_entry
 from wedgeline.formats.result_file import (
+    SUPERSEDED_INFIX,
     ResultFile,
     ResultFormat,
     ResultIndex,
@@ -67,7 +68,6 @@ logger = logging.getLogger(__name__)
 
 MIN_POLL_INTERVAL = 0.25  # Between these two, a following export pauses for as long as its last update took.
 MAX_POLL_INTERVAL = 5.0
-SUPERSEDED_INFIX = ".superseded-"
 COMPARISON_SIZE = 1 << 20
 
 

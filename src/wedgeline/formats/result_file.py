@@ -13,6 +13,7 @@ from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum,
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
+SUPERSEDED_INFIX = ".superseded-"  # In the name of a replaced file that may hold other results.
 ResultFormat = Literal["raw", "crystfel", "dials"]
 
 

@@ -70,6 +70,9 @@ def decode_summary_frames(summary: schema.FrameSummaryRecord) -> BitMap:
 
 def migrate_records(state: State, converted_records: list[schema.Record], records: list[schema.Record]) -> None:
     """`records` are those of `OLD_RECORD_TYPES`, in that order. All others are loaded into `state`."""
+    for record in (*converted_records, *records):  # First, so that an interrupted migration repeats it.
+        if isinstance(record, schema.DirectoryRecord | ExportDirectoryRecord) and record.archive_id:
+            _mark_wedges_as_linked(state, record.frame_set_id, record.directory_id)
     for record in converted_records:
         state.batches.put_record(record)
         state.batches.end_group()
@@ -85,6 +88,13 @@ def migrate_records(state: State, converted_records: list[schema.Record], record
                 _migrate_directory(state, record, versions.get(record.run_id))
         state.batches.delete_key(record.key)
         state.batches.end_group()
+
+
+def _mark_wedges_as_linked(state: State, frame_set_id: int, directory_id: int) -> None:
+    """A backup can have an earlier version of any wedge file that was ever archived, even if the file is now lost."""
+    copies = state.copies.get_frame_copies(frame_set_id)
+    frames = copies.get_bitmap(directory_id).numbers | copies.released.numbers | copies.protected.numbers
+    copies.get_links(is_in_archive=True).update_numbers(state.batches, frames | copies.discarded.numbers)
 
 
 def _save_record(state: State, record: schema.ArchiveRecord | schema.DirectoryRecord) -> None:

@@ -132,6 +132,18 @@ def test_file_of_another_run_in_the_working_directory_gives_no_pixels(directory,
     assert read_values(again.path / name)[:2] == [0, 1]
 
 
+def test_joined_file_with_a_result_that_no_batch_has_is_kept(directory):
+    for wedge_index in range(2):
+        directory.add_results([create_result(wedge_index)])
+        directory.regenerate_derived_files()
+    assert not list(directory.path.glob("*.superseded-*"))
+    directory.layout.list_batch_paths()[0].unlink()
+    for _ in range(2):
+        directory.regenerate_derived_files()
+    kept_path, _ = sorted(directory.path.glob("*.superseded-*"))
+    assert (kept_path.read_bytes(), len(read_index(kept_path).results)) == (b"result 0\nresult 1\n", 2)
+
+
 def test_link_file_is_no_evidence(directory):
     add_frames(directory, [0, 1])
     directory.layout.list_data_paths(0)[0].unlink()

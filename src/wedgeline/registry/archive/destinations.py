@@ -131,9 +131,8 @@ class Destinations:
         batches = self._state.batches
         del copies.directories[record.directory_id]
         batches.delete_key(record.key)
-        for bitmap_id in (record.directory_id, copies.get_links(record).bitmap_id):
-            copies.stored_bitmaps.pop(bitmap_id, None)
-            batches.delete_prefix(schema.BitmapBlockRecord.format_key(record.frame_set_id, bitmap_id))
+        copies.stored_bitmaps.pop(record.directory_id, None)
+        batches.delete_prefix(schema.BitmapBlockRecord.format_key(record.frame_set_id, record.directory_id))
         batches.end_group()
 
     def record_result_export(self, _: PendingCall, request: control.RecordResultExport) -> control.Reply:

@@ -13,7 +13,7 @@ from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.generations import compute_version, has_current_files, has_master_version
 from wedgeline.registry.archive.planning import JobKey, Planner
-from wedgeline.registry.model.copies import compute_bitmap_checksum
+from wedgeline.registry.model.copies import StoredBitmap, compute_bitmap_checksum
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.retention.policy import FilePlan, Retention
 from wedgeline.registry.state import State
@@ -112,28 +112,18 @@ class Jobs:
             bitmaps.serialize_bitmap(frames),
             bitmaps.serialize_bitmap(job.plan.non_hits | ((numbers & copies.discarded.numbers) - frames)),
             self._list_sources(run, job.key),
-            bitmaps.serialize_bitmap(numbers & self._find_linked_frames(job, run)),
+            bitmaps.serialize_bitmap(numbers & self._get_links(job, run).numbers),
         )
 
-    def _find_linked_frames(self, job: Job, run: Run) -> BitMap:
-        """The exports of several runs can share a directory, and the wedge files in it."""
-        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
-        if job.is_in_archive:
-            return copies.get_links(None).numbers
-        export = self.get_export(run, job.key.export_id)
-        return bitmaps.compute_union(
-            copies.get_links(each).numbers
-            for each in copies.directories.values()
-            if each.export_path and export.export_path and each.export_path.path == export.export_path.path
-            if each.data_name == export.data_name
-        )
+    def _get_links(self, job: Job, run: Run) -> StoredBitmap:
+        return self._state.copies.get_frame_copies(run.info.frame_set_id).get_links(job.is_in_archive)
 
     def record_links(self, job: Job, frames: BitMap) -> None:
         """The reply waits until this is durable, and the slot publishes the link files only then."""
         run = self._state.get_run(job.key.run_id)
-        export = None if job.is_in_archive else self.get_export(run, job.key.export_id)
-        links = self._state.copies.get_frame_copies(run.info.frame_set_id).get_links(export)
-        links.update_numbers(self._state.batches, frames & bitmaps.create_range(0, run.frame_set.extent))
+        self._get_links(job, run).update_numbers(
+            self._state.batches, frames & bitmaps.create_range(0, run.frame_set.extent)
+        )
 
     def _plan_run_job(self, job: Job, run: Run) -> control.RunJob:
         """The generation is the token, unless the archive's files are current and are only to be verified."""
@@ -151,7 +141,7 @@ class Jobs:
             run.run_id,
             generation,
             self._list_sources(run, job.key),
-            bitmaps.serialize_bitmap(self._find_linked_frames(job, run)),
+            bitmaps.serialize_bitmap(self._get_links(job, run).numbers),
             [] if job.key.export_id else self._destinations.list_earlier_objects(run, self._archive.archive_id),
         )
 

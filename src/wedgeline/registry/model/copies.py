@@ -23,8 +23,8 @@ RELEASED_BITMAP_ID = 0
 DISCARDED_BITMAP_ID = 1
 PROTECTED_BITMAP_ID = 2
 ARCHIVE_LINK_BITMAP_ID = 5  # Format 3 had other bitmaps with the ids 3 and 4.
-STUB_BITMAP_OFFSET = 1 << 62  # This and the next are added to the id of a directory.
-LINK_BITMAP_OFFSET = 1 << 60
+EXPORT_LINK_BITMAP_ID = 6
+STUB_BITMAP_OFFSET = 1 << 62  # Added to the id of a directory.
 
 
 def compute_bitmap_checksum(numbers: BitMap) -> int:
@@ -93,12 +93,13 @@ class FrameCopies:
         """The frames of which the directory has ever held only the metadata. Version 0.2.0 kept none."""
         return self.get_bitmap(directory.directory_id + STUB_BITMAP_OFFSET)
 
-    def get_links(self, export: schema.DirectoryRecord | None) -> StoredBitmap:
-        """A frame of each wedge whose primary path has ever been a link file, in `export` or else in any archive.
+    def get_links(self, is_in_archive: bool) -> StoredBitmap:
+        """A frame of each wedge whose primary path has ever been a link file, in any archive or else in any export.
 
-        All archive directories share one bitmap, because a user can copy any of them over any other.
+        Directories share a bitmap, because a user can move one, or copy it over another. Exports have their own, since
+        `--keep hits` gives nearly every wedge of the archive a link file.
         """
-        return self.get_bitmap(export.directory_id + LINK_BITMAP_OFFSET if export else ARCHIVE_LINK_BITMAP_ID)
+        return self.get_bitmap(ARCHIVE_LINK_BITMAP_ID if is_in_archive else EXPORT_LINK_BITMAP_ID)
 
     def list_other_directories(self, archive_id: int | None) -> list[schema.DirectoryRecord]:
         """Return the directories in other archives, except in a forgotten one whose path a later archive has taken."""
