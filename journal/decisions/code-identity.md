@@ -18,25 +18,67 @@ module that is imported for only some wedges would change it.
 - **A refused digest** goes with the slot's claims, until its file changes. Otherwise an edited worker would compute and lose every wedge of the old run, for ever.
 - **Each digest is sent once** for each run and slot, and the run's record is written only for a new name.
 
-## A wrong guess: every argument is an input
+## What the first design got wrong
 
-The first version failed any attempt during which a file named by an argument changed. An existing pre-emption test then never completed, because its program takes the path of a pid file. `--log FILE` is the same, and common.
+Independent testers found six wrong answers and four false refusals in it. Each came from a place where the code discarded a recorded fact, or replaced it with a guess.
+
+| The first design | What happened | The rule now |
+|---|---|---|
+| An argument that is written during an attempt has the digest "written", because it may be a log | One save of `params.json` during the first attempts had both versions accepted. "written" was then pinned, and no later attempt could match it | Any named file that is written fails the attempt |
+| The first load of a path decides, and the file is compared at the end | A module that was edited and restored gave a mixed result, although the report had both digests | Two contents of one path fail the attempt |
+| A later load of a name replaces the earlier one | Two processes of a pool held two versions, and only one was reported | A load counts while its process lives. Only the same process replaces it |
+| A module whose file is gone was temporary, and does not count | Code that was copied to `{scratch}` had no digest | Every load counts |
+| A directory's digest has the base names of its files | A move from `enabled/` to `disabled/` kept it | It has their relative paths |
+| Only a word with a known suffix counts in the directories that the command names | `env -C analysis ... params.json` had no digest | Every named file does |
+| Each of those directories gives a name of its own | With `cd /ABSOLUTE`, a worker in another directory was refused for a file that nothing read | One name, with the distinct contents, and one for each working directory, with every candidate |
+| All files of one module name share a digest | An optional second step with its own `utils.py` made the digest depend on the data | They are numbered in the order of their first loads |
+| A script counts by its base name, whatever the command says | A generated `work/{wedge}/job.py` blocked the run | A path that the command names with `{wedge}` or `{first_frame}` is left out |
+| A recorded load is in memory | A failed import blocked the slot after its file was corrected | What a failed attempt has loaded must keep its content, or the slot restarts |
+
+### Logs
 
 | Rule for an argument that has no known suffix | Verdict |
 |---|---|
 | Never hash it, as 0.3.3 did | An edit of `settings.json` or of a script without a suffix mixes results |
 | Leave it out of an attempt during which it changes | That attempt may have read the edited content |
-| Its digest is "written" | **Chosen.** A log has that digest in every attempt. An edit conflicts with the content that the run has pinned |
+| Its digest is "written" | Built first, so that `--log FILE` would keep working. Its proof said that an edit conflicts with the pinned content, and forgot that the first commit has nothing to conflict with |
+| Accept "written" after two consecutive attempts | Two saves defeat it |
+| Fail the attempt | **Chosen.** It deletes code. The cost is that `--log FILE` needs `{wedge}` or `{scratch}`, which the error says |
 
-A file that is *created* during an attempt still fails it. The retry shows whether it is a cache, which stays, or a log.
+### The name of a module
+
+A name must be equal for a copy of the code in another directory, or two checkouts are never compared. It should also differ for two files of one program. These options were reasoned through, and only the last was built.
+
+| Name | Verdict |
+|---|---|
+| The path, absolute or relative to the working directory | Workers with `PYTHONPATH=v1` and `PYTHONPATH=v2` share no name, so their results mix |
+| The module and the script that imports it | A script with a new name for each wedge gives its imports new names, so an edit of them is missed |
+| The module, with a set of digests that may grow | After `{A, B}` is pinned, both versions pass, even if B came from a switched link or an edit has copied B over A |
+| The module, and a number for each further file | **Chosen.** The first file of a name is always compared. Its error is a refusal: steps whose order varies are refused if their modules share a name |
+
+That refusal is an open problem (`test_alternative_steps_may_have_modules_of_one_name`).
 
 ## What cannot be known
 
 **Who wrote a file.** Let a program read file F and, in one case, write it too; in the other, a second process writes the same bytes at the same moments. The worker sees the same signatures, output and status.
-So it must treat both alike. For a script, a parameter file, an executable or a dependency it refuses both. For another argument it accepts both only if *every* attempt of the run is like that; `--dependency` makes it refuse.
+So it must treat both alike, and it refuses both.
 
-**What a program reads.** Two programs with the same command, modules and output, of which only one opens `gains.npy`, look the same to the worker. Hashing every file would refuse the other after any unrelated edit. So such a file
-is the user's declaration, `--dependency`. Stopping at each `open` with seccomp and ptrace would show both facts for local processes, but not for `srun` or a container, and needs a round trip to the tracer for every open. It was not built.
+**Whether temporary code is a copy or was generated.** Two attempts load `{scratch}/a.py` with different contents. In one case the program wrote the wedge's number into it, and in the other it copied a file that the user
+edited. The records are the same, so both are refused. `{wedge}` in the command's path declares the first case, and a copy to such a path then needs `--dependency` for its original.
+
+**Whether a second file of a name is another step or another version.** An attempt that loads `hits/utils.py` and then `index/utils.py` gives the records of one during which a link is switched from `v1` to `v2`. The first is an ordinary
+program, so both are accepted. A later attempt that starts with `v2` is refused. With the link as a `--dependency`, the attempt of the switch fails too.
+
+## What the worker does not observe
+
+These are choices, and not impossible for local processes. Stopping at each `open` with seccomp and ptrace would show what a program reads and writes, but not for `srun` or a container, and needs a round trip
+to the tracer for every open. It was not built. The remedy is the user's declaration, `--dependency`.
+
+**What a program reads.** Two programs with the same command, modules and output, of which only one opens `gains.npy`, give the same records. Hashing every file would refuse the other after any unrelated edit. The same holds for installed packages,
+programs on `PATH`, and a word inside `sh -c` that is neither an executable nor has a listed suffix. [The manual](../../docs/workers.md#change-the-program) has the whole list.
+
+**In which directory it reads a named file.** Workers with different working directories compare only the distinct contents of the candidates, so they agree if one has a content in another candidate than the other.
+That digest alone would also have missed a move on one host, which the first design saw. So a second name, which includes the working directory, records each candidate.
 
 ## Cost
 

@@ -37,11 +37,13 @@ the real program and a corrupt chunk now shows it. An exception in indexing, ref
 ## A log that the worker never gets
 
 `image_feature_count` returns 0 for a missing list, so the chunk of a failed search equals that of a blank image. If a wrapper redirects the log, the two
-executions give the worker the same bytes and exit status, and no rule can accept one and refuse the other. But a peak proves that the search returned a list,
-and the line "Final: N images processed" proves that the log arrived. A stream from CrystFEL with a peakless image and without that line is therefore stored as not
-complete, and makes no frame a non-hit. Refusing it would have stopped wrappers that have always kept the log in a file.
+executions give the worker the same bytes and exit status, and no rule can accept one and refuse the other. But the line "Final: N images processed" proves that the log arrived. A stream from CrystFEL
+with a non-hit and without that line is therefore stored as not complete, and makes no frame a non-hit. Refusing it would have stopped wrappers that have always kept the log in a file.
 
-Still unseen: a wrapper that filters the errors out and passes the last line on, dropped stored peaks in a redirected log, and a later CrystFEL with other messages.
+The first rule asked for the log only if an image had no peak, because a peak proves that the search returned a list. That was wrong, as the table above already showed: an image whose stored peaks
+were dropped can keep a few, and become a non-hit. An independent review found it. The worker knows that it lacks the log, so it must not vouch for any non-hit.
+
+Two limits remain. A wrapper that filters the errors out and passes the last line on gives the bytes of an execution without errors, so it must not filter the log. And the messages are those of CrystFEL 0.13.
 `test_failed_peak_search_of_crystfel_gives_no_non_hit` runs the real program, and would show the last.
 
 ## Reflection tables

@@ -20,4 +20,4 @@ The rule that delayed a result after SIGCONT, which could divert a signal to an 
 ## What cannot be known
 
 A processor that blocks SIGTERM and takes it with `sigwait` or `signalfd` causes no ptrace stop and runs no handler. If only its process is signalled and it returns early, the worker sees what it would see of a processor that had finished with the same
-bytes. The same holds for one that stops early for a reason of its own. Only `processed_frames` tells them apart.
+bytes. The same holds for one that stops early for a reason of its own. Only `processed_frames` tells them apart. Without it, such a result counts as complete, so its unmarked frames are non-hits, which a stage skips and `--keep hits` may discard.

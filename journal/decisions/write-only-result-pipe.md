@@ -28,4 +28,4 @@ result is the standard output. `tests/unit/test_standard_output.py` runs each ca
 
 The result is every byte that the program wrote, in order. Take a program that writes "a", tries to truncate or seek, ignores the error, writes "b" and exits with 0, and one that
 just writes "a" and "b". The worker gets the same bytes and the same status from both, and the second is correct. So a program that ignores such an error has its earlier bytes in
-the result. None is ever lost or changed.
+the result. None is ever lost or changed. Reopening `/dev/stdout` with truncation gives no error, so a program that rewrites its output gets all versions concatenated.

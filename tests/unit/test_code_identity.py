@@ -15,8 +15,8 @@ import pytest
 from tests.unit.test_program_run import create_wedge
 from wedgeline.config import Credential, Role
 from wedgeline.worker.child import load_processor
-from wedgeline.worker.code_identity import CodeTracker, StaleDependencyError
-from wedgeline.worker.file_digests import ChangedCodeError
+from wedgeline.worker.code_identity import CodeTracker
+from wedgeline.worker.file_digests import ChangedCodeError, StaleCodeError
 from wedgeline.worker.messages import CommandProcessor, FunctionProcessor, Setup
 
 FILES = {
@@ -40,6 +40,7 @@ FILES = {
     "stills.phil": "",
     "settings.json": "",
     "progress.log": "",
+    "beam time/mask.h5": "",
     "beam time/detector.geom": "",
 }
 PIPELINE_FILES = {"pipeline/main.py", "pipeline/helper.py"}
@@ -108,6 +109,8 @@ def has_conflict(digests, other_digests):
         (FunctionProcessor("library:process"), {"site-packages/library.py"}),
         (CommandProcessor("python -m beam"), {"beam/__init__.py", "beam/__main__.py", "beam/cell.py"}),
         (CommandProcessor("python -c 'import cutoffs'"), {"cutoffs.py"}),
+        (CommandProcessor("env -C 'beam time' true mask.h5"), {"beam time/mask.h5"}),
+        (create_shell("cp -r pipeline {scratch}/copy; cd {scratch}/copy; python -m main"), PIPELINE_FILES),
         (CommandProcessor("python computed.py"), {"computed.py", "pipeline/helper.py"}),
         (CommandProcessor("python shadowing.py"), {"shadowing.py", "cutoffs.py"}),
         (CommandProcessor("env PYTHONPATH=pipeline:site-packages python -c 'import main, library'"), PIPELINE_FILES),
@@ -116,7 +119,10 @@ def has_conflict(digests, other_digests):
             CommandProcessor("./wrapper @{run}.cell '-gbeam time/detector.geom'"),
             {"wrapper", "run.cell", "beam time/detector.geom"},
         ),
-        (CommandProcessor("true", dependencies=("beam time", "{run}.cell")), {"beam time/detector.geom", "run.cell"}),
+        (
+            CommandProcessor("true", dependencies=("beam time", "{run}.cell")),
+            {"beam time/detector.geom", "beam time/mask.h5", "run.cell"},
+        ),
         (create_shell("nice python -X utf8 step"), {"step", "cutoffs.py"}),
         (create_shell("cd pipeline && python -m main && sh refine.sh"), PIPELINE_FILES | {"pipeline/refine.sh"}),
         (create_shell("./wrapper --files=stills.phil,run.cell>>progress.log"), {"wrapper", "stills.phil", "run.cell"}),
@@ -141,12 +147,13 @@ def test_installed_programs_have_no_digest():
     assert not any(digests.values())
 
 
-def test_copy_in_another_directory_has_the_same_digests(tmp_path, monkeypatch):
+@pytest.mark.parametrize("name", ["copy", "copy [*?]"])
+def test_copy_in_another_directory_has_the_same_digests(tmp_path, monkeypatch, name):
     def list_digests():
         return process_wedge(CommandProcessor("python computed.py", dependencies=(os.path.abspath("beam"),)))[1]
 
     digests = list_digests()
-    monkeypatch.chdir(shutil.copytree(Path.cwd(), tmp_path / "copy"))
+    monkeypatch.chdir(shutil.copytree(Path.cwd(), tmp_path / name))
     assert list_digests() == digests
 
 
@@ -172,28 +179,130 @@ def test_absence_of_a_named_file_is_a_digest(settings):
         ("echo > refined.geom", "file refined.geom"),
         ("rm run.cell", "file run.cell"),
         ("cp -p run.cell saved; echo edited > run.cell; cp -p saved run.cell", "file run.cell"),
-        ("python -m beam; echo | tee -a beam/cell.p[y]; python -m beam", "module beam.cell of a subprocess"),
     ],
-    ids=["created", "removed", "reverted", "module"],
+    ids=["created", "removed", "reverted"],
 )
 def test_change_during_the_attempt_fails_it(script, name):
     with pytest.raises(ChangedCodeError, match=f"the {name} has changed.*below {{scratch}}"):
         process_wedge(create_shell(script))
 
 
-def test_log_that_an_argument_names_has_one_digest_while_every_attempt_writes_it():
-    settings = CommandProcessor("""sh -c '[ -e quiet ] || date +%N >> "$0"' new.log""")
-    with pytest.raises(ChangedCodeError, match=r"new\.log"):  # It may be an input that the program creates only once.
-        process_wedge(settings)
+@pytest.mark.parametrize("name", ["settings.json", "progress.log"])
+def test_argument_that_is_written_during_the_attempt_fails_it(name):
+    with pytest.raises(ChangedCodeError, match=f"the file {name} has changed"):
+        process_wedge(CommandProcessor(f"touch {name}"))
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["touch {wedge}.log {scratch}/progress.log", "sh -c 'touch progress.log'", "sh -c 'date >> progress.log'"],
+)
+def test_log_of_a_wedge_or_inside_a_shell_script_has_no_digest(command):
+    assert not any(process_wedge(CommandProcessor(command))[1].values())
+
+
+@pytest.mark.parametrize("last_step", ["true", "python -m beam", ": > $0; python -m beam"])
+def test_module_that_is_edited_during_the_attempt_fails_it_even_if_it_is_restored(last_step):
+    middle_step = "python -m beam" if last_step != "true" else "true"
+    Path("edit").write_text(f"python -m beam; echo >> $0; {middle_step}; {last_step}".replace("$0", "beam/cell.py"))
+    with pytest.raises(StaleCodeError, match=r"module beam\.cell of a subprocess has changed"):
+        process_wedge(CommandProcessor("sh edit"))
+
+
+def test_two_live_processes_with_two_contents_of_a_module_fail_the_attempt():
+    Path("pools.py").write_text(
+        "import multiprocessing\npools = []\n"
+        "def load_module():\n    import cutoffs\n"
+        "def process(wedge):\n"
+        "    pools.append(multiprocessing.get_context('fork').Pool(1))\n"
+        "    pools[-1].apply(load_module)\n"
+        "    return b''\n"
+    )
+    with start_slot(FunctionProcessor("pools:process")) as process:
+        assert process("first") == process("first")
+        append_line("cutoffs.py")
+        with pytest.raises(StaleCodeError, match="module cutoffs has changed"):
+            process("second")
+
+
+@pytest.mark.parametrize("text", ["CELL = (79\n", "CELL = undefined\n"])
+def test_slot_restarts_when_a_module_whose_import_failed_is_corrected(text):
+    Path("lazy.py").write_text(
+        "import os\ndef process(wedge):\n    if os.path.exists('hit'):\n        import cutoffs\n    return b''\n"
+    )
+    Path("cutoffs.py").write_text(text)
+    Path("hit").touch()
+    with start_slot(FunctionProcessor("lazy:process")) as process:
+        with pytest.raises((SyntaxError, NameError)):
+            process()
+        Path("hit").unlink()
+        Path("cutoffs.py").write_text("CELL = 79\n")
+        with pytest.raises(StaleCodeError, match="module cutoffs has changed"):
+            process()
+
+
+def create_two_steps(script):
+    for step in ("hits", "index"):
+        Path(step).mkdir()
+        Path(step, "main.py").write_text(f"import utils  # {step}\n")
+        Path(step, "utils.py").write_text(f"STEP = {step!r}\n")
+    Path("steps").write_text(script)
+    return CommandProcessor("sh steps")
+
+
+def test_optional_later_step_may_have_modules_and_a_script_with_the_names_of_the_first():
+    with start_slot(create_two_steps("python index/main.py; [ ! -e hit ] || python hits/main.py")) as process:
+        _, first_digests = process()
+        Path("hit").touch()
+        assert not has_conflict(first_digests, digests := process()[1])
+        for name in ("hits/main.py", "hits/utils.py", "index/main.py", "index/utils.py"):
+            append_line(name)
+            assert has_conflict(digests, digests := process()[1]), name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Files with one name are told apart only by their order")
+def test_alternative_steps_may_have_modules_of_one_name():
+    with start_slot(create_two_steps("if [ -e hit ]; then cd index; else cd hits; fi; python -m main")) as process:
+        _, digests = process()
+        Path("hit").touch()
+        assert not has_conflict(digests, process()[1])
+
+
+def test_switch_of_directories_within_an_attempt_counts_only_as_a_dependency():
+    settings = create_two_steps("for step in index hits; do ln -sfn $step current; (cd current; python -m main); done")
+    assert "module utils of a subprocess (file 2 of that name)" in process_wedge(settings)[1]
+    Path("current").unlink()
+    Path("current").symlink_to("index")
+    with pytest.raises(ChangedCodeError, match="dependency current"):
+        process_wedge(CommandProcessor(settings.command, dependencies=("current",)))
+
+
+@pytest.mark.parametrize("names", [["a.mask"], ["a.mask", "b.mask"]])
+@pytest.mark.parametrize("destination", ["masks/disabled/a.mask", "masks/enabled/a.off"])
+def test_move_within_a_dependency_changes_its_digest(names, destination):
+    for directory in ("masks/enabled", "masks/disabled"):
+        Path(directory).mkdir(parents=True)
+    for name in names:
+        Path("masks/enabled", name).write_text(name)
+    with start_slot(CommandProcessor("true", dependencies=("masks",))) as process:
+        _, digests = process()
+        Path("masks/enabled/a.mask").rename(destination)
+        assert has_conflict(digests, process()[1])
+
+
+def test_command_that_changes_to_an_absolute_directory_has_no_conflict_in_any_working_directory(monkeypatch):
+    settings = create_shell(f"cd {shlex.quote(os.path.abspath('pipeline'))} && python main.py")
     _, digests = process_wedge(settings)
-    assert process_wedge(settings)[1] == digests
-    Path("quiet").touch()
-    assert has_conflict(digests, process_wedge(settings)[1])
+    Path("scratch").mkdir()
+    monkeypatch.chdir("pipeline")
+    assert not has_conflict(digests, process_wedge(settings)[1])
+    append_line("main.py")
+    assert process_wedge(settings)[1]["file main.py"] != digests["file main.py"]
 
 
 def test_dependency_is_never_an_output():
     with pytest.raises(ChangedCodeError, match=r"dependency progress\.log"):
-        process_wedge(CommandProcessor("touch progress.log", dependencies=("progress.log",)))
+        process_wedge(CommandProcessor("sh -c 'touch progress.log'", dependencies=("progress.log",)))
 
 
 def test_module_in_memory_keeps_the_digest_of_what_was_loaded():
@@ -219,14 +328,45 @@ def test_modules_of_the_forks_and_subprocesses_of_a_processor_count():
     assert digests.keys() == {"module parallel", "module cutoffs", "script main.py", "module helper of a subprocess"}
 
 
-def test_script_that_the_program_generates_in_scratch_has_no_digest():
-    assert not any(process_wedge(create_shell("date +#%N > {scratch}/a.py; python {scratch}/a.py"))[1].values())
+@pytest.mark.parametrize("path", ["{scratch}/job-{wedge}.py", "work/{wedge}/job.py", "../{first_frame}.py"])
+def test_generated_script_that_the_command_names_with_its_wedge_has_no_digest(path):
+    script = f"mkdir -p $(dirname {path}); date +'import cutoffs #%N' > {path}; PYTHONPATH=. python {path}"
+    _, digests = process_wedge(create_shell(script))
+    assert {name for name in digests if digests[name]} == {"module cutoffs of a subprocess"}
+
+
+@pytest.mark.parametrize(("option", "is_refused"), [("", True), ("-E", False)])
+def test_other_generated_script_counts_as_code_unless_python_ignores_its_environment(option, is_refused):
+    with start_slot(create_shell(f"date +#%N > {{scratch}}/a.py; python {option} {{scratch}}/a.py")) as process:
+        assert has_conflict(process()[1], process()[1]) == is_refused
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each name counts towards the size limit of a run")
+def test_generated_scripts_with_random_names_add_no_name_to_the_run():
+    with start_slot(create_shell("python $(mktemp)")) as process:
+        assert process()[1].keys() == process()[1].keys()
+
+
+def test_move_between_named_directories_conflicts_in_the_same_working_directory():
+    with start_slot(CommandProcessor("true pipeline settings.json")) as process:
+        _, digests = process()
+        Path("settings.json").rename("pipeline/settings.json")
+        assert has_conflict(digests, process()[1])
+
+
+@pytest.mark.parametrize("dependencies", [(), ("pipeline",)])
+def test_move_between_named_directories_of_a_copy_counts_only_as_a_dependency(tmp_path, monkeypatch, dependencies):
+    settings = CommandProcessor("true pipeline settings.json", dependencies=dependencies)
+    _, digests = process_wedge(settings)
+    monkeypatch.chdir(shutil.copytree(Path.cwd(), tmp_path / "copy"))
+    Path("settings.json").rename("pipeline/settings.json")
+    assert has_conflict(digests, process_wedge(settings)[1]) == bool(dependencies)
 
 
 def test_processor_that_may_have_cached_a_dependency_is_loaded_again():
     with start_slot(FunctionProcessor("beam.indexer:process", dependencies=("settings.json",))) as process:
         append_line("settings.json")
-        with pytest.raises(StaleDependencyError, match=r"dependency settings\.json has changed"):
+        with pytest.raises(StaleCodeError, match=r"dependency settings\.json has changed"):
             process()
 
 

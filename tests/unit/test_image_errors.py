@@ -1,4 +1,4 @@
-"""An error that `indexamajig` only logs fails the attempt, and a frame without peaks needs the log as evidence."""
+"""An error that `indexamajig` only logs fails the attempt, and a non-hit needs the log as evidence."""
 
 import shlex
 import sys
@@ -64,10 +64,11 @@ def test_error_is_found_anywhere_in_the_log(run_indexer, log_script, redirection
         (f"{SUMMARY.format(2)}; {SUMMARY.format(2)}", 0, True),
         (SUMMARY.format(2), 0, False),
         ("true", 0, False),
-        ("true", 3, True),
+        ("true", 3, False),
+        (SUMMARY.format(4), 3, True),
     ],
 )
-def test_frame_without_peaks_is_a_non_hit_only_with_the_whole_log(run_indexer, log_script, peak_count, is_declared):
+def test_frame_is_a_non_hit_only_with_the_whole_log(run_indexer, log_script, peak_count, is_declared):
     wedge = run_indexer(log_script, peak_count)
     assert wedge.hit_frames == {8, 11}
     assert wedge.processed_frames.get_marked_frames() == ({8, 9, 10, 11} if is_declared else None)

@@ -48,10 +48,6 @@ class Chunk:
         return b"\nhit = 1\n" in self.text or self.crystal_count > 0
 
     @property
-    def has_no_peaks(self) -> bool:
-        return b"\nnum_peaks = 0\n" in self.text
-
-    @property
     def crystal_count(self) -> int:
         return self.text.count(b"\n--- Begin crystal\n")
 

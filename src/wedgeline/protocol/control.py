@@ -775,9 +775,6 @@ class CommitResult(Message, frozen=True):
     code_digests: dict[str, bytes] = {}
 
 
-WRITTEN_DIGEST = b"written"  # In `code_digests`, for a possible output that was written during the attempt.
-
-
 class CodeMismatch(Message, frozen=True):
     """The run has pinned another digest for `name`. Nothing was committed, and the lease is still open."""
 

@@ -32,8 +32,9 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.archive_mount import ArchiveMount
-from wedgeline.worker.code_identity import CodeTracker, StaleDependencyError
+from wedgeline.worker.code_identity import CodeTracker
 from wedgeline.worker.completeness import verify_declaration
+from wedgeline.worker.file_digests import StaleCodeError
 from wedgeline.worker.interruption import SignalMonitor, reset_ignored_signals
 from wedgeline.worker.loaded_modules import keep_hook_on_python_path
 from wedgeline.worker.named_files import get_dependency_name
@@ -245,7 +246,7 @@ class JobServer:
         try:
             reply, result = self._run_job(job)
         except BaseException as error:
-            reply = replace(describe_failure(error), needs_restart=isinstance(error, StaleDependencyError))
+            reply = replace(describe_failure(error), needs_restart=isinstance(error, StaleCodeError))
             if isinstance(error, ArchiveReadError):
                 reply = replace(reply, loss_reports=error.create_reports(job.run.run_id))
         received_signal, is_interruptible = self._monitor.classify_attempt()

@@ -5,10 +5,6 @@ that Python compiles. For any other file the worker cannot see the read, so it r
 after the attempt. Equal contents would not do, since an edit may have been reverted. Nor can the worker see who wrote a
 file, so a write by the program itself fails the attempt too.
 
-The exception is an argument that is neither a script, a parameter file nor an executable, because it may be a log. If
-that existed before the attempt and was written during it, its digest is `WRITTEN_DIGEST`. A run pins that like any
-other, so the file must be written during either all of the run's attempts or none.
-
 Python code in the slot's own process may keep what it has read from a `--dependency`. So one such process uses only one
 content of each, and is replaced when that changes.
 """
@@ -19,22 +15,16 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from wedgeline.errors import WedgelineError
-from wedgeline.protocol.control import WRITTEN_DIGEST
 from wedgeline.worker import messages
 from wedgeline.worker.command_line import split_command
-from wedgeline.worker.file_digests import ChangedCodeError, DigestCache, Signatures, read_signatures
-from wedgeline.worker.loaded_modules import LoadedModules
+from wedgeline.worker.file_digests import ChangedCodeError, DigestCache, Signatures, StaleCodeError, read_signatures
+from wedgeline.worker.loaded_modules import LoadedModules, create_change_error, create_module_digests
 from wedgeline.worker.messages import CodeDigest
 from wedgeline.worker.named_files import CommandFiles, NamedFiles, list_dependencies
 
 CACHED_RUN_COUNT = 16
 
 _Result = TypeVar("_Result")
-
-
-class StaleDependencyError(WedgelineError):
-    """This process may have an earlier content of a dependency in memory."""
 
 
 class CodeTracker:
@@ -45,41 +35,47 @@ class CodeTracker:
         self._target = settings.transform if isinstance(settings, messages.CommandProcessor) else settings.target
         self._cache = DigestCache()
         self._get_command_files = functools.lru_cache(CACHED_RUN_COUNT)(self._create_command_files)
-        self._first_signatures = {
-            name: read_signatures(patterns) for name, patterns in list_dependencies(settings.dependencies, None).items()
-        }
+        self._first_signatures = _read_all_signatures(list_dependencies(settings.dependencies, None))
         package = self._target and self._target.partition(":")[0].partition(".")[0]
         self._modules = LoadedModules(scratch_directory, None if package == "wedgeline" else package)
 
     def finish_import(self) -> None:
-        self._modules.collect_digests(None)
+        self._modules.collect_loads(None)
 
     def track_attempt(self, run_name: str, process: Callable[[], _Result]) -> tuple[_Result, dict[str, CodeDigest]]:
         """Return the result of `process`, and the digests of its code by name."""
         signatures = _read_all_signatures(self._list_files(run_name))
         for name in list_dependencies(self._settings.dependencies, run_name) if self._target else ():
             if self._first_signatures.setdefault(name, signatures[name]) != signatures[name]:
-                raise StaleDependencyError(f"the {name} has changed, so the slot loads {self._target} again")
+                raise StaleCodeError(f"the {name} has changed, so the slot loads {self._target} again")
+        self._modules.remove_exited_processes()
         try:
             result = process()
-        finally:
-            modules = self._modules.collect_digests(run_name)
-        digests = self._compute_file_digests(run_name, signatures) | modules
+        except BaseException:
+            self._modules.collect_loads(run_name, has_failed=True)
+            raise
+        loads, command_files = self._modules.collect_loads(run_name), self._get_command_files(run_name)
+        digests = self._compute_file_digests(run_name, signatures)
+        modules = create_module_digests(loads, command_files.is_wedge_specific if command_files else lambda _: False)
         for name, module in modules.items():
-            if module.patterns and self._cache.compute_digest(read_signatures(module.patterns)) != module.digest:
-                raise ChangedCodeError(f"the {name}")
-        return result, {_escape_name(name): digest for name, digest in digests.items()}
+            if module.files and self._cache.compute_digest(module.files) != module.digest:
+                raise create_change_error(name)
+        return result, {_escape_name(name): digest for name, digest in (digests | modules).items()}
 
     def _compute_file_digests(self, run_name: str, old_signatures: dict[str, Signatures]) -> dict[str, CodeDigest]:
-        files, command_files = self._list_files(run_name), self._get_command_files(run_name)
-        signatures, digests = _read_all_signatures(files), {}
+        files = self._list_files(run_name)
+        signatures = _read_all_signatures(files)
         for name in old_signatures | signatures:
-            if signatures.get(name) == old_signatures.get(name):
-                digests[name] = CodeDigest(self._cache.compute_digest(signatures[name]), files[name])
-            elif old_signatures.get(name) and command_files and name in command_files.list_possible_outputs():
-                digests[name] = CodeDigest(WRITTEN_DIGEST, files[name])
-            else:
+            if signatures.get(name) != old_signatures.get(name):
                 raise ChangedCodeError(f"the {name}")
+        digests = {}
+        for name, file_set in files.items():
+            digests[name] = CodeDigest(self._cache.compute_digest(file_set, signatures[name]), file_set)
+            if file_set.are_alternatives and len(file_set.patterns) > 1 and signatures[name]:
+                # Among workers with one working directory, it also matters which alternative has which content.
+                exact_set = messages.FileSet(file_set.patterns)
+                digest = self._cache.compute_digest(exact_set, signatures[name])
+                digests[f"{name} (from the working directory {os.getcwd()})"] = CodeDigest(digest, exact_set)
         return digests
 
     def _create_command_files(self, run_name: str) -> CommandFiles | None:
@@ -94,7 +90,7 @@ class CodeTracker:
 
 
 def _read_all_signatures(files: NamedFiles) -> dict[str, Signatures]:
-    return {name: read_signatures(patterns) for name, patterns in files.items()}
+    return {name: read_signatures(file_set) for name, file_set in files.items()}
 
 
 def _escape_name(name: str) -> str:

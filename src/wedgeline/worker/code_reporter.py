@@ -2,7 +2,8 @@
 
 - A run never changes a digest that it has accepted, so each is sent only until one commit of that run has carried it.
 - A digest that a run has refused goes with each claim, so that the slot gets no further wedge of such a run. That ends
-  when the file changes again. A module in memory cannot change, so its conflict lasts as long as the process.
+  when the file changes again. A module in memory or from a temporary file has no file to watch, so its conflict
+  lasts as long as the process.
 """
 
 import contextlib
@@ -10,7 +11,7 @@ import threading
 from collections.abc import Hashable, Mapping
 
 from wedgeline.protocol.limits import MAX_CLAIM_DIGEST_COUNT
-from wedgeline.worker.file_digests import ChangedCodeError, DigestCache, read_signatures
+from wedgeline.worker.file_digests import ChangedCodeError, DigestCache
 from wedgeline.worker.messages import CodeDigest
 
 MAX_RUN_COUNT = 16  # The digests of an older run are sent again.
@@ -50,5 +51,5 @@ class CodeReporter:
 
     def _is_current(self, code: CodeDigest) -> bool:
         with contextlib.suppress(OSError, ChangedCodeError):  # The next attempt reports the error, if it persists.
-            return not code.patterns or self._cache.compute_digest(read_signatures(code.patterns)) == code.digest
+            return code.files is None or self._cache.compute_digest(code.files) == code.digest
         return False

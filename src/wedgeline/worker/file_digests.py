@@ -3,19 +3,22 @@
 import glob
 import hashlib
 import os
-from collections.abc import Iterable, Mapping
+import re
 
 from wedgeline.errors import WedgelineError
+from wedgeline.worker.messages import FileSet
 from wedgeline.worker.python_hook.wedgeline_module_recorder import DIGEST_SIZE, compute_digest
 
 ABSENT_DIGEST = b""
 MAX_CACHED_DIGEST_COUNT = 100_000
+_WILDCARD = re.compile(rb"(?<!\[)[*?]")  # `glob.escape` puts a literal character in brackets.
 
-Signatures = dict[bytes, tuple[int, int, int, int]]  # By path: the inode, the size and the two times of change.
+Signature = tuple[int, int, int, int]  # The inode, the size and the two times of change.
+Signatures = dict[tuple[bytes, bytes], Signature]  # By the pattern and the path that matches it.
 
 
 class ChangedCodeError(WedgelineError):
-    """A module or file, which `subject` describes, has changed while the processor could read it."""
+    """A file, which `subject` describes, has changed while the processor could read it."""
 
     def __init__(self, subject: str) -> None:
         super().__init__(
@@ -24,48 +27,66 @@ class ChangedCodeError(WedgelineError):
         )
 
 
-def read_signatures(patterns: Iterable[bytes]) -> Signatures:
-    """Return the signature of each readable regular file that matches one of the glob `patterns`."""
+class StaleCodeError(WedgelineError):
+    """The slot's processes may have an earlier content of a module or dependency in memory, so they must restart."""
+
+
+def read_signatures(files: FileSet) -> Signatures:
+    """Return the signature of each readable regular file in `files`."""
     signatures: Signatures = {}
-    for pattern in patterns:
+    for pattern in files.patterns:
         for path in sorted(glob.glob(pattern, recursive=True)):
             if b"/__pycache__/" in path or not os.path.isfile(path):
                 continue
             try:
                 with open(path, "rb", buffering=0) as file:  # Only an open makes an NFS client refresh the attributes.
-                    signatures[path] = _read_signature(file.fileno())
+                    signatures[pattern, path] = _read_signature(file.fileno())
             except (FileNotFoundError, PermissionError):
                 continue
     return signatures
 
 
-def _read_signature(descriptor: int) -> tuple[int, int, int, int]:
+def _read_signature(descriptor: int) -> Signature:
     status = os.fstat(descriptor)
     return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
-def combine_digests(digests: Mapping[bytes, bytes]) -> bytes:
-    """Return one digest for the files in `digests`, which is the same for a copy of them in another directory."""
-    if len(digests) <= 1:
+def _combine_matches(pattern: bytes, digests: dict[bytes, bytes]) -> bytes:
+    """Return one digest for the contents in `digests`, and for their paths from the first wildcard of `pattern` on."""
+    wildcard = _WILDCARD.search(pattern)
+    if wildcard is None or not digests:
         return next(iter(digests.values()), ABSENT_DIGEST)
-    return compute_digest(b"".join(os.path.basename(path) + b"\0" + digest for path, digest in digests.items()))
+    depth = pattern.count(b"/", 0, wildcard.start())
+    return compute_digest(b"".join(path.split(b"/", depth)[-1] + b"\0" + digest for path, digest in digests.items()))
 
 
 class DigestCache:
     """Reads a file again only if its signature has changed."""
 
     def __init__(self) -> None:
-        self._digests: dict[tuple[bytes, tuple[int, ...]], bytes] = {}
+        self._digests: dict[tuple[bytes, Signature], bytes] = {}
 
-    def compute_digest(self, signatures: Signatures) -> bytes:
-        """Raises `ChangedCodeError` if a file that must be read no longer has its signature."""
+    def compute_digest(self, files: FileSet, signatures: Signatures | None = None) -> bytes:
+        """Return the digest of `files`, which is the same for a copy of them in another directory.
+
+        Of alternatives, only the distinct contents count, because which of them exist depends on the working directory.
+        Raises `ChangedCodeError` if a file that must be read no longer has its signature in `signatures`.
+        """
         if len(self._digests) > MAX_CACHED_DIGEST_COUNT:
             self._digests.clear()
-        for path, signature in signatures.items():
-            if (path, signature) not in self._digests:
-                with open(path, "rb", buffering=0) as file:
-                    digest = hashlib.file_digest(file, "sha256").digest()[:DIGEST_SIZE]
-                    if _read_signature(file.fileno()) != signature:
-                        raise ChangedCodeError(f"the file {os.fsdecode(path)}")
-                self._digests[path, signature] = digest
-        return combine_digests({path: self._digests[path, signature] for path, signature in signatures.items()})
+        matches: dict[bytes, dict[bytes, bytes]] = {pattern: {} for pattern in files.patterns}
+        for (pattern, path), signature in (read_signatures(files) if signatures is None else signatures).items():
+            matches[pattern][path] = self._compute_file_digest(path, signature)
+        digests = [_combine_matches(pattern, file_digests) for pattern, file_digests in matches.items()]
+        if files.are_alternatives or not any(digests):
+            digests = list(dict.fromkeys(filter(None, digests))) or [ABSENT_DIGEST]
+        return digests[0] if len(digests) == 1 else compute_digest(b",".join(digests))
+
+    def _compute_file_digest(self, path: bytes, signature: Signature) -> bytes:
+        if (path, signature) not in self._digests:
+            with open(path, "rb", buffering=0) as file:
+                digest = hashlib.file_digest(file, "sha256").digest()[:DIGEST_SIZE]
+                if _read_signature(file.fileno()) != signature:
+                    raise ChangedCodeError(f"the file {os.fsdecode(path)}")
+            self._digests[path, signature] = digest
+        return self._digests[path, signature]

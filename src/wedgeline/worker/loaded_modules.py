@@ -2,8 +2,12 @@
 
 Rules:
 - A module counts for the attempt that loads it, and for every later one while the process that loaded it lives.
-- A later load of a name replaces the earlier one, but a run keeps what was loaded during its own attempts.
-- A module whose file is gone at the end of the attempt that loaded it was temporary, and does not count.
+- Every load counts, even from a temporary file. Two contents of one path fail the attempt.
+- Only a later attempt's load of a name in the same process replaces an earlier one, and a run keeps what was loaded
+  during its own attempts.
+- A name has no directory, so that a copy of the code elsewhere is compared with the original. Several files with one
+  name are numbered in the order of their first loads.
+- A module that a failed attempt has loaded may or may not be in memory, so its file must keep that content.
 """
 
 import glob
@@ -11,11 +15,12 @@ import os
 import re
 import shlex
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from wedgeline.worker.file_digests import combine_digests
-from wedgeline.worker.messages import CodeDigest
+from wedgeline.worker.file_digests import StaleCodeError
+from wedgeline.worker.messages import CodeDigest, FileSet
 from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 
 HOOK_DIRECTORY = os.path.dirname(recorder.__file__)
@@ -28,11 +33,17 @@ class _Load(NamedTuple):
     name: str
     path: bytes
     digest: bytes
+    is_from_failed_attempt: bool = False
 
 
-class _ResidentModule(NamedTuple):
-    pids: set[int]  # The processes that have it in memory.
-    digest: CodeDigest
+_ResidentLoads = dict[tuple[int, str], list[_Load]]  # By the pid and the name.
+
+
+def create_change_error(name: str) -> StaleCodeError:
+    return StaleCodeError(
+        f"the {name} has changed since it was loaded, so the result is discarded and the slot restarts; if the "
+        "processor generates it, name it in --command with {wedge} in its path, or pass --no-hash-code"
+    )
 
 
 def keep_hook_on_python_path(command: str) -> str:
@@ -49,30 +60,30 @@ class LoadedModules:
         self._pid = os.getpid()
         self._report_path = scratch_directory / REPORT_NAME
         self._own_loads: list[_Load] = []
-        self._resident_modules: dict[str, _ResidentModule] = {}
-        self._modules_by_run: dict[str | None, dict[str, _ResidentModule]] = {}
+        self._resident_loads: _ResidentLoads = {}
+        self._loads_by_run: dict[str | None, _ResidentLoads] = {}
         recorder.install_recorder(self._add_record, own_package)
         os.environ[recorder.REPORT_VARIABLE] = str(self._report_path)
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [HOOK_DIRECTORY, os.environ.get("PYTHONPATH")]))
 
-    def collect_digests(self, run_name: str | None) -> dict[str, CodeDigest]:
-        """Return the modules of the attempt that has just ended. `run_name` is None for the initial import."""
-        loads_by_name = defaultdict(list)
-        for load in self._take_loads():
-            if os.path.exists(load.path):
-                loads_by_name[load.name].append(load)
-        digests = {}
-        for name, loads in loads_by_name.items():
-            # The first load of each path decides, so that an edit between two loads shows as a change of its file.
-            file_digests = {load.path: load.digest for load in sorted(loads, key=lambda load: load.path)[::-1]}
-            if pids := _select_live_pids({load.pid for load in loads}):
-                module = _ResidentModule(pids, CodeDigest(combine_digests(file_digests)))
-                self._resident_modules[name] = self._modules_by_run.setdefault(run_name, {})[name] = module
-            else:
-                digests[name] = CodeDigest(combine_digests(file_digests), tuple(map(glob.escape, file_digests)))
-        modules = self._resident_modules | self._modules_by_run.get(run_name, {})
-        live_pids = _select_live_pids({pid for module in modules.values() for pid in module.pids})
-        return {name: module.digest for name, module in modules.items() if module.pids & live_pids} | digests
+    def remove_exited_processes(self) -> None:
+        """Call this before an attempt, because a process that exits during one may have contributed to it."""
+        tables = [self._resident_loads, *self._loads_by_run.values()]
+        live_pids = _select_live_pids({pid for table in tables for pid, _ in table})
+        for table in tables:
+            for pid, name in [key for key in table if key[0] not in live_pids]:
+                del table[pid, name]
+
+    def collect_loads(self, run_name: str | None, has_failed: bool = False) -> list[_Load]:
+        """Return the loads that count for the attempt that has just ended. `run_name` is None for the first import."""
+        loads = [load._replace(is_from_failed_attempt=has_failed) for load in self._take_loads()]
+        new_loads: _ResidentLoads = defaultdict(list)
+        for load in loads:
+            new_loads[load.pid, load.name].append(load)
+        self._resident_loads.update(new_loads)
+        (run_loads := self._loads_by_run.setdefault(run_name, {})).update(new_loads)
+        tables = self._resident_loads | run_loads
+        return [load for key, earlier_loads in tables.items() if key not in new_loads for load in earlier_loads] + loads
 
     def _add_record(self, name: str, path: str, digest: bytes) -> None:
         if os.getpid() == self._pid:
@@ -90,6 +101,24 @@ class LoadedModules:
         for pid, name, module_path, digest in zip(*[fields] * REPORT_FIELD_COUNT, strict=True):
             loads.append(_Load(int(pid), os.fsdecode(name), module_path, bytes.fromhex(digest.decode())))
         return loads
+
+
+def create_module_digests(loads: list[_Load], is_excluded: Callable[[bytes], bool]) -> dict[str, CodeDigest]:
+    """Return the digests of `loads` by name. Raises `StaleCodeError` if one path has two contents."""
+    loads_by_name: dict[str, dict[bytes, list[_Load]]] = defaultdict(lambda: defaultdict(list))
+    for load in loads:
+        loads_by_name[load.name][load.path].append(load)
+    live_pids = _select_live_pids({load.pid for load in loads})
+    digests = {}
+    for name, loads_by_path in loads_by_name.items():
+        for index, path in enumerate(path for path in loads_by_path if not is_excluded(path)):
+            if len({load.digest for load in loads_by_path[path]}) > 1:
+                raise create_change_error(name)
+            is_resident = any(load.pid in live_pids and not load.is_from_failed_attempt for load in loads_by_path[path])
+            files = None if is_resident or not os.path.exists(path) else FileSet((glob.escape(path),))
+            numbered_name = f"{name} (file {index + 1} of that name)" if index else name
+            digests[numbered_name] = CodeDigest(loads_by_path[path][0].digest, files)
+    return digests
 
 
 def _select_live_pids(pids: set[int]) -> set[int]:

@@ -51,9 +51,14 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
     fingerprint: str
 
 
+class FileSet(msgspec.Struct, frozen=True, array_like=True):
+    patterns: tuple[bytes, ...]  # For `glob`.
+    are_alternatives: bool = False  # Whether the patterns are one relative path in several directories.
+
+
 class CodeDigest(msgspec.Struct, frozen=True, array_like=True):
     digest: bytes  # Empty if the file is absent.
-    patterns: tuple[bytes, ...] = ()  # The glob patterns of its files. Empty for a module that stays in memory.
+    files: FileSet | None = None  # None for a module that stays in memory, or whose file was temporary.
 
 
 class Completed(msgspec.Struct, frozen=True, tag=True):

@@ -5,8 +5,10 @@ The command is only split into words. Nothing here knows a program, a shell's gr
 Rules:
 - Each argument, and the value of each option, names a file, whether or not that exists.
 - A word inside an argument, as in the script of `sh -c`, names a file only if it has the suffix of a script or a
-  parameter file, or is an executable file. It counts in the working directory and in each directory that a word names.
-- A path with a placeholder other than {run} belongs to one attempt, and is left out.
+  parameter file, or is an executable file.
+- A relative path counts in the working directory and in each directory that a word names, under one name.
+- A path with a placeholder other than {run} belongs to one attempt, and is left out. If it has {wedge} or
+  {first_frame}, the command declares that its content may depend on the wedge, so it has no digest as a module either.
 - The system's executables and Python are left out, like installed packages, because they may differ between hosts.
 """
 
@@ -19,6 +21,7 @@ import shutil
 from collections.abc import Iterator, Sequence
 
 from wedgeline.worker.command_line import PLACEHOLDER_PATTERN
+from wedgeline.worker.messages import FileSet
 from wedgeline.worker.python_hook.wedgeline_module_recorder import VIRTUAL_PREFIXES
 
 CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", ".phil", ".geom", ".cell")
@@ -26,39 +29,44 @@ SYSTEM_PREFIXES = ("/usr/bin/", "/usr/sbin/", "/usr/lib", "/usr/local/bin/", "/b
 MAX_PATH_LENGTH = 1024  # A longer argument is a program's text.
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'",]+""")
 _OPTION_PREFIX = re.compile(r"[\w.-]+=|-[A-Za-z]|@")
+_ANY_TEXT = "\2"  # Replaces a placeholder such as {scratch}.
+_WEDGE_NUMBER = "\1"  # Replaces {wedge} and {first_frame}.
 
-NamedFiles = dict[str, tuple[bytes, ...]]  # The glob patterns of each name, which is the same for every worker.
+NamedFiles = dict[str, FileSet]  # By a name that is the same for every worker.
 
 
 class CommandFiles:
     """The files that the command with the unexpanded `arguments` names for the run `run_name`."""
 
     def __init__(self, arguments: Sequence[str], run_name: str) -> None:
+        values = {"run": run_name, "wedge": _WEDGE_NUMBER, "first_frame": _WEDGE_NUMBER}
+
         def expand_placeholder(match: re.Match[str]) -> str:
-            return match[1] or (run_name if match[2] == "run" else "\0")
+            return match[1] or values.get(match[2], _ANY_TEXT)
 
         texts = [PLACEHOLDER_PATTERN.sub(expand_placeholder, argument) for argument in arguments]
         self._program = texts[0]
         self._arguments = _list_paths(texts if "/" in self._program else texts[1:])
-        self._words = _list_paths([word for text in texts[1:] for word in _iter_words(text)])
+        words = [word for text in texts[1:] for word in _iter_words(text)]
+        self._words = _list_paths(words)
+        self._wedge_paths = [_compile_wedge_path(word) for word in dict.fromkeys(words) if _WEDGE_NUMBER in word]
 
     def list_files(self) -> NamedFiles:
-        files = {path: _create_pattern(path) for path in self._arguments if not _is_installed_program(path)}
-        for directory in ["", *(word for word in self._words if os.path.isdir(_expand_path(word)))]:
-            for path in (os.path.join(directory, word) for word in self._words):
-                if path.endswith(CODE_SUFFIXES):
-                    files[path] = _create_pattern(path, allows_wildcards=True)
-                elif _is_executable(path) and not _is_installed_program(path):
-                    files[path] = _create_pattern(path)
+        directories = ["", *(word for word in self._words if os.path.isdir(_expand_path(word)))]
+        files = {}
+        for word in dict.fromkeys([*self._arguments, *self._words]):
+            has_code_suffix = word.endswith(CODE_SUFFIXES)
+            paths = dict.fromkeys(os.path.join(directory, word) for directory in directories)
+            own_paths = [path for path in paths if has_code_suffix or not _is_installed_program(path)]
+            if own_paths and (has_code_suffix or word in self._arguments or any(map(_is_executable, own_paths))):
+                files[word] = tuple(_create_pattern(path, allows_wildcards=has_code_suffix) for path in own_paths)
         if self._program.endswith(CODE_SUFFIXES) and (program_path := shutil.which(self._program)):
-            files[self._program] = _create_pattern(program_path)
-        return {f"file {path}": (pattern,) for path, pattern in files.items()}
+            files[self._program] = (_create_pattern(program_path),)
+        return {f"file {word}": FileSet(patterns, are_alternatives=True) for word, patterns in files.items()}
 
-    def list_possible_outputs(self) -> set[str]:
-        """Return the names of the arguments that are neither scripts, parameter files nor executables."""
-        return {
-            f"file {path}" for path in self._arguments if not (path.endswith(CODE_SUFFIXES) or _is_executable(path))
-        }
+    def is_wedge_specific(self, path: bytes) -> bool:
+        """Return whether the command names the file at the absolute `path` with {wedge} or {first_frame}."""
+        return any(expression.fullmatch(os.fsdecode(path)) for expression in self._wedge_paths)
 
 
 def get_dependency_name(path: str) -> str:
@@ -73,7 +81,7 @@ def list_dependencies(paths: Sequence[str], run_name: str | None) -> NamedFiles:
         if run_name is not None or "{run}" not in path:
             pattern = os.fsencode(glob.escape(path.replace("{run}", run_name or "")))
             name = f"dependency {get_dependency_name(path)}" + (f" of run {run_name}" if "{run}" in path else "")
-            files[name] = (*files.get(name, ()), pattern, pattern + b"/**")
+            files[name] = FileSet((*files.get(name, FileSet(())).patterns, pattern, pattern + b"/**"))
     return files
 
 
@@ -94,9 +102,15 @@ def _list_paths(words: Sequence[str]) -> list[str]:
         path
         for path in dict.fromkeys([*words, *values])
         if 0 < len(path) <= MAX_PATH_LENGTH
-        and not {"\0", "\n"} & {*path}
+        and not {_ANY_TEXT, _WEDGE_NUMBER, "\n"} & {*path}
         and not path.startswith(("-", *VIRTUAL_PREFIXES))
     ]
+
+
+def _compile_wedge_path(word: str) -> re.Pattern[str]:
+    """Return an expression that matches `word` below any directory, since the command may change to another."""
+    expression = re.escape(os.path.normpath("/" + _expand_path(word)).lstrip("/"))
+    return re.compile(".*/" + expression.replace(_ANY_TEXT, ".*").replace(_WEDGE_NUMBER, "[0-9]+"))
 
 
 def _expand_path(path: str) -> str:

@@ -49,8 +49,8 @@ def apply_report(content: bytes, wedge: Wedge) -> None:
 def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path: Path) -> bytes:
     """Require one CrystFEL chunk for each frame and no image error, and return the chunks in frame order.
 
-    A peak proves that the search of its image succeeded. For an image without one, only the whole log does. If the
-    command has redirected the log, such a stream declares no frames, and so makes no frame a non-hit.
+    Only the whole log proves that a non-hit had no failed peak search and no dropped peak. If the command has
+    redirected the log, a stream with a non-hit declares no frames, and so makes no frame a non-hit.
     """
     if log.first_error:
         raise InvalidStreamError(f"its log has an image error: {log.first_error}")
@@ -69,7 +69,7 @@ def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path:
     if missing_numbers := set(wedge.frame_numbers) - texts.keys():
         raise InvalidStreamError(f"frames {format_numbers(missing_numbers)} have no chunk")
     has_whole_log = log.summarized_image_count >= len(stream.chunks)
-    if has_whole_log or not (stream.is_from_crystfel and any(chunk.has_no_peaks for chunk in stream.chunks)):
+    if has_whole_log or not stream.is_from_crystfel or all(chunk.is_hit for chunk in stream.chunks):
         wedge.processed_frames.update(texts)
     if all(chunk.has_hit_flag for chunk in stream.chunks):
         wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)

@@ -58,4 +58,4 @@ def pin_code_digests(record: RunRecord, digests: Mapping[str, bytes]) -> bool:
 
 
 def _describe_digest(digest: bytes) -> str:
-    return {b"": "absent", control.WRITTEN_DIGEST: "written during the attempt"}.get(digest, digest[:6].hex())
+    return digest[:6].hex() or "absent"
