@@ -28,12 +28,16 @@ back, and the packed checksums of frames that are gone. A record without any int
 - The processes opened a directory by its manifest. In a migrated directory of 0.2.0 that manifest has no ids, so they read the wrong collection, and reported frames as unreadable.
 - The purge first sent its deletions for each 65,536 copies. Each request made the receiver punch holes around every remaining record: 500,000 frames of 100 bytes took 68 s.
   With one request for each segment, which deletes the file, they take 5.9 s.
+- A review found three more. Outside an archive, whole wedges went to their primary path, where the link file in a backup of an earlier, incomplete export could overwrite them. Every
+  wedge file of this export now gets a name below `data/`. A purge beside an absent receiver deleted the descriptors of that receiver's frames, and now keeps them. And a version that an
+  incomplete export had taken for the only one outranked the dump. The dump now wins. Without a dump that version stays, because the directory does not record who wrote a file and removes none that is not
+  superseded. The export reports the frame as unconfirmed, but the manifest does not: this is open.
 - A thread that read 32 MiB ahead of the writer gained nothing: 1.29 times the time of `export frames` without it, and 1.33 with it. Eight processes already overlap reads and writes. It was removed.
 
 ## Speed
 
 `python -m benchmarks.cluster_export DIRECTORY SIZE COUNT [RUNS]`: three local receivers and the export on one ext4 disk, eight jobs, random bytes, three alternating runs. Other work kept the load
-average of the 32-core machine near 60. `export frames` still had the writer of 0.3.3.
+average of the 32-core machine near 60. `export frames` still had the writer of 0.3.3, and `export cluster` wrote no link file for a whole wedge, which it now does.
 
 | Frames | `export frames` | `export cluster` | Repeated | `cluster purge` |
 |---|---|---|---|---|

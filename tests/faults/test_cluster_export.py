@@ -146,7 +146,7 @@ def test_export_without_a_dump_has_every_frame_and_marks_each_count_as_uncertain
     assert (finished.descriptor.metadata, finished.read_attachments()) == (METADATA, ATTACHMENTS)
     assert (again.descriptor.wedge_size, again.read_attachments()["mask"]) == (5, b"a better mask")
     assert again.descriptor.source_run_id == stage.descriptor.parent_run_id == finished.descriptor.run_id
-    assert again.layout.get_wedge_path(0).samefile(finished.layout.get_wedge_path(0))
+    assert again.layout.list_data_paths(0)[0].samefile(finished.layout.list_data_paths(0)[0])
     with tarfile.open(next(finished.path.glob("unassigned-*.tar"))) as file:
         payloads = {file.extractfile(member).read() for member in file}
     assert payloads >= {f"finished result {index}".encode() for index in range(3)}
@@ -313,3 +313,69 @@ def test_receiver_on_an_empty_mount_point_is_named_before_and_after_the_reset(cl
     run_cli("receiver", "accept-disks", "receiver-0", cluster=cluster)
     wait_until(lambda: not export_cluster(cluster, tmp_path / "export", expected_status=None)["problems"])
     assert read_frames(tmp_path / "export/run") == create_frames("run", range(4))
+
+
+@pytest.fixture
+def incomplete_export(cluster, tmp_path):
+    """An export from receiver-0 alone, which lacks frame 3 of `run`, and has only an unsaved version of `conflicting`.
+
+    The other receivers are still down. The directory of the cluster has `old.dump`.
+    """
+    with wedgeline.connect(cluster.config_path) as client:
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        run, conflicting = create_run(client, "run", [0, 1, 2]), create_run(client, "conflicting", [])
+        store_other_version(cluster, conflicting, 2)
+        cluster.start_node("receiver-1")
+        cluster.signal_node("receiver-0", signal.SIGKILL)
+        send_frames(run, [3])
+        send_frames(conflicting, range(4))
+        run_cli("registry", "dump", cluster.directory / "old.dump", cluster=cluster)
+    destroy_registry(cluster)
+    cluster.start_node("receiver-0")
+    start_empty_registry(cluster)
+    for name in ("receiver-1", "receiver-2"):
+        cluster.signal_node(name, signal.SIGKILL)
+    export_cluster(cluster, directory := tmp_path / "export", expected_status=1)
+    assert (list(read_frames(directory / "run")), read_frames(directory / "conflicting")) == (
+        [0, 1, 2],
+        {2: OTHER_VERSION},
+    )
+    return directory
+
+
+def start_other_receivers(cluster):
+    for name in ("receiver-1", "receiver-2"):
+        cluster.start_node(name)
+    wait_for_earlier_records(cluster, True)
+
+
+def test_dump_replaces_the_version_that_an_incomplete_export_took(cluster, incomplete_export):
+    start_other_receivers(cluster)
+    runs = export_cluster(cluster, incomplete_export, expected_status=3)["runs"]
+    assert runs["conflicting"]["unconfirmed_frames"] == [[2, 2]]
+    export_cluster(cluster, incomplete_export, "--dump", cluster.directory / "old.dump")
+    export_cluster(cluster, incomplete_export, expected_status=None)
+    assert purge_cluster(cluster, incomplete_export) == {}
+    assert read_frames(incomplete_export / "conflicting") == create_frames("conflicting", range(4))
+    assert {2: OTHER_VERSION} in [read_frames(path) for path in incomplete_export.glob("conflicting.version-*")]
+
+
+@pytest.mark.xfail(strict=True, reason="a run directory does not record that an incomplete export chose the version")
+def test_version_that_an_incomplete_export_took_becomes_a_gap_without_a_dump(cluster, incomplete_export):
+    start_other_receivers(cluster)
+    assert list_gap_bounds(export_cluster(cluster, incomplete_export, expected_status=3)["runs"]["conflicting"]) == [
+        (2, 2)
+    ]
+
+
+def test_backup_of_an_incomplete_export_erases_no_frame_of_a_later_one(cluster, incomplete_export, tmp_path):
+    incomplete_export.rename(tmp_path / "backup")
+    start_other_receivers(cluster)
+    export_cluster(cluster, incomplete_export, expected_status=3)
+    subprocess.run(["cp", "-af", f"{tmp_path}/backup/run/.", incomplete_export / "run"], check=True)
+    assert read_frames(incomplete_export / "run") == create_frames("run", range(4))
+
+
+def test_purge_beside_absent_receivers_keeps_the_descriptors(cluster, incomplete_export):
+    remainders = purge_cluster(cluster, incomplete_export, expected_status=1)
+    assert list(remainders) == ["objects of run run", "objects of run conflicting"]

@@ -113,6 +113,11 @@ def _select_registry_ids(
     return [registry_id]
 
 
+def _create_history() -> LinkHistory:
+    """Nothing remembers which primary paths were link files, so a backup may have one at any that is absent now."""
+    return LinkHistory(BitMap(range(MAX_FRAME_COUNT)))
+
+
 def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescriptor:
     """Return a run that only stores frames, and has the metadata and the attachments of `run`."""
     suffix = f"{VERSION_INFIX}{version_number}"
@@ -153,10 +158,6 @@ class _RegistryExporter:
         directory.claim()
         return directory
 
-    def _create_history(self) -> LinkHistory:
-        """The registry recorded which names of the archive were link files, so any absent one may have been one."""
-        return LinkHistory(BitMap(range(MAX_FRAME_COUNT if self.report.is_archive else 0)))
-
     def _export_frame_set(self, entry: FrameSetEntry) -> None:
         directories = [self._claim_directory(entry, descriptor) for descriptor in entry.descriptors]
         knowledge = {directory: self._collect_knowledge(directory) for directory in directories}
@@ -167,11 +168,11 @@ class _RegistryExporter:
         for wedge_size in dict.fromkeys(directory.wedges.wedge_size for directory in directories):
             first, *others = group = [each for each in directories if each.wedges.wedge_size == wedge_size]
             for other in others:
-                first.link_wedge_files(other.layout, history=self._create_history())
+                first.link_wedge_files(other.layout, history=_create_history())
             wedges = self.source.iter_wedge_copies(entry.frame_set_id, wedge_size)
             found, deferred = self._write_frames(first, wedges, find_declared_count(shared), self.dump)
             for other in others:
-                other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), self._create_history())
+                other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), _create_history())
             for directory in group:
                 self._finish_directory(directory, knowledge[directory], shared, found)
                 found.written_bytes = 0  # The other directories share the files.
@@ -201,16 +202,17 @@ class _RegistryExporter:
         parts = ObjectExporter(source, frame_set_id, [self.root])
 
         def iter_tasks() -> Iterator[WriteTask]:
-            location, is_archive = Location.create(directory), self.report.is_archive
+            location = Location.create(directory)
             for wedge_index, copies in wedges:
                 rows = dump.list_saved_rows(frame_set_id, get_numbers(copies), parts.read_object) if dump else []
-                yield WriteTask(location, wedge_index, copies, rows, frame_count, is_archive, source.failed_indexes)
+                yield WriteTask(location, wedge_index, copies, rows, frame_count, source.failed_indexes)
 
         for outcome in self.pool.map_tasks(WedgeProcessor.write_wedge, iter_tasks()):
             source.problems |= outcome.problems
             source.failed_indexes |= outcome.failed_indexes
             found.written_bytes += outcome.written_bytes
             found.unreadable_frames |= outcome.unreadable_frames
+            found.unconfirmed_frames |= outcome.unconfirmed_frames
             if outcome.summary:
                 directory.wedges.add_summary(outcome.wedge_index, outcome.summary)
             if len(outcome.deferred_copies):
@@ -228,7 +230,7 @@ class _RegistryExporter:
             for name, payload in run_directory.read_attachments().items():
                 directory.add_attachment(name, payload)
             found, deferred = self._write_frames(directory, deferred, None, None)
-            found.conflicting_frames = BitMap()
+            found.conflicting_frames, found.unconfirmed_frames = BitMap(), BitMap()
             every_frame = {NO_VERSION_REASON: BitMap(range(MAX_FRAME_COUNT))}
             knowledge = [RunKnowledge(gap_reasons=every_frame, gap_exclusions=every_frame)]
             self._finish_directory(directory, knowledge, knowledge, found)
@@ -262,6 +264,7 @@ class _RegistryExporter:
                 gaps=derived.master.gaps,
                 excluded_frames=manifest.excluded_frames,
                 conflicting_frames=list_intervals(found.conflicting_frames),
+                unconfirmed_frames=list_intervals(found.unconfirmed_frames),
                 lost_attachments=sorted(descriptor.attachments.keys() - directory.read_attachments().keys()),
                 lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - result_wedges),
                 is_unnamed=is_unnamed(descriptor),

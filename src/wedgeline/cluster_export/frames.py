@@ -1,8 +1,9 @@
 """Writes the frames of single wedges, and reads them back, in several processes.
 
 Two sender sessions can have stored different bytes under one frame number, and only the registry knew which version it
-saved. A run's directory therefore gets a version only if it is the only one, or if a dump or a file of that directory
-has its checksum. Each other version is *deferred* to a version directory, which takes any version that it has room for.
+saved. A run's directory therefore gets a version only if it is the only one, or if a dump or else a file of that
+directory has its checksum. Each other version is *deferred* to a version directory, which takes any version that it
+has room for.
 """
 
 import contextlib
@@ -21,8 +22,8 @@ from pyroaring import BitMap
 
 from wedgeline.archive.pool import block_interrupts
 from wedgeline.archive.run_directory import RunDirectory
-from wedgeline.archive.wedge_store import ForeignFileError, summarize_file
-from wedgeline.archive.wedge_union import Wedge, WedgeSummary, get_frame_numbers
+from wedgeline.archive.wedge_store import ForeignFileError, LinkHistory, WedgeUpdate, summarize_file
+from wedgeline.archive.wedge_union import RecordFile, Wedge, WedgeSummary, get_frame_numbers
 from wedgeline.cluster_export.directories import is_version_directory
 from wedgeline.cluster_export.source import RecordSource, Versions, group_versions
 from wedgeline.config import ClusterConfig
@@ -62,7 +63,6 @@ class WriteTask:
     copies: RecordArray
     saved_rows: list[Row]  # From a dump.
     frame_count: int | None  # If it is declared.
-    is_archive: bool
     failed_indexes: set[int]  # Of the receivers that have failed in any process.
 
 
@@ -72,6 +72,7 @@ class WriteOutcome:
     summary: WedgeSummary | None  # Of the wedge's current file.
     written_bytes: int
     unreadable_frames: BitMap  # The directory needs them, but no receiver returned an intact copy.
+    unconfirmed_frames: BitMap  # The directory has one of several versions, and no dump confirms it.
     deferred_copies: RecordArray
     problems: dict[str, None]  # This and the next are as in `RecordSource`.
     failed_indexes: set[int]
@@ -101,24 +102,30 @@ class WedgeProcessor:
         own_rows = _select_own_rows(versions, wedge, task.saved_rows, is_version_directory(directory))
         absent_rows = sorted(own_rows - wedge.rows)
 
-        def iter_frames() -> Iterator[tuple[int, bytes]]:
-            choices = [versions[row] for row in absent_rows]
+        def plan_update(files: list[RecordFile]) -> WedgeUpdate:
+            kept = Wedge.create(files, task.saved_rows)  # A file with a version that the dump contradicts stays too.
+            kept_frames = kept.frames
+            rows = [row for row in absent_rows if row[0] not in kept_frames]
+            choices = [versions[row] for row in rows]
             payloads = source.iter_payloads(directory.descriptor.frame_set_id, task.copies, choices)
-            pairs = zip(absent_rows, payloads, strict=True)
-            return ((row[0], payload) for row, payload in pairs if payload is not None)
+            pairs = zip(rows, payloads, strict=True)
+            return WedgeUpdate(kept, ((row[0], payload) for row, payload in pairs if payload is not None))
 
         if absent_rows:
             is_count_valid = task.frame_count is not None and absent_rows[-1][0] < task.frame_count
-            frame_count = task.frame_count if is_count_valid else None
-            wedge = directory.add_frames(
-                task.wedge_index, iter_frames, frame_count=frame_count, is_first_file=not task.is_archive
-            )
+            numbers = directory.wedges.get_frame_numbers(task.wedge_index, task.frame_count if is_count_valid else None)
+            # Nothing remembers the earlier exports, whose backups may have a link file at the primary path.
+            history = LinkHistory(BitMap(numbers))
+            wedge = directory.wedges.update_wedge(task.wedge_index, numbers, history, plan_update).wedge
+        disputed_frames = get_frame_numbers({*versions, *task.saved_rows} - wedge.rows)
+        confirmed_frames = get_frame_numbers(wedge.rows.intersection(task.saved_rows))
         current_file = directory.wedges.confirm_wedge(wedge, has_link=False).current_file
         return WriteOutcome(
             task.wedge_index,
             summarize_file(current_file) if current_file else None,
             sum(row[1] for row in wedge.rows - old_wedge.rows),
             get_frame_numbers(own_rows - wedge.rows),
+            (disputed_frames & (wedge.frames | old_wedge.frames)) - confirmed_frames,
             task.copies.take([index for row, indexes in versions.items() if row not in own_rows for index in indexes]),
             source.problems,
             source.failed_indexes,
@@ -142,7 +149,7 @@ def _select_own_rows(versions: Versions, wedge: Wedge, saved_rows: list[Row], ta
     version_counts = Counter(row[0] for row in versions)
     candidates = [row for row in reversed(versions) if takes_any_version or version_counts[row[0]] == 1]
     listed_rows = [row for file in wedge.files if file.contents for row in file.contents.rows]
-    known_rows = [*saved_rows, *listed_rows, *(stub.row for stub in wedge.stubs), *wedge.rows]
+    known_rows = [*listed_rows, *(stub.row for stub in wedge.stubs), *wedge.rows, *saved_rows]
     return versions.keys() & {row[0]: row for row in (*candidates, *known_rows)}.values()  # A later row wins.
 
 

@@ -90,6 +90,7 @@ class FoundFrames:
     stub_frames: BitMap = field(default_factory=BitMap)
     unreadable_frames: BitMap = field(default_factory=BitMap)
     conflicting_frames: BitMap = field(default_factory=BitMap)  # They have a version in a version directory.
+    unconfirmed_frames: BitMap = field(default_factory=BitMap)  # As in `RunExport`.
     written_bytes: int = 0
 
 

@@ -4,7 +4,7 @@ Rules:
 - A copy goes only if this command has just read a record with its size and checksum from the disk of the export. A
   corrupt copy of that record goes too, because its row says which record it was.
 - A frame must also be accounted for by the manifest of a finished export, because nothing can finish it afterwards.
-- The objects of a frame set and of its runs stay while one of its frames does, and a run's descriptor goes last.
+- The objects of a frame set and of its runs stay while one of its frames may, and a run's descriptor goes last.
   Another export of the remainder therefore still has its names and attachments.
 - The objects in a frame set's own collection go with its last frame. They hold only the checksums of those frames.
 - A record of which no intact copy exists goes only with `drops_corrupt_records`, because a read error may pass.
@@ -39,7 +39,7 @@ from wedgeline.storage.files import sync_directory
 
 UNEXPORTED_REASON = "the export lacks them, or is unfinished or damaged; run `wedgeline export cluster` into it"
 CORRUPT_REASON = "no copy is intact; repair the disks and export again, or give them up with --drop-corrupt"
-NEEDED_REASON = "they describe records that remain"
+NEEDED_REASON = "they describe records that remain, or that an absent receiver or disk may hold"
 
 
 def purge_cluster(
@@ -63,6 +63,7 @@ def purge_cluster(
             RecordSource(config, registry_id, survey.failed_indexes) as source,
             WedgePool(source, job_count, report_progress) as pool,
         ):
+            source.has_unlisted_records |= survey.has_unlisted_records
             purger = _RegistryPurger(source, pool, root, drops_corrupt_records, report)
             catalog = read_catalog(source, directories[registry_id])
             for entry in catalog.frame_sets:
@@ -128,7 +129,7 @@ class _RegistryPurger:
                 self._add_object_remainder(owner, copies, UNEXPORTED_REASON if is_purged else NEEDED_REASON)
 
     def _purge_frames(self, entry: FrameSetEntry, manifests: dict[RunDirectory, Manifest]) -> bool:
-        """Return whether no receiver that has answered still holds a frame of `entry`."""
+        """Return whether no frame of `entry` can remain, also on a receiver or a disk that could not be read."""
         descriptor, source = entry.descriptors[0], self.source
         own_directory = entry.find_directory(descriptor)
         wedge_size = own_directory.wedges.wedge_size if own_directory else descriptor.wedge_size
@@ -165,7 +166,7 @@ class _RegistryPurger:
         for reason, frames in remaining_frames.items():
             records = f"frames {format_numbers(frames)} of run {descriptor.name}"
             self.report.remainders.append(Remainder(records, remaining_bytes[reason], reason))
-        return not remaining_frames
+        return not (remaining_frames or source.has_unlisted_records)
 
     def _separate_corrupt(
         self, frame_set_id: int, copies: RecordArray, unreadable_frames: BitMap

@@ -20,13 +20,16 @@ class RunExport(msgspec.Struct, kw_only=True):
     gaps: list[Gap]  # The frames below `frame_count` that the directory lacks, except the discarded ones.
     excluded_frames: list[Gap]
     conflicting_frames: list[tuple[int, int]]  # They have a version in a directory `RUN.version-N`.
+    # The directory already had one of several versions, perhaps from an incomplete export, and no dump confirms it.
+    unconfirmed_frames: list[tuple[int, int]]
     lost_attachments: list[str]
     lost_wedges: list[tuple[int, int]]  # Their accepted results are in neither the directory nor the receivers.
     is_unnamed: bool = False  # The frames have no descriptor.
 
     @property
     def has_omissions(self) -> bool:
-        return bool(list_unexcluded_gaps(self.gaps, self.excluded_frames) or self.lost_attachments or self.lost_wedges)
+        gaps = list_unexcluded_gaps(self.gaps, self.excluded_frames)
+        return bool(gaps or self.unconfirmed_frames or self.lost_attachments or self.lost_wedges)
 
 
 class ClusterExport(msgspec.Struct, kw_only=True):

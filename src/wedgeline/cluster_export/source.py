@@ -101,6 +101,7 @@ class RecordSource:
         self.registry_id = registry_id
         self.problems: dict[str, None] = {}  # An ordered set of the reasons why a listing or a read may be incomplete.
         self.failed_indexes = set(failed_indexes)  # Of `config.receivers`.
+        self.has_unlisted_records = bool(self.failed_indexes)  # A receiver, disk or segment could not be read.
         self.listed_wedge_count = 0  # Of all calls of `iter_wedge_copies` that have ended their listing.
         self._credential = config.load_credential()
         self._client = StoredRecordClient(self._credential)
@@ -121,9 +122,11 @@ class RecordSource:
             yield
         except CONNECTION_ERRORS as error:
             self.failed_indexes.add(receiver_index)
+            self.has_unlisted_records = True
             self.problems[f"{self.config.receivers[receiver_index].name} is absent: {describe_error(error)}"] = None
 
     def _add_problems(self, receiver_index: int, problems: Sequence[str]) -> None:
+        self.has_unlisted_records |= bool(problems)
         self.problems |= dict.fromkeys(f"{self.config.receivers[receiver_index].name}: {text}" for text in problems)
 
     def _call_receivers(self, call: Callable[[ReceiverConfig], _Reply]) -> dict[int, _Reply]:
