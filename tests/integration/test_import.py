@@ -182,3 +182,16 @@ def test_gap_that_was_filled_after_the_manifest_is_not_excluded(client, tmp_path
     create_directory(tmp_path, gaps=[Gap(8, 9, "unsent")], excluded_frames=[Gap(8, 9, "stopped")])
     status = import_run(client, tmp_path, name).get_status()
     assert [(gap.first_frame, gap.last_frame) for gap in status.excluded_frames] == [(9, 9)]
+
+
+def test_interrupted_import_says_what_it_has_left_and_the_advice_works(client, tmp_path, name, monkeypatch, caplog):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    create_directory(tmp_path)
+    with monkeypatch.context() as patches, pytest.raises(KeyboardInterrupt):
+        patches.setattr("wedgeline.archive.importing.iter_intact_views", interrupt)
+        import_run(client, tmp_path, name)
+    assert f"`wedgeline run delete {name} --force`, and import again" in caplog.text
+    client.get_run(name).delete(force=True)
+    assert list(read_frames(import_run(client, tmp_path, name))) == list(range(9))

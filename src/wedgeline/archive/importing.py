@@ -6,6 +6,7 @@ files are read: the manifest, the attachments and the union of each wedge's file
 
 import glob
 import itertools
+import logging
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -27,6 +28,8 @@ from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.records import format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
+
+logger = logging.getLogger(__name__)
 
 
 def import_run(client: Client, path: Path, name: str | None) -> Run:
@@ -57,6 +60,37 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         group_by=descriptor.group_by,
         stages=[stage for stage, _ in stages],
     )
+    try:
+        omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages)
+    except BaseException:
+        names = [run.name, *(control.format_stage_run_name(run.name, stage.name) for stage, _ in stages)]
+        commands = " and ".join(f"`wedgeline run delete {each} --force`" for each in names)
+        logger.warning(
+            "the import has stopped, and run %s has only a part of %s, which is unchanged; do not finish that run, but "
+            "remove it with %s, and import again",
+            run.name,
+            path,
+            commands,
+        )
+        raise
+    if omissions:
+        raise StorageError(
+            f"run {run.name} is imported without {', '.join(omissions):.1000}; "
+            "repair or restore those files, delete the run and import it again"
+        )
+    return run
+
+
+def _fill_run(
+    client: Client,
+    run: Run,
+    directory: RunDirectory,
+    manifest: Manifest,
+    wedge_paths: dict[int, list[Path]],
+    stages: list[tuple[Stage, Manifest]],
+) -> list[str]:
+    """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read."""
+    omissions: list[str] = []
     run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
     sent_frames = _send_frames(run, directory, wedge_paths, omissions)
     omissions += _describe_absent_frames(manifest, sent_frames)
@@ -73,12 +107,7 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
     if manifest.is_frame_count_uncertain:  # A later finish would derive a certain count from `expected_frame_count`.
         frame_extent = get_frame_extent(run.get_status(0))  # Wedge files can hold frames past `manifest.frame_count`.
         run.finish(max(manifest.frame_count, frame_extent), may_lack_last_frames=True)
-    if omissions:
-        raise StorageError(
-            f"run {run.name} is imported without {', '.join(omissions):.1000}; "
-            "repair or restore those files, delete the run and import it again"
-        )
-    return run
+    return omissions
 
 
 def _find_run_name(path: Path, name: str | None) -> str:
