@@ -1,4 +1,4 @@
-# Finished runs share one weight against open runs (open)
+# Finished runs share one weight against open runs (a deliberate limit)
 
 **Found by** reading. `run priority --help` says that runs with a backlog get grants in proportion to their weights. That holds among open
 runs, and among finished runs. Against open runs, all finished ones count as one, with the highest of their weights: beside two finished runs,
@@ -8,4 +8,4 @@ an open run gets 50% and not 33%. Higher priorities for finished runs still work
 run that is being measured 0.5%, and its results are the ones that steer the experiment. No rule satisfies both statements, and
 `test_backlog_of_old_runs_does_not_dilute_the_live_run` requires the second. A limit on the sum of the finished weights would break both.
 
-**Test.** `test_open_and_finished_runs_get_grants_in_proportion_to_their_priorities`, expected to fail.
+**Test.** `test_finished_runs_together_get_the_share_of_one_open_run`. The help of `run priority` now states the rule.

@@ -320,7 +320,8 @@ def set_priority(
     Parameters
     ----------
     priority
-        Its weight, from 1 to 1000. Runs with a backlog get grants in proportion to their weights.
+        Its weight, from 1 to 1000. Runs with a backlog get grants in proportion to their weights. Against open
+        runs, all finished runs together count as one, with the highest of their weights.
     """
     with Client(load_config(cluster)) as client:
         client.get_run(run, timeout).set_priority(priority, timeout)

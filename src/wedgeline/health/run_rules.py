@@ -24,6 +24,7 @@ from wedgeline.health.space import (
     is_releasing,
     iter_archive_findings,
 )
+from wedgeline.protocol.limits import MAX_PRIORITY
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, Finding, Gap, Health, RunStatus, Trend
 from wedgeline.units import format_count, format_duration
 
@@ -232,7 +233,9 @@ def check_workers(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
             yield _create_blocker(health, "No workers", detail)
     elif run.idle_seconds >= UNSERVED_WARNING_SECONDS and not run.unreadable_wedge_count:
         if run.busy_worker_count:
-            detail = f"{backlog}; the workers serve other runs, so {remedy}, or use `wedgeline run priority`"
+            detail = f"{backlog}; the workers serve other runs, so {remedy}"
+            if run.priority < MAX_PRIORITY:
+                detail += f", or use `wedgeline run priority {run.name} {min(10 * run.priority, MAX_PRIORITY)}`"
             yield _create_blocker(Health.WARNING, "Not served", detail)
         else:
             yield _create_blocker(

@@ -10,6 +10,7 @@ from wedgeline.errors import InvalidRequestError
 MAX_FRAME_SIZE = 256 << 20
 MAX_OBJECT_SIZE = 256 << 20  # One result, one attachment or one part of a packed run.
 MAX_FRAME_COUNT = 1 << 28  # Frame numbers are below this.
+MAX_PRIORITY = 1000
 MAX_WEDGE_SIZE = 100_000
 MAX_BATCH_RECORD_COUNT = 4096
 MAX_REPORT_ROW_COUNT = 65_536  # Frames in one report of a sender.

@@ -47,11 +47,9 @@ def test_finished_runs_get_grants_in_proportion_to_their_priorities(admin):
     assert count_grants(admin, 100) == {run_id: 10 * priority for run_id, priority in priorities.items()}
 
 
-@pytest.mark.xfail(strict=True, reason="against open runs, all finished runs compete as one")
-@pytest.mark.timeout(300)
-def test_open_and_finished_runs_get_grants_in_proportion_to_their_priorities(admin):
+def test_finished_runs_together_get_the_share_of_one_open_run(admin):
     runs = [create_backlog(admin, f"run-{index}", is_finished=index > 0) for index in range(3)]
-    assert count_grants(admin, 60) == {run.run_id: 20 for run in runs}
+    assert count_grants(admin, 60) == {run.run_id: count for run, count in zip(runs, (30, 15, 15), strict=True)}
 
 
 def test_wedge_whose_frames_are_all_excluded_keeps_its_history_and_gets_no_grant(harness, admin, run):

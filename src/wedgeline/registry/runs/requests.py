@@ -14,7 +14,6 @@ from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
-MAX_PRIORITY = 1000
 EXCLUSION_REASON = "excluded by number"
 MAX_INITIAL_BITMAP_SIZE = 2 << 20  # Bytes, for 16 million frames. It is stored in one transaction.
 
@@ -154,7 +153,7 @@ class RunRequests:
         return control.Done()
 
     def set_priority(self, _: PendingCall, request: control.SetPriority) -> control.Reply:
-        limits.validate_range("priority", request.priority, 1, MAX_PRIORITY)
+        limits.validate_range("priority", request.priority, 1, limits.MAX_PRIORITY)
         record = self._state.get_run(request.run_id).record
         record.priority = request.priority
         self._state.batches.put_record(record)
