@@ -3,7 +3,7 @@
 python -m experiments.direct_copies SHARE [OPTIONS OF benchmarks.shift]
 
 A fixed share is the best that a sender could do by watching its own link: the caller knows the room that it has.
-See journal/transfers.md.
+See journal/decisions/transfers.md.
 """
 
 import dataclasses

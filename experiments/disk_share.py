@@ -1,4 +1,4 @@
-"""Where synced ingest loses time against the disk's roofline. See journal/past-the-gil.md.
+"""Where synced ingest loses time against the disk's roofline. See journal/decisions/past-the-gil.md.
 
 Usage: python -m experiments.disk_share [VARIANT ...], or one of `CONTROLS`
 """

@@ -1,6 +1,7 @@
 """Writes and verifies wedge files in three ways: buffered, buffered with a limited page cache, and with O_DIRECT.
 
-The product writes in the second way, which is the fastest, and reads back with O_DIRECT. See journal/export.md.
+The product writes in the second way, which is the fastest, and reads back with O_DIRECT.
+See journal/decisions/export.md.
 Run: python -m experiments.export_direct_io [DIRECTORY]
 """
 

@@ -1,4 +1,4 @@
-"""Which process limits the rate without a disk. See journal/past-the-gil.md.
+"""Which process limits the rate without a disk. See journal/decisions/past-the-gil.md.
 
 Usage: python -m experiments.interpreters VARIANT...
 A VARIANT is a comma-separated list of the keys of `DEFAULTS`, such as `receivers=2,workers=8`. `processes` is the

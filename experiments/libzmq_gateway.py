@@ -1,4 +1,4 @@
-"""The gateway with libzmq in place of its own ZMTP reader. See journal/gateway-receive-path.md.
+"""The gateway with libzmq in place of its own ZMTP reader. See journal/decisions/gateway-receive-path.md.
 
 python -m benchmarks.gateway --discard --reference experiments.libzmq_gateway:measure_gateway
 """

@@ -1,4 +1,4 @@
-"""A receiver that writes through the page cache and serves reads with sendfile. See journal/read-path.md.
+"""A receiver that writes through the page cache and serves reads with sendfile. See journal/decisions/read-path.md.
 
 It does not verify what it serves, so a corrupt copy is noticed only by the reader and by the scrub.
 """

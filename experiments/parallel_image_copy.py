@@ -1,4 +1,4 @@
-"""`send_image` with the caller's copy spread over four native threads. It lost; see journal/images.md.
+"""`send_image` with the caller's copy spread over four native threads. It lost; see journal/decisions/images.md.
 
 python -m experiments.parallel_image_copy
 

@@ -1,4 +1,4 @@
-"""The gateway with a reader process for each connection but the first. See journal/gateway-readers.md.
+"""The gateway with a reader process for each connection but the first. See journal/decisions/gateway-readers.md.
 
 python -m benchmarks.gateway --discard --endpoints 8 --reference experiments.reader_process_gateway:measure_gateway
 """

@@ -1,4 +1,7 @@
-"""`wedgeline worker`, changed to claim the next wedge only after the commit. See journal/worker-supervisor.md."""
+"""`wedgeline worker`, changed to claim the next wedge only after the commit.
+
+See journal/decisions/worker-supervisor.md.
+"""
 
 from wedgeline.cli.main import main
 from wedgeline.worker.slot import Slot

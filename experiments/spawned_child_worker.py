@@ -1,4 +1,4 @@
-"""`wedgeline worker`, changed to start every child as a new interpreter. See journal/worker-supervisor.md."""
+"""`wedgeline worker`, changed to start every child as a new interpreter. See journal/decisions/worker-supervisor.md."""
 
 from wedgeline.cli.main import main
 from wedgeline.worker import process

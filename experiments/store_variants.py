@@ -1,4 +1,4 @@
-"""Alternatives for the segment store's write path, each changed by itself. See journal/segment-store.md.
+"""Alternatives for the segment store's write path, each changed by itself. See journal/decisions/segment-store.md.
 
 python -m experiments.store_variants DIRECTORY VARIANT... [--small-frames] [--processes 6]
 """

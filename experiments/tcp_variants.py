@@ -1,4 +1,7 @@
-"""Loopback TCP with 9 MB blocks: ways to send, congestion controls and socket buffers. See journal/tcp-tuning.md."""
+"""Loopback TCP with 9 MB blocks: ways to send, congestion controls and socket buffers.
+
+See journal/measurements/tcp-tuning.md.
+"""
 
 import ctypes
 import fcntl

@@ -1,4 +1,6 @@
-"""`wedgeline receiver serve`, which logs the state of its scheduler four times a second. See journal/scheduler.md.
+"""`wedgeline receiver serve`, which logs the state of its scheduler four times a second.
+
+See journal/decisions/scheduler.md.
 
 Use it as the `--receiver-module` of `benchmarks.scale_model`.
 """

@@ -11,7 +11,7 @@ A delay does not help, since the mount can come after any delay. A marker made i
 
 Once the mount hides the marker, nothing is written or released, status says so, and copying the hidden files to the mount repairs it. Until then, the only
 copy of the released frames is on that host's local disk.
-`test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved`. See also [the first report](../bug-first-archiver-on-wrong-disk.md).
+`test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved`. See also [the first report](../bugs/archive/first-archiver-on-wrong-disk.md).
 
 ## A wedge whose result has lost both copies is not computed again
 
@@ -23,7 +23,7 @@ help only deterministic processors, and would retry the others for ever. This is
 ## One open dataset of a master file cannot read more wedge files than the process has descriptors
 
 HDF5 opens a source of a virtual dataset at its first read, and closes it with that dataset. Nothing that a file can hold changes that, and nested virtual datasets
-behave alike ([details](../bug-master-descriptor-limit.md)). Stored results name one file for each wedge, so there cannot be fewer files. A wedge behind a link file
+behave alike ([details](../bugs/workers/master-descriptor-limit.md)). Stored results name one file for each wedge, so there cannot be fewer files. A wedge behind a link file
 needs two descriptors. The read fails, and never returns wrong pixels; a reader that reopens the dataset, as dxtbx does, reads everything.
 `test_more_wedge_files_than_descriptors_give_right_pixels_or_an_error`.
 
@@ -31,5 +31,5 @@ needs two descriptors. The read fails, and never returns wrong pixels; a reader 
 
 The receiver that is down may have got a copy after its last inventory, from repair or from a worker's failover. The registry and the other receivers are in the same
 state whether or not it did. If it did, yielding a later result gives the caller a cursor past a result that will return, and a caller that resumes there misses it for
-good. So the iterator raises at once. `export results --allow-incomplete`, which has no cursor, takes the later results ([details](../bug-iterator-stops-at-loss.md)).
+good. So the iterator raises at once. `export results --allow-incomplete`, which has no cursor, takes the later results ([details](../bugs/clients/iterator-stops-at-loss.md)).
 `test_iterator_that_finds_a_loss_yields_the_intact_records_first[True]`.

@@ -17,7 +17,7 @@ Each prediction had a case in which it was too low, so that repair took the spac
 
 | Option | The three cases | Cost |
 |---|---|---|
-| A further rule for each case | Not tried. The second case was itself caused by [such a rule](../bug-reported-gaps-block-repair.md), and until a sender sends a frame it looks exactly like one that skips it | |
+| A further rule for each case | Not tried. The second case was itself caused by [such a rule](../bugs/finishing/reported-gaps-block-repair.md), and until a sender sends a frame it looks exactly like one that skips it | |
 | Reserve the rest of the declared count, or a tenth without one, until the run is drained or has had no frame for ten minutes | All pass. The tests are in `test_repair_reservation.py` | A sender that declares far more frames than it sends delays a large repair |
 | The same, but a reservation that does not fit falls back to the tenth | Rejected by reading: two of the three cases have a reservation that does not fit, and repair would make their refusals begin earlier | |
 

@@ -4,7 +4,7 @@
 
 One receiver delays its batches by nearly the sender's whole buffer. Each other receiver shares some batches with it, so the
 lowest time to overflow that it hears is short, although its lowest delay is normal. Its reads then yield, to no avail.
-[An audit](../bug-starved-reads.md) found this in a unit test, which was marked as expected to fail.
+[An audit](../bugs/receivers/starved-reads.md) found this in a unit test, which was marked as expected to fail.
 
 ## Why a receiver cannot know that yielding is useless
 

@@ -13,7 +13,7 @@ A slot's tracer covered only the threads that existed after the import. If a lat
 | Require a declaration once the processor has started a thread | A thread that has ended leaves no record, and NumPy's BLAS starts threads |
 | Trace every thread, and require a declaration for completeness wherever there is no trace | **Chosen** |
 
-`PTRACE_O_TRACECLONE` was rejected once ([bug-unobserved-signals](../bug-unobserved-signals.md)), because a slot then stops at its next new thread while its supervisor is paused. That costs nothing real:
+`PTRACE_O_TRACECLONE` was rejected once ([bug-unobserved-signals](../bugs/workers/unobserved-signals.md)), because a slot then stops at its next new thread while its supervisor is paused. That costs nothing real:
 a paused supervisor renews no lease and commits nothing. The test of a paused worker now reads its frames before the pause. The CPU cost is in [code-identity](code-identity.md).
 The rule that delayed a result after SIGCONT, which could divert a signal to an untraced thread, is deleted. The other signal rules stay, because they keep a truncated, undeclared result from being accepted at all.
 

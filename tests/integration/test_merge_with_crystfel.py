@@ -1,4 +1,7 @@
-"""`Merger` against process_hkl, check_hkl and compare_hkl in several lattices. See journal/merge-validation.md."""
+"""`Merger` against process_hkl, check_hkl and compare_hkl in several lattices.
+
+See journal/measurements/merge-validation.md.
+"""
 
 import re
 import shutil

@@ -1,4 +1,7 @@
-"""Races that random schedules reach about once in 100,000 seeds. journal/rare-seeds.md has the story of each."""
+"""Races that random schedules reach about once in 100,000 seeds.
+
+journal/measurements/rare-seeds.md has the story of each.
+"""
 
 from functools import partial
 

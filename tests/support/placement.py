@@ -1,7 +1,7 @@
 """A fixed placement, for tests that need to know which receivers hold a record.
 
 A writer normally passes over a receiver that is late, or adds a third copy. On a busy machine, any receiver can
-therefore hold every record of a short run, or none. See journal/deterministic-tests.md.
+therefore hold every record of a short run, or none. See journal/decisions/deterministic-tests.md.
 """
 
 import contextlib

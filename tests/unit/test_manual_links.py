@@ -3,8 +3,11 @@
 import re
 from pathlib import Path
 
+from journal.generate_index import format_index
+
 ROOT = Path(__file__).parents[2]
-PAGES = [path for directory in (".", "docs", "journal", "benchmarks") for path in (ROOT / directory).glob("*.md")]
+PAGES = [path for directory in (".", "docs", "benchmarks") for path in (ROOT / directory).glob("*.md")]
+PAGES += (ROOT / "journal").rglob("*.md")
 
 
 def read_prose(path):
@@ -33,3 +36,7 @@ def test_every_link_has_a_target():
 
 def test_readme_links_to_every_page():
     assert set(ROOT.resolve().glob("docs/*.md")) <= {target for target, _ in iter_links(ROOT / "README.md")}
+
+
+def test_index_of_the_journal_is_current():
+    assert (ROOT / "journal/README.md").read_text() == format_index(), "run `python journal/generate_index.py`"

@@ -1,4 +1,6 @@
-"""Turns the draft that a worker wrote into a wedge file, which saves fetching its frames. See journal/transfers.md.
+"""Turns the draft that a worker wrote into a wedge file, which saves fetching its frames.
+
+See journal/decisions/transfers.md.
 
 Rules:
 - A draft only ever becomes a first file, in the fenced update of an archiver. It replaces nothing.

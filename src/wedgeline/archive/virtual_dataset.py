@@ -7,7 +7,7 @@ descriptor. It does report an error that occurs while it reads a source. So the 
 - Each intermediate dataset maps one or more wedge files. HDF5 passes their pixels to the reader without using that
   dataset's own type, which only its fill value has. HDF5 cannot convert from that type, so the read fails.
 
-HDF5 2 fails earlier, because each source path leads through an external link (journal/export.md).
+HDF5 2 fails earlier, because each source path leads through an external link (journal/decisions/export.md).
 
 dxtbx counts the available images by following each source name of the outer dataset, which must be an external link.
 HDF5 must not read through such a link, since it would hide an absent target. A source name therefore ends in `%%`, the

@@ -12,7 +12,7 @@ Rules:
 - Reserved operations start first, and then each class by its weight. When the disks fill, the archiver precedes the
   workers, and shares their reservation.
 
-See journal/scheduler.md.
+See journal/decisions/scheduler.md.
 """
 
 import enum

@@ -4,7 +4,7 @@ A chunk is `CHUNK_HEADER`, then each block with its compressed size. Bitshuffle 
 appends the remaining elements unchanged.
 
 The codec is the bitshuffle C library in hdf5plugin's wheels, called through its public C API: one call for each image,
-without the GIL, into the caller's buffer. journal/images.md compares the alternatives.
+without the GIL, into the caller's buffer. journal/decisions/images.md compares the alternatives.
 """
 
 import contextlib

@@ -2,7 +2,7 @@
 
 A large image stays in its reader. The leader gets its id, size and checksum, makes every decision as if it held the
 bytes, and tells the reader which receivers get them. So a series has one tracker, one buffer and one sender session,
-however the detector deals out its messages. See journal/gateway-readers.md.
+however the detector deals out its messages. See journal/decisions/gateway-readers.md.
 """
 
 import contextlib

@@ -1,11 +1,11 @@
 """The connection to one ZeroMQ PUSH socket of a detector, read by a thread of its own.
 
 The kernel copies a large message straight into the buffer from which it is sent, with the GIL released once. Small
-messages share one system call. libzmq allows neither; see journal/gateway-receive-path.md.
+messages share one system call. libzmq allows neither; see journal/decisions/gateway-receive-path.md.
 
 A PUSH socket discards the messages that it has queued for a connection when that connection ends. So once the peer has
 sent a ZeroMQ greeting, no timeout closes the connection. Keepalive probes go on through any outage: a detector that
-has restarted answers one with a reset, and the gateway then reconnects. See journal/gateway-connections.md.
+has restarted answers one with a reset, and the gateway then reconnects. See journal/decisions/gateway-connections.md.
 """
 
 import contextlib

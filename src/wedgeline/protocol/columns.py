@@ -1,7 +1,7 @@
 """Record tables by column, without NumPy, so that Python works for each batch and not for each record.
 
 Workers start without NumPy. The write path avoids it too: after a large frame has passed through the CPU's caches, its
-calls are slow, and some release the GIL. See journal/receiver-copy-path.md.
+calls are slow, and some release the GIL. See journal/decisions/receiver-copy-path.md.
 """
 
 import itertools

@@ -1,4 +1,4 @@
-"""Moves a receiver onto free-threaded CPython, which doubles its rate. See journal/past-the-gil.md.
+"""Moves a receiver onto free-threaded CPython, which doubles its rate. See journal/decisions/past-the-gil.md.
 
 That interpreter has only the compiled packages of a receiver, in the versions of this environment. It imports all
 other code from this environment, so it always runs the installed wedgeline.

@@ -1,4 +1,4 @@
-"""Limits the effect of a stored record that cannot be loaded. See journal/internal-errors.md.
+"""Limits the effect of a stored record that cannot be loaded. See journal/decisions/internal-errors.md.
 
 Rules:
 - A load that has met such a record is discarded, and the next one skips that record. Nothing stored is changed.

@@ -1,7 +1,7 @@
 """Runs the cores of all senders of one client on one thread, over shared write streams.
 
 Other threads only queue functions for it. A lock that every stream's thread takes would form a convoy with the GIL.
-See journal/tcp-tuning.md.
+See journal/measurements/tcp-tuning.md.
 """
 
 import contextlib

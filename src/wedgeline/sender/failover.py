@@ -12,7 +12,7 @@ Rules:
   abandoned attempt still counts if it succeeds.
 - Every timeout is relative, and stalls draw on a retry budget, so general overload ends in backpressure.
 
-See journal/sender-flow-control.md.
+See journal/decisions/sender-flow-control.md.
 """
 
 import itertools
@@ -42,7 +42,7 @@ class FailoverSettings:
     retry_budget_bytes_per_second: float = 16e6
     # Off: the sender sends both copies itself. That saves a hop at low rates but doubles the load on the sender's link,
     # which is the scarcest resource. Turn it off only if that link is much faster than the detector.
-    # See journal/write-path.md.
+    # See journal/decisions/write-path.md.
     is_forwarding: bool = True
 
 

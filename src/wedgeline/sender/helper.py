@@ -1,7 +1,7 @@
 """The helper process, which checksums and sends a client's large frames under a GIL of its own.
 
 It gets the descriptors of the client's shared memory and connections, and then only offsets. It decides nothing, and
-reads no reply. It exits when its socket to the client closes. See journal/past-the-gil.md.
+reads no reply. It exits when its socket to the client closes. See journal/decisions/past-the-gil.md.
 """
 
 import contextlib

@@ -4,7 +4,7 @@ An image counts against the sender's buffer with its full size until it is encod
 The buffer's limit and overflow policy therefore also bound the queue of this module.
 
 Images reach the intake in the order of submission, so that of two with one number the first wins. Those of one stripe
-arrive together and form one batch, because the rate is limited by GIL handovers (journal/images.md).
+arrive together and form one batch, because the rate is limited by GIL handovers (journal/decisions/images.md).
 """
 
 import os

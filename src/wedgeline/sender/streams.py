@@ -16,7 +16,7 @@ from wedgeline.transport.connection import Connection
 from wedgeline.transport.poller import Poller
 from wedgeline.transport.shared_memory import send_without_copy
 
-# One stream checksums and sends 1 to 2 GB/s. See journal/tcp-tuning.md.
+# One stream checksums and sends 1 to 2 GB/s. See journal/measurements/tcp-tuning.md.
 TOTAL_STREAM_COUNT = 18
 MAX_STREAMS_PER_RECEIVER = 3
 

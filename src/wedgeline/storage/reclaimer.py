@@ -1,4 +1,6 @@
-"""Makes drops and quarantines durable, and returns the space of dropped records. See journal/dropping-records.md.
+"""Makes drops and quarantines durable, and returns the space of dropped records.
+
+See journal/decisions/dropping-records.md.
 
 A closed segment without records is deleted. In any other, the blocks between the remaining records become holes.
 Neither step copies a record or needs free space, so both work on a full disk and at the full ingest rate.

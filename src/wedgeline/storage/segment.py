@@ -17,7 +17,7 @@ from wedgeline.storage import files, layout
 from wedgeline.storage.directory import DataDirectory
 from wedgeline.storage.layout import EntryHeader, Extent
 
-# journal/segment-store.md has the measurements behind these values.
+# journal/decisions/segment-store.md has the measurements behind these values.
 SEGMENT_SIZE = 1 << 30
 MIN_SEGMENT_COUNT = 32  # Of a full directory. A small disk gets smaller segments.
 MAX_SEGMENT_ENTRY_COUNT = 8192  # Bounds the reads that recover an open segment.

@@ -22,7 +22,7 @@ from wedgeline.storage.segment import Entry, Segment, SegmentWriter
 
 logger = logging.getLogger(__name__)
 
-# journal/segment-store.md has the measurements behind these values.
+# journal/decisions/segment-store.md has the measurements behind these values.
 BULK_THREAD_COUNT = 2
 MAX_GROUP_SIZE = 16 << 20
 MAX_GROUP_ENTRY_COUNT = 256  # Below IOV_MAX.

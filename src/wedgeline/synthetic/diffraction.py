@@ -4,7 +4,7 @@ The crystals are those of `crystals`, so the stills can be indexed and merged.
 The pixel mask marks hot pixels, which the images still contain.
 
 The background is calibrated so that `bslz4` compresses the images as it does real JUNGFRAU ones: photon counts 5.8
-times, and raw values 1.3 times. See journal/image-calibration.md.
+times, and raw values 1.3 times. See journal/measurements/image-calibration.md.
 """
 
 import itertools

@@ -35,7 +35,7 @@ _HUGE_PAGE_THRESHOLD = 4 << 20
 
 _MAX_INLINE_SIZE = 1 << 16
 # Each release hands the GIL to a waiting thread, which costs up to 0.1 ms in a virtual machine. Short calls that cannot
-# block are therefore made through `ctypes.PyDLL`, which keeps it. See journal/past-the-gil.md.
+# block are therefore made through `ctypes.PyDLL`, which keeps it. See journal/decisions/past-the-gil.md.
 libc_with_gil = ctypes.PyDLL(None, use_errno=True)
 for _function in (libc_with_gil.recv, libc_with_gil.send):
     _function.argtypes = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int)

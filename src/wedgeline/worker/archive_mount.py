@@ -1,4 +1,4 @@
-"""Saves the receivers one transfer of each frame, where this host has the archive. See journal/transfers.md.
+"""Saves the receivers one transfer of each frame, where this host has the archive. See journal/decisions/transfers.md.
 
 A wedge that is archived already is read from its file. Any other is written to a draft while the processor reads it.
 The receivers have the frames in both cases, so a missing, full or damaged archive fails no wedge.

@@ -1,4 +1,7 @@
-"""Simulated crystals, merged, against their known intensities and a plain merge. See journal/merge-validation.md."""
+"""Simulated crystals, merged, against their known intensities and a plain merge.
+
+See journal/measurements/merge-validation.md.
+"""
 
 import math
 from types import SimpleNamespace

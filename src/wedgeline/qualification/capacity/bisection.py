@@ -1,4 +1,4 @@
-"""Which trials to run, and which rate and limit they show. No I/O. See journal/capacity.md.
+"""Which trials to run, and which rate and limit they show. No I/O. See journal/decisions/capacity.md.
 
 Rules:
 - Short trials bracket the rate. Only *full* trials, which last the whole duration, can confirm it.
