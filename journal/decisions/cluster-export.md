@@ -48,6 +48,9 @@ average of the 32-core machine near 60. `export frames` still had the writer of 
 The CPU time is equal for large frames (13.3 to 13.9 core-s). The export starts writing 0.5 s later, and the receivers read 3.29 GB from disk for it, against 2.71 GB for `export frames`, which
 gets the newest frames from their caches. After a reset those caches are empty. Frame sets are exported one after another, at about 0.1 s each, so 10,000 tiny runs would take 17 minutes (extrapolated).
 
+With the final writers of both commands, at a load average of 45 to 70: 50,000 frames of 5 kB took 5.1, 4.8 and 5.1 s with `export frames`, and 5.3, 4.2 and 4.5 s with `export cluster`.
+800 frames of 2 MB took 4.1, 3.8 and 3.9 s, against 5.3, 5.0 and 5.1 s.
+
 A listing has 47 bytes for each copy, and a segment has frames of any wedge. So the listing is sorted into blocks of 65,536 frame numbers through a temporary file. The largest process took 160 MiB
 for 500,000 frames and 179 MiB for 2,000,000, and that of the purge 200 and 215 MiB. The listing of a run's results and the index of each wedge file stay in memory, as in `export frames`.
 
