@@ -38,12 +38,17 @@ class OldSimulation(Simulation):
     client_class = OldClient
     run_creation_module = "wedgeline.gateway.runs"
 
+    def _has_new_series(self):
+        return False
+
 
 def main():
     simulation_class = Simulation if importlib.util.find_spec("wedgeline.gateway.tracker") else OldSimulation
     counts, examples = Counter(), {}
     for seed in range(int(sys.argv[1])):
         scenario, faults = create_scenario(seed)
+        if scenario.joined_endpoints:  # The simulation cannot start a listening leader of version 0.3.3.
+            continue
         outcome = simulation_class(scenario).run_schedule()
         violations = list_violations(scenario, faults, outcome)
         names = {violation.partition(":")[0] for violation in violations}

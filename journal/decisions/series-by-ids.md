@@ -15,6 +15,7 @@ skips a connection whose queue is full.
 1. The ids select the series. After a restart they select the run, by its metadata.
 2. The count is declared only when the armed images have arrived, or when every connection has delivered `end` or a later series. Anything else is an
    undeclared finish, after which the run still takes images. A wrong guess about silence then costs at most one processed wedge's late frames.
+   "What the first design got wrong" has the later corrections.
 3. A run without a start message has no processor. The start message holds the mask, the geometry and `store_only`, so any other choice is a guess.
 4. If the ids are proved to repeat, the gateway trusts only the order of a single, uninterrupted connection. It pauses every other run with those ids, with
    a reason that status shows, and gives new ones no processor. The assignment of their images is still a guess, but it is shown as one.
@@ -67,9 +68,50 @@ Checksums for the proof of repeats cost about 0.2 µs of the 7.5 µs that a 2 kB
 - **Waiting for `--silence-timeout` whenever a connection has not delivered `end`.** Only one connection of an endpoint gets it, so every early stop would
   hold its last wedge for five minutes. The undeclared finish comes after `--reorder-timeout` unless a connection is known to owe a message.
 
+## What the first design got wrong
+
+Independent testers found seven wrong answers, and a reviewer an unsound proof. The schedules above had missed them, because they had no reader that joins
+late, and no invariant about wedges that are processed too early. The table in "Results" is of those first schedules.
+
+| Wrong assumption | Consequence | Rule now |
+|---|---|---|
+| The connections that the leader has now are all connections of the series | A restarted leader declared 30 of 40 images, and the run was complete. The same held for a joined host that stopped in mid-series | An endpoint without a reader stays a carrier. Each run records `joined_endpoints`, and a listening leader declares no short count before it has read those of its latest run |
+| An undeclared finish fixes nothing, so it can be given freely | It releases the short last wedge. SIGTERM, `end` on one of several connections, and a start message on one connection after a restart each cost up to 99 images their processing | Only `--silence-timeout` gives it while an image can still arrive. The guess `_is_lagging`, and the reports of silent connections that fed it, are deleted |
+| A finished run needs nothing from the next gateway | A run that was finished undeclared stayed uncertain after the next series | The successor declares it, if its finish reason says that no `end` had arrived |
+| An interruption concerns every later series | After one reconnection, each series that was disarmed without an image listed all armed images as gaps | It ends, for each connection, with a series that the interrupted connection has delivered since |
+| Only a start message orders two series | With four connections, a series of three messages stayed uncertain | Any message of a started series does, if it follows by more than `--reorder-timeout` |
+| `series_date` is no fact, because some detectors set it for each image | Two series shared a run without a flag, which 0.3.3 had separated | The images themselves show whether the date is constant. If it is and then changes, a restart does not resume the run, and an unordered run is flagged |
+
+The price of the second rule is the one for which "What was tried and dropped" had rejected it: with several connections, the last wedge of a series that was stopped
+early waits for the next series or the timeout. A delay is the lesser cost. Series with all their images do not pay it, also after a restart, because the
+resumed run supplies the armed count and the saved images. A change of the date does not split a running series, because a detector with a coarse date for each image
+would then get a run for each second. Such a detector is flagged wrongly if it has several connections.
+
+The schedules now have joined hosts that stop, are killed and join late, and the invariant that no image follows an undeclared finish without silence. They found four
+more defects. The start message of a lagging endpoint hid the last images that a killed gateway had received from another. The refusal run of an ambiguous series was not flagged. A reader that rejoined its endpoint did not count as interrupted, although the detector may have dropped images meanwhile. And a successor did not find the
+armed count of a run whose start message had come late. They also had a defect of their own: a restart kept messages that the endpoint had queued before an `end` that it
+had already delivered, whereas a PUSH socket discards those.
+
+One case of the second rule remains. The registry keeps the request of an undeclared finish, and applies it again whenever the last sender closes. So after a silence
+in a series, a later stop of the gateway in that series releases a short wedge too (`test_sigterm_after_an_earlier_silence_leaves_the_run_open`).
+
 ## What cannot be known
 
 The gateway observes only the messages of each connection, in their order, and the ends of connections.
+
+**That an endpoint exists, if no reader has announced it.** A leader gets `start, 0, end` of a series that is armed for two images. Either the detector was stopped
+after one image, or image 1 waits at another endpoint, whose reader has not joined. The start message does not name the endpoints, so the messages are equal, and to wait
+for the second history would leave every early stop uncertain. The leader therefore declares the count, and stores image 1 in `NAME-refused`
+(`test_endpoint_that_no_reader_has_announced_looks_like_an_early_stop`). An endpoint is known if its reader has joined this leader, or if the latest run records it. A run
+omits an endpoint that had been without a reader for `--silence-timeout` at its arming. That is a choice, without which no endpoint could ever be removed.
+
+**That a series existed, if the gateway was killed before it had created the run.** A tester saw eight short series without a run or a report after SIGKILL. On a
+machine with a load of 180, with one and with four connections, eight series of three images all had their runs after 0.5 to 0.6 s, and 60 after 4.0 to 4.6 s. A kill within
+0.14 s left none. One after 0.49 s left two. A start message makes its series ready at once, and nothing discards a ready series, so such messages were in the killed
+process or in the queues of its connections. The successor gets the same messages as if the detector had never sent them; `series_id` need not be consecutive.
+
+**Whether a silent series will continue.** A pause between two triggers and an abort whose `end` is lost give the same messages until the next one. `--silence-timeout`
+is the user's statement of the longest pause. Images after a longer one are saved, and reported as late if their wedge has a result.
 
 **Which series an image belongs to, if the ids repeat on several connections.** One connection delivers `start, 0, end, start, 0, end`, and the other delivers
 image 1. Either the first series had two images and the second was stopped after one, or the reverse. Both histories give the same messages, however long the
@@ -78,12 +120,13 @@ have been processed before the second start message arrived. To prevent that, th
 with unique ids, and one paused reader would then overflow the buffer.
 
 **That the ids have repeated, if no evidence arrives.** A gateway gets `start, 0` of series A and is killed. Its successor gets `1, end`. In one history those
-are A's messages. In the other, A has ended, and series B with the same ids has sent its start message and image 0 meanwhile. The messages are equal, except for an
-optional date that some detectors set anew for each image. A gateway that refused or flagged the second history would do so for every restart, which is the
+are A's messages. In the other, A has ended, and series B with the same ids has sent its start message and image 0 meanwhile. The messages are equal if `series_date` is
+absent or set anew for each image, and look like the latter if A has only one image. A gateway that refused or flagged the second history would do so for every restart, which is the
 first history. So the images join A's run (`test_first_repeat_without_any_evidence_gives_the_messages_of_one_series`). The same holds for images that fill a
 gap or follow an undeclared finish when B's start message is lost. Three things narrow it: images past a declared count are only stored, a run is flagged at once if
 earlier runs show that its ids repeat, and it is flagged afterwards if the same gateway process later gets the proof. A proof that arrives only after a
-further restart does not flag a run of a single connection, because the registry does not record which runs were resumed.
+further restart does not flag a run of a single connection, because the registry does not record which runs were resumed. That is an open defect, and no limit
+(`test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart`).
 
 **That the only connection has reordered an image across the start message of a series with the same ids.** `start, 0, start, 0, 1, end` is the same whether
 image 1 is the second series' own or the first one's late image. It goes to the second series. If that series has an image with the id too, its run is flagged.

@@ -245,6 +245,26 @@ def test_readers_end_with_the_leader_and_a_successor_resumes_the_run(
     assert_images(run, series, [*range(10), *range(15, 30)])
 
 
+def test_restarted_leader_awaits_the_endpoint_of_a_host_that_joins_late(
+    shared_cluster, client, start_gateway, start_hosts, detector, other_detector
+):
+    leader, follower, address = start_hosts(shared_cluster, [detector.endpoint], [other_detector.endpoint])
+    detector.send_messages((series := create_series(8)).encode_start(), series.encode_image(0))
+    other_detector.send_messages(series.encode_start(), series.encode_image(1))
+    run = wait_for_run(leader, client, 2)
+    follower.stop()
+    leader.stop()
+    options = ["--listen", address, "--reorder-timeout", "0.05s"]
+    leader = start_gateway(shared_cluster, detector.endpoint, *options, prefix=leader.prefix)
+    detector.send_messages(*map(series.encode_image, range(2, 5)), series.encode_end())
+    wait_until(lambda: run.get_status().saved_frame_count == 5)
+    start_gateway(shared_cluster, other_detector.endpoint, "--join", address)
+    assert not run.get_status().is_finished
+    other_detector.send_messages(*map(series.encode_image, range(5, 8)), series.encode_end())
+    assert list(leader.wait_for_finished_runs(client, 1)) == ["1"]
+    assert_images(run, series, range(8))
+
+
 @pytest.mark.parametrize("role", ["leader", "follower"])
 def test_sigterm_saves_the_images_that_readers_hold(cluster, start_hosts, detector, other_detector, role):
     leader, follower, _ = start_hosts(cluster, [detector.endpoint], [other_detector.endpoint])
@@ -295,9 +315,9 @@ def test_repeated_image_id_from_another_reader_gets_a_separate_run(
     other_detector.send_images(second, range(3))
     wait_until_read(gateway, other_detector)
     gateway.stop()
-    runs = gateway.wait_for_finished_runs(client, 2)
-    assert_images(runs["1"], first, range(3))
-    assert_images(runs["1.2"], second, range(3))
+    first_run, second_run = gateway.list_runs(client)
+    assert_images(first_run, first, range(3))
+    assert_images(second_run, second, range(3))
 
 
 @pytest.mark.parametrize("role", list(Role))

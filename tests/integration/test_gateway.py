@@ -169,6 +169,32 @@ def test_frames_after_silence_join_their_run(start_gateway, detector, client):
     assert (status.frame_count, status.gaps, status.is_frame_count_uncertain) == (8, [], False)
 
 
+def test_status_advice_processes_the_images_that_follow_a_silence(start_gateway, detector, client, shared_cluster):
+    gateway, series = start_gateway("--silence-timeout", "1s"), create_series(10)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(3)))
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    client.claim_wedge(run.processor, timeout=60).commit(b"result")
+    detector.send_messages(*map(series.encode_image, range(3, 10)), series.encode_end())
+    wait_until(lambda: run.get_status().late_frame_count == 7 and run.get_status().is_complete)
+    (finding,) = [finding for finding in run.get_status().findings if finding.title == "Frames not processed"]
+    arguments = finding.detail.split("`")[1].replace("NEW", f"{run.name}-again").split()[1:]
+    run_cli(*arguments, cluster=shared_cluster)
+    assert [frame.number for frame in client.claim_wedge(run.processor, timeout=60).iter_frames()] == list(range(10))
+
+
+@pytest.mark.xfail(strict=True, reason="the registry applies the finish of the silence again when the sender closes")
+def test_sigterm_after_an_earlier_silence_leaves_the_run_open(start_gateway, detector, client):
+    gateway, series = start_gateway("--silence-timeout", "1s"), create_series(10)
+    detector.send_messages(series.encode_start(), series.encode_image(0))
+    run = gateway.wait_for_finished_runs(client, 1)["1"]
+    gateway.stop()
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_images(series, [1])
+    wait_until(lambda: run.get_status().saved_frame_count == 2)
+    gateway.stop()
+    assert not run.get_status().is_finished
+
+
 def test_late_frame_lets_its_finished_run_complete(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(3)
     detector.send_series(series, [0, 2])
@@ -219,15 +245,20 @@ def test_reused_series_ids_get_separate_runs_across_a_restart(start_gateway, det
     assert runs["1.3"].metadata["start_message"] == "missing"
 
 
-def test_restart_resumes_the_run_whatever_the_series_date(start_gateway, detector, client):
+@pytest.mark.parametrize(("images_per_date", "expected_counts"), [(1, [20]), (10, [10, 10])])
+def test_restart_takes_series_date_as_evidence_only_if_it_is_constant(
+    start_gateway, detector, client, images_per_date, expected_counts
+):
     gateway, series = start_gateway(), create_series(20)
-    images = [series.encode_image(index, series_date=series.date + timedelta(hours=index // 10)) for index in range(20)]
+    dates = [series.date + timedelta(seconds=index // images_per_date) for index in range(20)]
+    images = [series.encode_image(index, series_date=date) for index, date in enumerate(dates)]
     detector.send_messages(series.encode_start(), *images[:10])
     wait_for_saved_frames(gateway, client, 10)
     gateway.kill()
     gateway = start_gateway(prefix=gateway.prefix)
     detector.send_messages(*images[10:], series.encode_end())
-    assert [run.get_status().saved_frame_count for run in gateway.wait_for_finished_runs(client, 1).values()] == [20]
+    runs = gateway.wait_for_finished_runs(client, 1)
+    assert [run.get_status().saved_frame_count for run in runs.values()] == expected_counts
 
 
 def test_attachments_are_read_for_each_series(start_gateway, detector, client, tmp_path):
@@ -462,13 +493,13 @@ def test_gateway_reconnects_after_a_protocol_error(shared_cluster, tmp_path, cli
         gateway.kill()
 
 
-def test_sigterm_leaves_the_count_undeclared_and_a_restart_resumes_the_run(start_gateway, detector, client):
+def test_sigterm_leaves_the_run_open_and_a_restart_resumes_it(start_gateway, detector, client):
     gateway, series = start_gateway(), create_series(30)
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
     run = wait_for_saved_frames(gateway, client, 10)
     gateway.stop()
-    assert run.get_status().finish_reason == "the gateway was stopped; saved 10 of 30 expected frames"
-    assert run.get_status().is_frame_count_uncertain
+    assert not run.get_status().is_finished
+    assert client.claim_wedge(run.processor, timeout=0) is None
     run.reprocess(f"{run.name}-again", processor="another")
     gateway = start_gateway(prefix=gateway.prefix)
     detector.send_messages(*map(series.encode_image, range(10, 30)), series.encode_end())

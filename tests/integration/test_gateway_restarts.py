@@ -47,8 +47,7 @@ def test_restart_between_two_triggers_excludes_no_image(start_gateway, detector,
         detector.send_messages(series.encode_start(), *map(series.encode_image, range(10)))
         run = wait_for_saved_frames(gateway, client, 10)
         gateway.kill()
-        timeout = "1h" if has_other_detector else "1s"
-        gateway = start_gateway(*options, "--silence-timeout", timeout, prefix=gateway.prefix)
+        gateway = start_gateway(*options, "--silence-timeout", "1s", prefix=gateway.prefix)
         if has_other_detector:
             other.send_messages(create_series(5, series_id=2).encode_start())
         gateway.wait_for_events("run_finished")

@@ -417,10 +417,12 @@ MUTATIONS = {
     ),
     "declare-count-while-a-connection-lags": Mutation(
         GATEWAY_SCHEDULES,
-        r"seed \d+: .*(split|hidden tail):",
+        r"seed \d+: .*(split|hidden tail|early finish):",
         [
             Replacement(
-                "gateway/tracker.py", "    if carriers:\n", "    if carriers and not series.ended_connections:\n"
+                "gateway/tracker.py",
+                "if self._list_carriers(series):",
+                "if self._list_carriers(series) and not series.ended_connections:",
             )
         ],
     ),

@@ -105,7 +105,8 @@ def run_gateway(
     reorder_timeout
         How long an image may precede the start message, or follow the end message or an image with a higher id.
     silence_timeout
-        After this long without a message, process the short last wedge of a run. The run still takes later images.
+        After this long without a message, process the short last wedge of a run. Later images of that wedge are
+        saved, but not processed, so set it above the longest pause between two triggers.
     shutdown_timeout
         How long to keep saving buffered frames after SIGTERM or SIGINT. A second Ctrl-C ends the wait.
     listen
@@ -127,6 +128,7 @@ def run_gateway(
         buffer_bytes=buffer,
         reorder_timeout=reorder_timeout,
         silence_timeout=silence_timeout,
+        is_listening=listen is not None,
         shutdown_timeout=shutdown_timeout,
     )
     if join is not None:

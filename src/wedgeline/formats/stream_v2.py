@@ -133,6 +133,13 @@ class ImageMessage:
     fields: dict[str, Any] = field(repr=False)
 
     @property
+    def series_date(self) -> str | None:
+        """The value of `series_date` as text, to compare it with that of other images. None if the image has none."""
+        value = self.fields.get("series_date")
+        value = value.value if isinstance(value, Tag) else value
+        return str(value) if isinstance(value, str | int | float) else None
+
+    @property
     def metadata(self) -> Any:
         """The image's `user_data`, or an empty dict if it has none. JSON text of an object or array is parsed."""
         return parse_json_text(self.raw_metadata)

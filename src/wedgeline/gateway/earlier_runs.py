@@ -10,12 +10,14 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.continuation import IMPORTED_KEY, get_first_image_id
-from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.records import compute_checksum
+from wedgeline.protocol.status import RunStatus
 
 SOURCE = "stream-v2"
+JOINED_ENDPOINTS_KEY = "joined_endpoints"
 NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
 COMPARISON_TIMEOUT = 2.0
 
@@ -38,6 +40,11 @@ def shares_endpoint(run: Run, settings: GatewaySettings) -> bool:
     return isinstance(endpoints, list) and any(endpoint in endpoints for endpoint in settings.endpoints)
 
 
+def _list_joined_endpoints(run: Run) -> list[str]:
+    endpoints = run.metadata.get(JOINED_ENDPOINTS_KEY)
+    return list(map(str, endpoints)) if isinstance(endpoints, list) else []
+
+
 class RunIndex:
     """What the writers of one gateway share: the client, and what is known about earlier runs. Thread-safe."""
 
@@ -46,6 +53,8 @@ class RunIndex:
         self._own_clients: list[Client] = []  # They have replaced the caller's client.
         self._lock = threading.Lock()
         self._used_keys: set[str] | None = None  # As text, because metadata can hold unhashable values.
+        # Those of the latest run of an earlier gateway. The first lookup sets them, before any run is created.
+        self.earlier_joined_endpoints: list[str] | None = None
         # Only their ids have assigned images to these runs, so they are flagged if those ids repeat later.
         self.unordered_run_ids: set[int] = set()
 
@@ -72,7 +81,10 @@ class RunIndex:
         """
         with self._lock:
             if self._used_keys is None:
-                self._used_keys = {str(get_series_key(run)) for run in list_gateway_runs(self.client)}
+                runs = list_gateway_runs(self.client)
+                self._used_keys = {str(get_series_key(run)) for run in runs}
+                own_runs = [run for run in runs if shares_endpoint(run, self._settings)]
+                self.earlier_joined_endpoints = _list_joined_endpoints(own_runs[-1]) if own_runs else []
             is_new = str(key) not in self._used_keys
             self._used_keys.add(str(key))
         runs = [] if has_start and is_new else list_gateway_runs(client)
@@ -91,15 +103,36 @@ def find_start_fingerprint(client: Client, run: Run) -> str | None:
     return None
 
 
-def has_other_image(run: Run, images: Iterable[tuple[int, ImagePayload]]) -> bool:
+def find_armed_count(client: Client, run: Run) -> int | None:
+    """Return the expected frame count of `run`, or of a run over its frames that got a late start message."""
+    runs = [run] if START_ATTACHMENT in run.attachments else client.list_runs(NO_TIMEOUT)
+    counts = (other.info.expected_frame_count for other in runs if other.info.frame_set_id == run.info.frame_set_id)
+    return next((count for count in counts if count is not None), None)
+
+
+def get_saved_ids(status: RunStatus) -> BitMap:
+    """`status` must list every gap."""
+    saved_ids = BitMap(range(status.saved_frame_count + status.missing_frame_count))
+    for gap in status.gaps:
+        saved_ids.remove_range(gap.first_frame, gap.last_frame + 1)
+    return saved_ids
+
+
+def find_constant_date(run: Run, saved_ids: BitMap) -> str | None:
+    """Return the `series_date` that the first and the last image of `run` share, or None if they are unreadable."""
+    with contextlib.suppress(WedgelineError):
+        if len(saved_ids) > 1:
+            payloads = [run.read_frame(image_id, COMPARISON_TIMEOUT) for image_id in (saved_ids.min(), saved_ids.max())]
+            first_date, last_date = (parse_image(payload).series_date if payload else None for payload in payloads)
+            return first_date if first_date == last_date else None
+    return None
+
+
+def has_other_image(run: Run, saved_ids: BitMap, images: Iterable[tuple[int, ImagePayload]]) -> bool:
     """Return whether the first of `images` whose id is saved in `run` has other bytes there.
 
     A frame that cannot be read proves nothing, and must not block the images. The sender compares every repeat anyway.
     """
-    status = run.get_status(None, NO_TIMEOUT)
-    saved_ids = BitMap(range(status.saved_frame_count + status.missing_frame_count))
-    for gap in status.gaps:
-        saved_ids.remove_range(gap.first_frame, gap.last_frame + 1)
     if repeat := next((image for image in images if image[0] in saved_ids), None):
         image_id, payload = repeat
         with contextlib.suppress(WedgelineError):

@@ -9,7 +9,7 @@ from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
 MAX_SCALAR_COUNT = 64  # That may vary. Each adds to the time to compile the pattern.
-_ID_FIELDS = (b"series_id", b"series_unique_id", b"image_id")
+_ID_FIELDS = (b"series_id", b"series_unique_id", b"series_date", b"image_id")
 
 
 def _create_head_pattern(major_type: int) -> bytes:
@@ -29,11 +29,11 @@ _MASKS = [0, 31, *((1 << 8 * size) - 1 for size in range(1, 9))]  # Of the argum
 class ImageLayout:
     """Matches the messages that equal the example except in `image_id`, scalars of other fields, and byte strings.
 
-    Such a message is well-formed CBOR of the same series, so a match is as strict as `parse_message`.
+    Such a message is well-formed CBOR with the same ids and date, so a match is as strict as `parse_message`.
     """
 
     def __init__(self, image: ImageMessage, segments: list[bytes], trailer: bytes) -> None:
-        self.series = image.series
+        self.series, self.series_date = image.series, image.series_date
         # Each segment ends with the head of a byte string. The first one captures `image_id` before that.
         self._match_first, *self._other_matchers = [re.compile(segment, re.DOTALL).match for segment in segments]
         self._match_trailer = re.compile(trailer, re.DOTALL).fullmatch

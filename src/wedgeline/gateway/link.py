@@ -37,6 +37,7 @@ class Images(Message, frozen=True):
     key: SeriesKey
     image_ids: list[int]
     payloads: list[bytes | ImageReference]
+    series_date: str | None
 
 
 class End(Message, frozen=True):
@@ -70,7 +71,6 @@ class ReaderStatus(Message, frozen=True):
     is_connected: bool = False  # To the detector, over a link that is up.
     can_send: bool = True  # It reaches receivers in two failure domains.
     is_drained: bool = False  # No further offer follows.
-    is_source_silent: bool = False  # As `Source.is_silent`.
 
 
 class OfferAnswered(Message, frozen=True):

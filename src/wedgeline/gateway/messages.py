@@ -19,6 +19,7 @@ LEGACY_FORMAT_ERROR = "the detector sends the legacy stream format (Stream V1); 
 class ImagesReceived(NamedTuple):
     key: SeriesKey
     batch: ImageBatch
+    series_date: str | None = None  # It is equal in every image of `batch`.
 
 
 class MessageRejected(Message, frozen=True):
@@ -53,13 +54,17 @@ class MessageParser:
             event: Event
             if self._layout and (image_ids := self._layout.find_image_ids(payloads, index)):
                 batch = ImageBatch(image_ids, [*payloads[index : index + len(image_ids)]])
-                event = ImagesReceived(self._layout.series, batch)
+                event = ImagesReceived(self._layout.series, batch, self._layout.series_date)
                 index += len(image_ids)
             else:
                 event = self._parse_message(payloads[index])
                 index += 1
             previous = events[-1] if events else None
-            if isinstance(event, ImagesReceived) and isinstance(previous, ImagesReceived) and event.key == previous.key:
+            if (
+                isinstance(event, ImagesReceived)
+                and isinstance(previous, ImagesReceived)
+                and (event.key, event.series_date) == (previous.key, previous.series_date)
+            ):
                 previous.batch.numbers.extend(event.batch.numbers)
                 previous.batch.payloads.extend(event.batch.payloads)
             else:
@@ -84,4 +89,4 @@ class MessageParser:
         if self._layout_key != message.series:  # Compiling costs as much as many parses.
             self._layout_key = message.series
             self._layout = create_layout(payload, message)
-        return ImagesReceived(message.series, ImageBatch([message.image_id], [payload]))
+        return ImagesReceived(message.series, ImageBatch([message.image_id], [payload]), message.series_date)

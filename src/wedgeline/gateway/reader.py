@@ -161,7 +161,7 @@ class Reader:
     def _report_status(self, is_drained: bool) -> None:
         self._source.check_link()
         source, can_send = self._source, self._streams.has_enough_domains()
-        self._leader.send_message(link.ReaderStatus(source.is_reachable, can_send, is_drained, source.is_silent))
+        self._leader.send_message(link.ReaderStatus(source.is_reachable, can_send, is_drained))
         time.sleep(STATUS_INTERVAL)
 
     def _follow_leader(self) -> None:
@@ -199,8 +199,8 @@ class Reader:
 
     def _convert_event(self, event: Event) -> link.OfferedEvent:
         match event:
-            case ImagesReceived(key, batch):
-                return link.Images(key, batch.numbers, list(map(self._hold_image, batch.payloads)))
+            case ImagesReceived(key, batch, series_date):
+                return link.Images(key, batch.numbers, list(map(self._hold_image, batch.payloads)), series_date)
             case SeriesStart(_, payload):
                 return bytes(payload)
             case EndMessage(key):

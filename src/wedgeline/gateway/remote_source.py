@@ -43,7 +43,6 @@ class RemoteSource(threading.Thread):
         self._connection: int | None = None
         self._available_deadline = 0.0
         self._can_send = True
-        self._is_source_silent = False
         self._membership: Membership | None = None
         self._on_outcomes: OutcomesCallback = lambda *_: None
         self._released_keys: deque[int] = deque()
@@ -51,10 +50,6 @@ class RemoteSource(threading.Thread):
     @property
     def is_available(self) -> bool:
         return self._can_send and time.monotonic() < self._available_deadline
-
-    @property
-    def is_silent(self) -> bool:
-        return not self.is_drained and (self._is_source_silent or time.monotonic() >= self._available_deadline)
 
     def set_membership(self, membership: Membership) -> None:
         if membership is not self._membership:
@@ -105,7 +100,7 @@ class RemoteSource(threading.Thread):
                 self._link.send_message(link.OfferAnswered(is_accepted))
             case link.ReaderStatus():
                 self.is_reachable, self._can_send = message.is_connected, message.can_send
-                self.is_drained, self._is_source_silent = message.is_drained, message.is_source_silent
+                self.is_drained = message.is_drained
                 self._release_images()
             case link.Join(endpoint) if self._connection is None:
                 self.endpoint = endpoint
@@ -124,8 +119,8 @@ class RemoteSource(threading.Thread):
 
     def _convert_event(self, event: link.OfferedEvent) -> Event:
         match event:
-            case link.Images(key, image_ids, payloads):
-                return ImagesReceived(key, ImageBatch(image_ids, list(map(self._convert_image, payloads))))
+            case link.Images(key, image_ids, payloads, series_date):
+                return ImagesReceived(key, ImageBatch(image_ids, list(map(self._convert_image, payloads))), series_date)
             case bytes():
                 return create_series_start(parse_start(event), event)
             case link.End(key):

@@ -17,7 +17,7 @@ from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
 from wedgeline.gateway.buffer import ImageBuffer
-from wedgeline.gateway.earlier_runs import NO_TIMEOUT, SOURCE
+from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, NO_TIMEOUT, SOURCE, RunIndex
 from wedgeline.gateway.series import DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
@@ -35,8 +35,14 @@ class RunCreator:
     """Every method blocks for as long as the registry is down."""
 
     def __init__(
-        self, settings: GatewaySettings, buffer: ImageBuffer, series: DetectorSeries, attachments: AttachmentReads
+        self,
+        index: RunIndex,
+        settings: GatewaySettings,
+        buffer: ImageBuffer,
+        series: DetectorSeries,
+        attachments: AttachmentReads,
     ) -> None:
+        self._index = index
         self._settings, self._buffer, self._series, self._attachments = settings, buffer, series, attachments
 
     def create_series_run(self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool]) -> Run:
@@ -80,6 +86,9 @@ class RunCreator:
         series, settings = self._series, self._settings
         metadata = {"source": SOURCE, **series.key._asdict(), "origin_id": secrets.token_hex(8), "first_image_id": 0}
         metadata |= {"endpoints": list(settings.endpoints), **_describe_start(start), **extra}
+        earlier_endpoints = self._index.earlier_joined_endpoints if series.lacks_earlier_endpoints else None
+        if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):
+            metadata[JOINED_ENDPOINTS_KEY] = sorted(joined_endpoints)
         processor = self._select_processor(metadata)
         create_run = partial(
             client.create_run,

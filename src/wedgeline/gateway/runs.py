@@ -2,12 +2,13 @@
 
 Rules:
 - Frame numbers are image ids, in every run.
-- A series resumes the latest run with its ids, unless a start message or the bytes of an image prove that the ids
-  repeat. So neither a restart of the gateway nor an undeclared finish splits a series.
+- A series resumes the latest run with its ids, unless a start message, or the bytes or the date of an image, prove
+  that the ids repeat. So neither a restart of the gateway nor an undeclared finish splits a series.
 - The images that the run refuses go to a *refusal run*, which has no processor. A run refuses the images past its
   declared frame count, and all images while another sender holds it.
-- A run is *ambiguous* if its ids repeat and its series is not ordered. It is paused with a reason, which status shows,
-  before it gets a further image. A run that is ambiguous at its creation has no processor.
+- A run is *ambiguous* if its series is not ordered, and its ids repeat or its constant `series_date` changes. It is
+  paused with a reason, which status shows, before it gets a further image. A run that is ambiguous at its creation
+  has no processor.
 """
 
 import contextlib
@@ -24,9 +25,13 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import (
+    JOINED_ENDPOINTS_KEY,
     NO_TIMEOUT,
     RunIndex,
+    find_armed_count,
+    find_constant_date,
     find_start_fingerprint,
+    get_saved_ids,
     has_other_image,
     list_gateway_runs,
 )
@@ -57,6 +62,7 @@ class _Destination:
     stop_image_id: int = MAX_FRAME_COUNT  # The run refuses this image id and all higher ones.
     is_flagged: bool = False  # It has been paused as ambiguous.
     start_fingerprint: str | None = None  # Of its start message, or of that of a run over its frames.
+    stored_date: str | None = None  # The constant `series_date` of the images that it had when it was resumed.
 
 
 class SeriesRuns:
@@ -73,7 +79,7 @@ class SeriesRuns:
     ) -> None:
         self._index, self._settings, self._buffer, self._series = index, settings, buffer, series
         self.client = index.client  # Each run belongs to its registry.
-        self._creator = RunCreator(settings, buffer, series, attachments)
+        self._creator = RunCreator(index, settings, buffer, series, attachments)
         self._on_outcome = on_outcome
         self._main: _Destination | None = None
         self._refusal: _Destination | None = None
@@ -97,7 +103,7 @@ class SeriesRuns:
     def has_pending_update(self) -> bool:
         """Return whether there is a run to flag or a late start message to store. Thread-safe."""
         main = self._main
-        return main is not None and ((self._is_ambiguous() and not main.is_flagged) or self._has_late_start(main))
+        return main is not None and (bool(self._list_runs_to_flag()) or self._has_late_start(main))
 
     def resume_earlier_run(self, has_several_endpoints: bool, has_several_connections: bool) -> None:
         """Select the latest run with the ids of the series, or record that those ids repeat."""
@@ -108,9 +114,11 @@ class SeriesRuns:
             return
         latest = runs[-1]
         status, stored_fingerprint = (
-            latest.get_status(0, NO_TIMEOUT),
+            latest.get_status(None, NO_TIMEOUT),
             find_start_fingerprint(self.client, latest),
         )
+        if JOINED_ENDPOINTS_KEY in latest.metadata:  # Their readers may not have joined this gateway yet.
+            has_several_endpoints = has_several_connections = True
         if fingerprint is None:
             is_start_compatible = True
         elif stored_fingerprint is None:  # Another connection may have held back the start message of the run.
@@ -118,10 +126,18 @@ class SeriesRuns:
         else:  # Each endpoint sends one start message for each series.
             is_start_compatible = has_several_endpoints and fingerprint == stored_fingerprint
         may_resume = is_start_compatible and not series.follows_open_series
-        if may_resume and not has_other_image(latest, self._buffer.list_images(series.queue)):
-            is_flagged = status.pause_reason is not None
-            self._main = _Destination(latest, is_flagged=is_flagged, start_fingerprint=stored_fingerprint)
-            return
+        saved_ids = get_saved_ids(status)
+        if may_resume and not has_other_image(latest, saved_ids, self._buffer.list_images(series.queue)):
+            stored_date = find_constant_date(latest, saved_ids)
+            if stored_date is None or not series.dates.values or stored_date in series.dates.values:
+                is_flagged = status.pause_reason is not None
+                self._main = _Destination(
+                    latest, is_flagged=is_flagged, start_fingerprint=stored_fingerprint, stored_date=stored_date
+                )
+                series.stored_ids = saved_ids
+                if (armed_count := find_armed_count(self.client, latest)) is not None:
+                    series.armed_count = armed_count
+                return
         self._are_ids_repeated = True
         is_latest_unordered = has_several_connections and not latest.metadata.get("is_ambiguous")
         for run in runs:
@@ -135,9 +151,10 @@ class SeriesRuns:
         if self._has_late_start(main) and main.start_fingerprint is not None:  # The resumed run has another one.
             self.leave_conflicting_run(keeps_start=True)
             self.open_sender(0)
-        elif self._is_ambiguous() and not main.is_flagged:
-            self._flag_run(main.run)
-            main.is_flagged = True
+        elif destinations := self._list_runs_to_flag():
+            for destination in destinations:
+                self._flag_run(destination.run)
+                destination.is_flagged = True
         elif not self._series.is_ordered and self._series.received_ids and not main.is_flagged:
             self._index.unordered_run_ids.add(main.run.info.run_id)
 
@@ -236,7 +253,11 @@ class SeriesRuns:
     def _is_ambiguous(self) -> bool:
         series = self._series
         is_unordered = not series.is_ordered or self._has_conflict
-        return is_unordered and (series.are_ids_repeated or self._are_ids_repeated)
+        has_other_date = series.dates.has_other_date(main.stored_date if (main := self._main) else None)
+        return is_unordered and (series.are_ids_repeated or self._are_ids_repeated or has_other_date)
+
+    def _list_runs_to_flag(self) -> list[_Destination]:
+        return [each for each in self._list_destinations() if not each.is_flagged] if self._is_ambiguous() else []
 
     def _has_late_start(self, main: _Destination) -> bool:
         start = self._series.start

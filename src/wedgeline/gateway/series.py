@@ -16,6 +16,8 @@ from wedgeline.protocol.records import Payload
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+SILENCE_REASON_PREFIX = "no message"  # It begins the reason of a finish after silence, if no end message has arrived.
+
 
 class SeriesStart(NamedTuple):
     """What describes a series. A protocol without a start message can create one from the gateway's options."""
@@ -56,9 +58,44 @@ class PrefixChecksums:
         self._values[array("q", image_ids)] = array("Q", checksums)  # Faster than the conversion of lists by NumPy.
 
 
+class SeriesDates:
+    """The values of `series_date` in the images of a series.
+
+    Some detectors set the date anew for each image. It identifies a series only if the first two images share it.
+    """
+
+    def __init__(self) -> None:
+        self.values: tuple[str, ...] = ()  # The first two distinct ones.
+        self.constant_value: str | None = None
+        self._first_image_id = 0
+
+    def add_date(self, date: str, image_ids: BitMap) -> None:
+        if not self.values:
+            self._first_image_id = image_ids.min()
+        if date not in self.values:
+            self.values = (*self.values, date)[:2]
+        if len(self.values) == 1 and (len(image_ids) > 1 or self._first_image_id not in image_ids):
+            self.constant_value = date
+
+    def has_other_date(self, stored_date: str | None) -> bool:
+        """Return whether an image has another date than `stored_date` or, if that is None, than the constant one."""
+        date = stored_date or self.constant_value
+        return date is not None and any(value != date for value in self.values)
+
+
+@dataclass(eq=False, slots=True)
+class Interruption:
+    """A point in the detector's order of messages, before which messages of one connection may have been lost."""
+
+    passed_connections: set[int] = field(default_factory=set)  # Any further series that they open follows the point.
+
+
 @dataclass(eq=False, slots=True)
 class DetectorSeries:
-    """Once `is_ready`, a writer thread takes images from `queue`. The only field that it sets is `start`."""
+    """Once `is_ready`, a writer thread takes images from `queue`.
+
+    That thread clears `start`. If it resumes a run, it also sets `stored_ids` and `armed_count` from that run.
+    """
 
     number: int  # Unique within the tracker.
     key: SeriesKey
@@ -73,20 +110,26 @@ class DetectorSeries:
     start_fingerprint: str | None = None  # Also set if the start message did not fit into the buffer.
     armed_count: int | None = None
     received_ids: BitMap = field(default_factory=BitMap)
+    stored_ids: BitMap = field(default_factory=BitMap)  # The images that the resumed run already had.
+    dates: SeriesDates = field(default_factory=SeriesDates)
     checksums: PrefixChecksums = field(default_factory=PrefixChecksums)
     received_bytes: int = 0
-    connections: set[int] = field(default_factory=set)  # They have delivered a message of this series.
+    connections: dict[int, float] = field(default_factory=dict)  # When each delivered its first message of it.
+    joined_endpoints: frozenset[str] = frozenset()  # Only other hosts read them. The run records them.
+    may_precede_gateway: bool = False  # An earlier gateway may have received its messages from some endpoints.
+    lacks_earlier_endpoints: bool = False  # It was opened before those of the previous leader were known.
     started_endpoints: set[str] = field(default_factory=set)
     ended_connections: set[int] = field(default_factory=set)  # They have delivered an end message of this series.
     departed_connections: set[int] = field(default_factory=set)  # They have delivered a later series.
     interrupted_connections: set[int] = field(default_factory=set)  # Since their latest image or start message of it.
+    earlier_interruptions: set[Interruption] = field(default_factory=set)  # A message of it has followed them.
     earlier_numbers: set[int] = field(default_factory=set)  # Of open series that the detector has sent before it.
     next_ids: dict[int, int] = field(default_factory=dict)  # By connection: the id after that of its latest image.
     skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in it if its image arrives after all.
     skip_limit: int = 0  # The lowest id that any connection has awaited since `skip_limit_time`.
     skip_limit_time: float = 0.0
     is_ready: bool = False  # It has a start message, or has stopped waiting for one.
-    finish: Finish | None = None  # An image that follows an undeclared finish clears it.
+    finish: Finish | None = None  # An image clears an undeclared finish. A stop of the gateway can leave it None.
     is_closed: bool = False  # It gets no further message. This is set after the last change to any other field.
 
     @property
@@ -95,6 +138,13 @@ class DetectorSeries:
 
     @property
     def has_armed_images(self) -> bool:
-        """Whether exactly the armed images have arrived. A count of 0 may mean "unknown", so it needs `end` too."""
-        is_whole = len(self.received_ids) == self.extent == self.armed_count
-        return is_whole and bool(self.armed_count or self.ended_connections)
+        """Whether exactly the armed images have arrived or, after `end`, are skipped.
+
+        A count of 0 may mean "unknown", so it needs `end` too.
+        """
+        image_ids = self.received_ids | self.stored_ids
+        if (image_ids.max() + 1 if image_ids else 0) != self.armed_count:
+            return False
+        if self.ended_connections:
+            return len(image_ids | self.skipped_ids) == self.armed_count
+        return 0 < len(image_ids) == self.armed_count

@@ -59,7 +59,7 @@ class Gateway:
             for connection, endpoint in enumerate(settings.endpoints)
         ]
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
-        self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use)
+        self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use, self._has_passed_earlier_series)
         self._saved_frame_count = self._oversized_run_count = self._ambiguous_run_count = 0  # Of ended writers.
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
         self._lost_message_count = 0
@@ -165,8 +165,10 @@ class Gateway:
 
     def _handle_tick(self) -> None:
         with self._lock:
-            silent_connections = [index for index, source in self._get_sources().items() if source.is_silent]
-            self._tracker.expire_timers(self._advance_clock(), silent_connections)
+            now = self._advance_clock()
+            if not self._tracker.are_endpoints_known and self._index.earlier_joined_endpoints is not None:
+                self._tracker.add_absent_endpoints(self._index.earlier_joined_endpoints, now)
+            self._tracker.expire_timers(now)
             self._remove_ended_writers()
             self._wake_writers()
         for source in self._sources:
@@ -176,9 +178,8 @@ class Gateway:
     def _handle_event(self, connection: int, event: Event, now: float) -> None:
         match event:
             case ImagesReceived():
-                self._tracker.add_images(connection, event.key, event.batch, now)
+                self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
             case SeriesStart():
-                self._finisher.record_start(self._tracker.endpoints[connection])
                 self._tracker.add_start(connection, event, now)
             case EndMessage():
                 self._tracker.add_end(connection, event.series, now)
@@ -196,6 +197,10 @@ class Gateway:
 
     def _shed_sender_frames(self, byte_count: int) -> bool:
         return any(writer.shed_frames(byte_count) for writer in self._pool.running)
+
+    def _has_passed_earlier_series(self) -> bool:
+        with self._lock:
+            return self._tracker.has_passed_earlier_series()
 
     def _is_run_in_use(self, run: Run) -> bool:
         key = get_series_key(run)
@@ -223,7 +228,7 @@ class Gateway:
             if not remote_source.is_drained:
                 remote_source.close()
                 remote_source.join()
-        self._handle_tick()  # A reader that was silent at the last tick may have drained since.
+        self._handle_tick()
 
     def _start_writer(self, series: DetectorSeries) -> None:
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]

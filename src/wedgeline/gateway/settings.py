@@ -43,6 +43,7 @@ class GatewaySettings:
     reorder_timeout: float = DEFAULT_REORDER_TIMEOUT
     silence_timeout: float = DEFAULT_SILENCE_TIMEOUT
     shutdown_timeout: float = DEFAULT_SHUTDOWN_TIMEOUT
+    is_listening: bool = False  # The readers of other hosts can join this gateway.
 
     def __post_init__(self) -> None:
         validate_range("the number of endpoints", len(self.endpoints), 1, MAX_ENDPOINT_COUNT)

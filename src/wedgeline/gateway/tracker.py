@@ -7,32 +7,45 @@ Rules:
   other bytes, or a start message after the end message on the only connection. The connection then moves to the next
   series with those ids. That separates the series exactly only if they are *ordered*. Writers flag the others.
 - The frame count is declared when the armed images have arrived, or when no connection is a *carrier* any more. A
-  connection is a carrier until it delivers the end message or a later series, or its reader ends. One series is later
-  than another if its start message has followed a message of the other on one connection.
-- Silence gives only an undeclared finish. The series then stays open, for further images and for its declaration.
+  connection is a carrier until it delivers the end message or a later series. One whose reader is *absent* stays a
+  carrier, unless another connection serves its endpoint, because the detector may keep that endpoint's images.
+- A series with a start message is later than another if that message has followed the other on one connection, or if
+  any of its messages has done so by more than `reorder_timeout`.
+- Only `silence_timeout` gives an undeclared finish, which releases the short last wedge. The series then stays open,
+  for further images and for its declaration. Neither an end message on some connections nor a stop of the gateway
+  finishes a series of which an image can still arrive.
 - A connection delivers its messages in the detector's order, to within `reorder_timeout`, but can lag any time behind
   another. So every finish waits for `reorder_timeout` of silence, and an image is *skipped* only once each carrier has
   been past its id for that long.
 - A connection is *interrupted* when it ends, its reader ends, or one of its messages is rejected. Unless it then
-  delivers an image or the start message of a series, the last images of that series may be lost.
+  delivers an image or the start message of a series, the last images of that series may be lost. That does not
+  concern a series that is known to follow a message which the connection has delivered since.
 
 A connection is an index into `SeriesTracker.endpoints`. The detector deals its messages out to the connections of one
 endpoint, so only one of them gets the start message, and one the end message. See journal/decisions/series-by-ids.md.
 """
 
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Iterable
 
 from pyroaring import BitMap
 
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, create_image_queue, list_prefix_checksums
-from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount, SeriesStart
+from wedgeline.gateway.series import (
+    SILENCE_REASON_PREFIX,
+    DetectorSeries,
+    Finish,
+    FrameCount,
+    Interruption,
+    SeriesStart,
+)
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.units import format_duration
 
+UNKNOWN_CONNECTION = -1  # The carrier that represents the readers of the previous leader, until those are known.
 MAX_OPEN_SERIES_COUNT = 512
 MAX_UNDECLARED_SERIES_COUNT = 32  # The runs of older ones stay undeclared, and still accept images.
 MAX_UNSAVED_SERIES_COUNT = 16_384  # An outage of 54 minutes at five series a second.
@@ -41,7 +54,7 @@ MAX_START_WAIT_OCCUPANCY = 0.75  # The rest of the buffer is for the images that
 END_REASON = "the detector sent the end message"
 ARMED_REASON = "the armed number of images arrived"
 NEW_START_REASON = "another series started before the end message"
-STOP_REASON = "the gateway was stopped"
+STOP_REASON = f"{END_REASON}, and the gateway was stopped before every connection was past the series"
 TRUNCATION_REASON = "a connection was interrupted, so the last images were either lost or never taken"
 
 
@@ -54,7 +67,10 @@ class SeriesTracker:
         self._settings, self._buffer, self._on_ready = settings, buffer, on_ready
         self.endpoints = list(settings.endpoints)
         self._vacancy_times: dict[int, float] = {}  # By connection: when its reader ended, if it has no successor.
-        self._interrupted_connections: set[int] = set()  # At any time.
+        self.are_endpoints_known = not settings.is_listening  # See `add_absent_endpoints`.
+        self._interruptions: dict[int, Interruption] = {}  # The latest one of each connection.
+        self._has_shared_series = False  # Every connection has delivered one series, so later ones began after that.
+        self._started_connections: set[int] = set()  # They have delivered a series whose start message has arrived.
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}  # Each list has the oldest series first.
         self._series_numbers = itertools.count()
         self.series_count = 0  # The caller decrements it when a series is saved.
@@ -67,19 +83,35 @@ class SeriesTracker:
             raise ProtocolError(f"the gateway has {MAX_ENDPOINT_COUNT} connections, which is the limit")
         if connections := [index for index in self._vacancy_times if self.endpoints[index] == endpoint]:
             del self._vacancy_times[connection := min(connections)]
+            if len(connections) == self.endpoints.count(endpoint):  # The detector may have dropped images meanwhile.
+                self.record_interruption(connection)
         else:
             connection = len(self.endpoints)
             self.endpoints.append(endpoint)
         for series in self.list_open_series():
             series.is_ordered = False
+            series.joined_endpoints |= {endpoint}.difference(self._settings.endpoints)
         return connection
+
+    def add_absent_endpoints(self, endpoints: Iterable[str], now: float) -> None:
+        """Await a reader for each of `endpoints`, which other hosts have read for the previous leader."""
+        self.are_endpoints_known = True
+        for endpoint in sorted(set(endpoints).difference(self.endpoints)):
+            self._vacancy_times[len(self.endpoints)] = now
+            self.endpoints.append(endpoint)
+            for series in self.list_open_series():
+                series.is_ordered = False
+
+    def has_passed_earlier_series(self) -> bool:
+        """Return whether every connection has delivered a series that began after this gateway had started."""
+        return not self._list_remaining_connections(self._started_connections)
 
     def close_connection(self, connection: int, now: float) -> None:
         self._vacancy_times[connection] = now
 
     def record_interruption(self, connection: int) -> None:
         """Call when messages that follow the latest one of `connection` may have been lost."""
-        self._interrupted_connections.add(connection)
+        self._interruptions[connection] = Interruption()
         for series in self.list_open_series():
             if connection in self._list_carriers(series):
                 series.interrupted_connections.add(connection)
@@ -98,7 +130,7 @@ class SeriesTracker:
         series = self._select_series(connection, start.message.series, now, accepts_start)
         series.started_endpoints.add(endpoint)
         series.interrupted_connections.discard(connection)
-        self._record_earlier_series(connection, series, now)
+        self._record_earlier_series(series, now, start_connection=connection)
         if series.start_fingerprint is not None:
             return
         armed_count = start.message.number_of_images
@@ -111,7 +143,9 @@ class SeriesTracker:
             remedy = "raise --buffer" if len(payload) <= MAX_OBJECT_SIZE else f"the limit is {MAX_OBJECT_SIZE} bytes"
             raise ProtocolError(f"the start message of {len(payload)} bytes does not fit; {remedy}")
 
-    def add_images(self, connection: int, key: SeriesKey, batch: ImageBatch, now: float) -> None:
+    def add_images(
+        self, connection: int, key: SeriesKey, batch: ImageBatch, now: float, series_date: str | None = None
+    ) -> None:
         image_ids, checksums, stored_count = BitMap(batch.numbers), list_prefix_checksums(batch.payloads), 0
 
         def accepts_next_image(series: DetectorSeries) -> bool:
@@ -127,11 +161,13 @@ class SeriesTracker:
                 series = self._select_series(connection, key, now, accepts_next_image)
                 is_new = not stored_count and len(image_ids) == len(checksums)
                 if is_new and not series.received_ids.intersect(image_ids):
-                    self._store_images(connection, series, batch, image_ids, checksums)
+                    self._store_images(connection, series, batch, image_ids, checksums, series_date)
                     return
                 image = slice(stored_count, stored_count := stored_count + 1)
                 image_batch = ImageBatch(batch.numbers[image], batch.payloads[image])
-                self._store_images(connection, series, image_batch, image_batch.number_set, checksums[image])
+                self._store_images(
+                    connection, series, image_batch, image_batch.number_set, checksums[image], series_date
+                )
         except ProtocolError:
             self.refused_frame_count += len(batch.numbers) - stored_count
             raise
@@ -139,13 +175,12 @@ class SeriesTracker:
     def add_end(self, connection: int, key: SeriesKey, now: float) -> None:
         self._select_series(connection, key, now, lambda _: True).ended_connections.add(connection)
 
-    def expire_timers(self, now: float, silent_connections: Collection[int] = ()) -> None:
-        """`silent_connections` are those on which the detector may have messages that cannot reach the gateway."""
+    def expire_timers(self, now: float) -> None:
         for series in self.list_open_series():
             carriers = self._list_carriers(series)
             if not series.is_ready and self._is_start_wait_over(series, carriers, now):
                 self._mark_ready(series)
-            awaited_id = min([series.extent, *(series.next_ids.get(connection, 0) for connection in carriers)])
+            awaited_id = self._find_awaited_id(series, carriers, now)
             series.skip_limit = min(series.skip_limit, awaited_id)
             if now - series.skip_limit_time >= self._settings.reorder_timeout:
                 # The minimum over an interval counts, so that one image with a wrong, high id skips no others.
@@ -154,20 +189,27 @@ class SeriesTracker:
             silent_seconds = now - series.last_message_time
             if silent_seconds < self._settings.reorder_timeout or not series.is_ready:
                 continue
-            if finish := _find_declaration(series, carriers, len(self.endpoints)):
+            if finish := self._find_declaration(series):
                 self._close_series(series, finish)
             elif series.finish is None:
-                is_lagging = self._is_lagging(series, carriers, awaited_id, silent_connections)
-                series.finish = self._find_undeclared_finish(series, silent_seconds, is_lagging)
+                series.finish = self._find_undeclared_finish(series, silent_seconds)
                 if series.finish:
                     _skip_missing_ids(series, awaited_id)
         for series in self._list_undeclared_series()[:-MAX_UNDECLARED_SERIES_COUNT]:
             self._close_series(series, series.finish)
 
     def close_all(self) -> None:
+        """Call when every connection has ended. A series that an endpoint can continue is left to the next gateway."""
         for series in self.list_open_series():
-            declaration = _find_declaration(series, self._list_carriers(series), len(self.endpoints))
-            self._close_series(series, declaration or series.finish)
+            finish = self._find_declaration(series) or series.finish
+            passed_endpoints = {
+                self.endpoints[index] for index in series.ended_connections | series.departed_connections
+            }
+            is_over = self.are_endpoints_known and passed_endpoints.issuperset(self.endpoints)
+            if finish is None and series.ended_connections and is_over:
+                # The detector has discarded what it had queued for the other connections of those endpoints.
+                finish = Finish(FrameCount.UNDECLARED, STOP_REASON)
+            self._close_series(series, finish)
 
     def _select_series(
         self, connection: int, key: SeriesKey, now: float, accepts_message: Callable[[DetectorSeries], bool]
@@ -180,74 +222,119 @@ class SeriesTracker:
                 break
             _record_departure(series, connection, now)
         else:
-            series = self._create_series(key, now)
+            series = self._create_series(connection, key, now)
         series.last_message_time = now
         if connection not in series.connections:
-            series.connections.add(connection)
-            self._depart_from_earlier_series(connection, series, now)
+            series.connections[connection] = now
+            self._has_shared_series |= not self._list_remaining_connections(set(series.connections))
+            if series.start_fingerprint is not None:
+                self._record_earlier_series(series, now)
+        self._record_passed_interruptions(connection, series)
         return series
 
-    def _record_earlier_series(self, connection: int, series: DetectorSeries, now: float) -> None:
-        """Record that the start message of `series` has followed messages of other series on `connection`."""
+    def _record_passed_interruptions(self, connection: int, series: DetectorSeries) -> None:
+        for interrupted_connection, interruption in self._interruptions.items():
+            if connection == interrupted_connection or connection in interruption.passed_connections:
+                series.earlier_interruptions.add(interruption)
+            if interruption in series.earlier_interruptions:
+                interruption.passed_connections.update(series.connections)
+
+    def _record_earlier_series(self, series: DetectorSeries, now: float, start_connection: int | None = None) -> None:
+        """Record which series precede `series`, which has a start message, and that its connections are past them."""
+        self._started_connections.update(series.connections)
         open_series = self.list_open_series()
         for other in open_series:
-            if connection in other.connections and series.number not in {other.number, *other.earlier_numbers}:
+            is_earlier = start_connection in other.connections or any(
+                arrival_time - other.connections.get(connection, arrival_time) > self._settings.reorder_timeout
+                for connection, arrival_time in series.connections.items()
+            )
+            if is_earlier and series.number not in {other.number, *other.earlier_numbers}:
                 series.earlier_numbers |= {other.number, *other.earlier_numbers}
         series.earlier_numbers &= {other.number for other in open_series}
-        for other_connection in series.connections:
-            self._depart_from_earlier_series(other_connection, series, now)
-
-    def _depart_from_earlier_series(self, connection: int, series: DetectorSeries, now: float) -> None:
-        for other in self.list_open_series() if series.earlier_numbers else ():
-            if other.number in series.earlier_numbers:
+        for other in open_series:
+            for connection in series.connections if other.number in series.earlier_numbers else ():
                 _record_departure(other, connection, now)
 
+    def _is_awaited(self, connection: int, now: float) -> bool:
+        """Return whether `connection` has a reader, or has had one within `silence_timeout`."""
+        return now - self._vacancy_times.get(connection, now) < self._settings.silence_timeout
+
+    def _list_joined_endpoints(self, now: float) -> frozenset[str]:
+        endpoints = (endpoint for index, endpoint in enumerate(self.endpoints) if self._is_awaited(index, now))
+        return frozenset(endpoints).difference(self._settings.endpoints)
+
     def _list_carriers(self, series: DetectorSeries) -> set[int]:
+        return self._list_remaining_connections(series.ended_connections | series.departed_connections)
+
+    def _list_remaining_connections(self, passed_connections: set[int]) -> set[int]:
+        """Return the connections that can still deliver a message from before a point that the others have passed."""
         connections = set(range(len(self.endpoints))).difference(self._vacancy_times)
-        return connections - series.ended_connections - series.departed_connections
+        served_endpoints = {self.endpoints[index] for index in connections | passed_connections}
+        connections.update(index for index in self._vacancy_times if self.endpoints[index] not in served_endpoints)
+        if not self.are_endpoints_known:
+            connections.add(UNKNOWN_CONNECTION)
+        return connections - passed_connections
+
+    def _find_awaited_id(self, series: DetectorSeries, carriers: set[int], now: float) -> int:
+        """Return the lowest id that a carrier may deliver. An absent reader delays gaps only for `silence_timeout`."""
+        next_ids = [series.next_ids.get(connection, 0) for connection in carriers if self._is_awaited(connection, now)]
+        return min([series.extent, *next_ids])
 
     def _is_start_wait_over(self, series: DetectorSeries, carriers: set[int], now: float) -> bool:
         """A carrier without a message of `series` may hold its start message, and is awaited while the images fit."""
-        timeout = self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if carriers - series.connections else 0.0)
+        may_hold_start = carriers.difference(series.connections, self._vacancy_times, [UNKNOWN_CONNECTION])
+        timeout = self._settings.reorder_timeout + (LAGGING_START_TIMEOUT if may_hold_start else 0.0)
         is_large = series.received_bytes > self._buffer.capacity // 4
         fills_buffer = is_large and self._buffer.get_occupancy() > MAX_START_WAIT_OCCUPANCY
         return fills_buffer or now - series.first_message_time >= timeout
 
-    def _is_lagging(
-        self, series: DetectorSeries, carriers: set[int], awaited_id: int, silent_connections: Collection[int]
-    ) -> bool:
-        """Return whether a carrier is known to owe a message, or is cut off. That only delays an undeclared finish."""
-        extent = series.extent
-        has_awaited_gap = series.received_ids.range_cardinality(awaited_id, extent) < extent - awaited_id
-        # An endpoint with images but no start message can be another address of one that has sent the end message.
-        owing_connections = {
-            connection
-            for connection in carriers
-            if self.endpoints[connection] in series.started_endpoints or connection not in series.connections
-        }
-        past_endpoints = {self.endpoints[other] for other in series.ended_connections | series.departed_connections}
-        owes_end = any(self.endpoints[connection] not in past_endpoints for connection in owing_connections)
-        return has_awaited_gap or owes_end or not carriers.isdisjoint(silent_connections)
+    def _find_declaration(self, series: DetectorSeries) -> Finish | None:
+        """Return the finish that declares the frame count of `series`, or None if a further image may arrive."""
+        if series.has_armed_images:
+            return Finish(FrameCount.RECEIVED, END_REASON if series.ended_connections else ARMED_REASON)
+        if self._list_carriers(series):
+            return None
+        if not series.ended_connections:
+            return Finish(FrameCount.ARMED, NEW_START_REASON)
+        # Without a start message, the series may have begun under an earlier gateway, whose connections have ended.
+        # Those include readers that joined that gateway after the run was created, of which there is no record.
+        has_unheard_connection = self._settings.is_listening or len(series.next_ids) < len(self.endpoints)
+        may_follow_restart = series.start_fingerprint is None and has_unheard_connection
+        # The start message of a lagging endpoint does not show that the other endpoints began under this gateway.
+        may_follow_restart |= series.may_precede_gateway and any(
+            endpoint not in series.started_endpoints and connection not in series.next_ids
+            for connection, endpoint in enumerate(self.endpoints)
+        )
+        if (series.interrupted_connections or may_follow_restart) and series.extent != series.armed_count:
+            return Finish(FrameCount.ARMED, f"{END_REASON}; {TRUNCATION_REASON}")
+        return Finish(FrameCount.RECEIVED, END_REASON)
 
-    def _find_undeclared_finish(self, series: DetectorSeries, silent_seconds: float, is_lagging: bool) -> Finish | None:
-        if series.ended_connections and not is_lagging:
-            return Finish(FrameCount.UNDECLARED, END_REASON)
+    def _find_undeclared_finish(self, series: DetectorSeries, silent_seconds: float) -> Finish | None:
         # An armed detector can wait any time for its first trigger.
         has_begun = series.received_ids or series.ended_connections or series.departed_connections
         if has_begun and silent_seconds >= (timeout := self._settings.silence_timeout):
-            return Finish(FrameCount.UNDECLARED, f"no message arrived for {format_duration(timeout)}")
+            reason = f"{SILENCE_REASON_PREFIX} arrived for {format_duration(timeout)}"
+            return Finish(FrameCount.UNDECLARED, f"{END_REASON}; {reason}" if series.ended_connections else reason)
         return None
 
     def _list_undeclared_series(self) -> list[DetectorSeries]:
         return [series for series in self.list_open_series() if series.finish]
 
     def _store_images(
-        self, connection: int, series: DetectorSeries, batch: ImageBatch, image_ids: BitMap, checksums: list[int]
+        self,
+        connection: int,
+        series: DetectorSeries,
+        batch: ImageBatch,
+        image_ids: BitMap,
+        checksums: list[int],
+        series_date: str | None,
     ) -> None:
         is_past_end = connection in series.ended_connections or connection in series.departed_connections
         if series.start_fingerprint is None or is_past_end or connection in series.interrupted_connections:
             series.is_ordered = False
         series.interrupted_connections.discard(connection)
+        if series_date is not None:
+            series.dates.add_date(series_date, image_ids)
         series.finish = None
         series.next_ids[connection] = batch.numbers[-1] + 1
         size = sum(map(len, batch.payloads))
@@ -260,7 +347,7 @@ class SeriesTracker:
             self.orphan_frame_count += len(batch.numbers)
         self._buffer.add_images(series.queue, batch)
 
-    def _create_series(self, key: SeriesKey, now: float) -> DetectorSeries:
+    def _create_series(self, connection: int, key: SeriesKey, now: float) -> DetectorSeries:
         if self.series_count >= MAX_UNSAVED_SERIES_COUNT:
             raise ProtocolError(f"{MAX_UNSAVED_SERIES_COUNT} series are not saved yet, which is the limit")
         is_repeat = key in self._open
@@ -270,7 +357,7 @@ class SeriesTracker:
         if len(open_series := self.list_open_series()) >= MAX_OPEN_SERIES_COUNT:
             oldest = min(open_series, key=lambda series: series.last_message_time)
             reason = f"{MAX_OPEN_SERIES_COUNT} series were open, which is the limit"
-            declaration = _find_declaration(oldest, self._list_carriers(oldest), len(self.endpoints))
+            declaration = self._find_declaration(oldest)
             self._close_series(oldest, declaration or oldest.finish or Finish(FrameCount.UNDECLARED, reason))
         self.series_count += 1
         series = DetectorSeries(
@@ -282,12 +369,16 @@ class SeriesTracker:
             follows_open_series=is_repeat,
             is_ordered=len(self.endpoints) == 1,
             are_ids_repeated=is_repeat,
+            joined_endpoints=self._list_joined_endpoints(now),
+            may_precede_gateway=not self._has_shared_series,
+            lacks_earlier_endpoints=not self.are_endpoints_known,
         )
         # The connection that opens the series can lag behind one that has already lost its share of the images.
         series.interrupted_connections = {
-            connection
-            for connection in self._interrupted_connections
-            if now - self._vacancy_times.get(connection, now) < LAGGING_START_TIMEOUT
+            index
+            for index, interruption in self._interruptions.items()
+            if connection not in interruption.passed_connections
+            and now - self._vacancy_times.get(index, now) < LAGGING_START_TIMEOUT
         }
         self._open.setdefault(key, []).append(series)
         return series
@@ -300,8 +391,7 @@ class SeriesTracker:
             self._on_ready(series)
 
     def _close_series(self, series: DetectorSeries, finish: Finish | None) -> None:
-        finish = finish or Finish(FrameCount.UNDECLARED, STOP_REASON)
-        if finish.frame_count is not FrameCount.UNDECLARED:
+        if finish and finish.frame_count is not FrameCount.UNDECLARED:
             is_truncated = finish.frame_count is FrameCount.ARMED
             _skip_missing_ids(series, max(series.extent, series.armed_count or 0) if is_truncated else series.extent)
         self._open[series.key].remove(series)
@@ -320,18 +410,3 @@ def _record_departure(series: DetectorSeries, connection: int, now: float) -> No
 
 def _skip_missing_ids(series: DetectorSeries, stop_id: int) -> None:
     series.skipped_ids |= series.received_ids.flip(0, stop_id) - series.received_ids
-
-
-def _find_declaration(series: DetectorSeries, carriers: set[int], connection_count: int) -> Finish | None:
-    """Return the finish that declares the frame count of `series`, or None if a further image may arrive."""
-    if series.has_armed_images:
-        return Finish(FrameCount.RECEIVED, END_REASON if series.ended_connections else ARMED_REASON)
-    if carriers:
-        return None
-    if not series.ended_connections:
-        return Finish(FrameCount.ARMED, NEW_START_REASON)
-    # Without a start message, the series may have begun under an earlier gateway, whose connections have ended.
-    may_follow_restart = series.start_fingerprint is None and len(series.next_ids) < connection_count
-    if (series.interrupted_connections or may_follow_restart) and series.extent != series.armed_count:
-        return Finish(FrameCount.ARMED, f"{END_REASON}; {TRUNCATION_REASON}")
-    return Finish(FrameCount.RECEIVED, END_REASON)

@@ -80,7 +80,10 @@ class SeriesWriter:
         return self._runs.flagged_run_count
 
     def wake_if_needed(self) -> None:
-        if not self._has_work.is_set() and (self.series.queue.frame_count or self.series.finish or self._has_news()):
+        series = self.series
+        if not self._has_work.is_set() and (
+            series.queue.frame_count or series.finish or series.is_closed or self._has_news()
+        ):
             self._has_work.set()
 
     def shed_frames(self, byte_count: int) -> bool:
@@ -161,7 +164,7 @@ class SeriesWriter:
             # These are read first, because they cover only the images that were queued before them.
             is_closed, finish, start = series.is_closed, series.finish, series.start
             self._send_images()
-            if finish is not None:
+            if finish is not None or is_closed:
                 break
             if not self._has_work.wait(IDLE_INTERVAL):
                 if runs.client.registry.reset_event.is_set():  # Do not wait for an image to fail.
@@ -177,7 +180,7 @@ class SeriesWriter:
         if is_newly_declared and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return
-        if finish is not self._applied_finish:
+        if finish is not None and finish is not self._applied_finish:
             runs.finish_runs(finish)
             self._applied_finish = finish
         if start is not None:  # It is stored, and an undeclared series can stay open for any time.
@@ -268,7 +271,7 @@ class SeriesWriter:
             self._unreported_reset_ids = BitMap()
         if len(self.series.skipped_ids) > len(self._reported_skips):
             image_ids = self.series.skipped_ids - self._reported_skips
-            self._runs.report_skips(image_ids - self.series.received_ids, SKIP_REASON)
+            self._runs.report_skips(image_ids - self.series.received_ids - self.series.stored_ids, SKIP_REASON)
             self._reported_skips |= image_ids
 
     def _recover_from_error(self, error: Exception) -> None:

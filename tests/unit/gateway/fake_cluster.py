@@ -15,6 +15,7 @@ class FrameSet:
         self.reported_gaps = set()
         self.is_finished = self.is_uncertain = False
         self.final_count = self.finish_reason = None
+        self.withdrawn_reasons = []  # Of the undeclared finishes that a new frame has followed.
 
     def get_extent(self):
         return max([-1, *self.frames, *self.reported_gaps]) + 1 if self.final_count is None else self.final_count
@@ -29,6 +30,8 @@ class FakeSender:
 
     def send_frame(self, number, payload, copy):
         frame_set, error = self._frame_set, None
+        if frame_set.is_uncertain and number not in frame_set.frames:
+            frame_set.withdrawn_reasons.append(frame_set.finish_reason)
         if frame_set.final_count is not None and number >= frame_set.final_count:
             error = FrameRefusedError(f"frame {number} is past the frame count")
         elif frame_set.frames.setdefault(number, payload) != payload:
@@ -128,7 +131,7 @@ class FakeClient:
         self.runs.append(run := self.run_class(name, processor, dict(metadata), dict(attachments), info, frame_set))
         return run
 
-    def register_run(self, _, request, attachments, *__, source=None):
+    def register_run(self, _, request, attachments, timeout=None, stages=(), source=None):
         """Create a run over the frames of another. The first argument of the real function is the registry."""
         source_id = source.run_id if source else request.source_run_id
         source = next(run for run in self.runs if run.info.run_id == source_id)

@@ -7,7 +7,8 @@ from collections import defaultdict
 from tests.unit.gateway.simulation import SILENCE_TIMEOUT, Scenario, get_start_label, list_images, list_stored_messages
 
 LABELS = "ABCD"
-FAULTS = ("lag", "skip", "loss", "reorder", "restart", "outage", "silence", "abort", "duplicate")
+LAYOUTS = ("a", "a", "a", "aa", "aaa", "ab", "aab", "a+b", "a+bc", "aa+bbc")  # Other hosts read what follows "+".
+FAULTS = ("lag", "skip", "loss", "reorder", "restart", "outage", "silence", "abort", "duplicate", "reader restart")
 # Images of two series share a run without a warning, because the gateway saw nothing that shows that the ids repeat.
 UNKNOWABLE = "unknowable"
 
@@ -40,10 +41,18 @@ def _may_overtake(later_message, message, connection_count):
     return later_message[0] == message[0] and (later_message[1] != "e" or connection_count > 1)
 
 
+def _precedes_delivered_end(dealt_message, steps, endpoints):
+    """Return whether the endpoint of the message has delivered a later end message, and so has already queued it."""
+    connection, message = dealt_message
+    ends = re.findall(r"(\d):([A-Z])e", " ".join(steps))
+    return any(endpoints[int(other)] == endpoints[connection] and label >= message[0] for other, label in ends)
+
+
 def create_scenario(seed):
     """Return a scenario and the names of its faults."""
     generator = random.Random(seed)
-    endpoints = generator.choice(["a", "a", "aa", "aaa", "ab", "aab"])
+    own_endpoints, _, joined_endpoints = generator.choice(LAYOUTS).partition("+")
+    endpoints = own_endpoints + joined_endpoints
     faults = {fault for fault in FAULTS if generator.random() < 0.35}
     armed_counts = {label: generator.choice([1, 2, 5, 12, 12]) for label in LABELS}
     pending, steps = _deal_messages(generator, endpoints, armed_counts, faults), []
@@ -70,9 +79,23 @@ def create_scenario(seed):
             lost_count = index + generator.choice([0, 0, 1, 5])
             steps += [f"{connection}:?{message}" for connection, message in pending[:lost_count]]
             del pending[:lost_count]
+            for lost in [other for other in pending if _precedes_delivered_end(other, steps, endpoints)]:
+                pending.remove(lost)
+                steps.append(f"{lost[0]}:?{lost[1]}")
+            lagging_connections |= {
+                i for i, name in enumerate(endpoints) if name in joined_endpoints
+            }  # They join late.
+        elif joined_endpoints and has_fault("reader restart", 0.1):
+            name, action = generator.choice(joined_endpoints), generator.choice(["leave", "crash"])
+            steps.append(f"{action}={name}")
+            lagging_connections |= {i for i, other in enumerate(endpoints) if other == name}
+            for lost in [other for other in pending if endpoints[other[0]] == name][: 2 * (action == "crash")]:
+                pending.remove(lost)
+                steps.append(f"{lost[0]}:?{lost[1]}")
         elif has_fault("outage", 0.1):
             steps.append(generator.choice(["down", "up"]))
         elif has_fault("silence", 0.05):
+            steps += [f"join={name}" for name in joined_endpoints]  # A later run would not record an absent reader.
             steps.append(f"wait={generator.choice([40, 2 * SILENCE_TIMEOUT])}")
         elif generator.random() < 0.3:
             steps.append(f"wait={generator.choice([0.1, 0.1, 3])}")
@@ -83,6 +106,7 @@ def create_scenario(seed):
         has_repeated_ids=generator.random() < 0.4,
         date_kind=generator.choice(["series", "series", "image", "none"]),
         store_only_labels=generator.choice(["", "", "B"]),
+        joined_endpoints=joined_endpoints,
     )
     return scenario, faults
 
@@ -91,7 +115,7 @@ def list_violations(scenario, faults, outcome):
     """Return the broken invariants, as text that begins with the name of the invariant and a colon."""
     violations = [*_check_storage(outcome), *_check_mixing(scenario, outcome), *_check_processors(scenario, outcome)]
     is_separable = len(scenario.endpoints) == 1 and not faults & {"loss", "reorder", "restart"}
-    if not scenario.has_repeated_ids or is_separable:
+    if (not scenario.has_repeated_ids or is_separable) and not outcome.has_unrecorded_readers:
         violations += _check_series(scenario, outcome)
     return violations
 
@@ -157,6 +181,8 @@ def _check_series(scenario, outcome):
                 yield f"unprocessed: run {run.name} has no processor"
             elif frame_set.is_uncertain and len(frame_set.frames) == scenario.armed_counts[label]:
                 yield f"undeclared: run {run.name} has every armed image, but an uncertain count"
+        if reasons := [reason for reason in frame_set.withdrawn_reasons if "no message" not in reason]:
+            yield f"early finish: an image of run {run.name} followed a finish without silence: {reasons[0]}"
         sent_ids = [int(text) for text in re.findall(rf":[!?]?{label}(\d+)", scenario.schedule)]
         if not frame_set.is_uncertain and frame_set.get_extent() <= max(sent_ids):
             yield f"hidden tail: run {run.name} has the count {frame_set.get_extent()}, and {max(sent_ids)} was sent"

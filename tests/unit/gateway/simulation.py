@@ -3,7 +3,8 @@
 A schedule is text. The step `1:B3` delivers image 3 of series B on connection 1; `s` in place of the id is the start
 message, and `e` the end message. `1:!B3` loses that message with an interruption of the connection, and `1:?B3`
 without one. The other steps are `wait=SECONDS`, `stop` (SIGTERM and a restart), `kill` (SIGKILL and a restart), and
-`down` and `up` for the cluster.
+`down` and `up` for the cluster. The host that reads endpoint b for the leader stops at `leave=b`, is killed at
+`crash=b`, and also ends with the leader. It joins again at `join=b`, or before its next message.
 """
 
 import contextlib
@@ -31,6 +32,7 @@ class Scenario:
     has_repeated_ids: bool = False
     date_kind: str = "series"  # What `series_date` is the time of: "series", "image" or "none".
     store_only_labels: str = ""
+    joined_endpoints: str = ""  # Other hosts read them. Their connections are the last ones in `endpoints`.
 
     def encode_message(self, label, kind):
         fields = {"series_id": 1, "series_unique_id": "same" if self.has_repeated_ids else label}
@@ -52,6 +54,7 @@ class Outcome:
     delivered: set[str] = field(default_factory=set)  # Messages such as "Bs" and "B3" that reached a gateway.
     killed: set[str] = field(default_factory=set)  # Those that a gateway had not stored when it was killed.
     buffered_bytes: int = 0
+    has_unrecorded_readers: bool = False  # A leader with joined readers ended before any run was created.
 
 
 def get_start_label(run):
@@ -113,17 +116,21 @@ class Simulation:
             }.items():
                 stack.enter_context(mock.patch(target, replacement))
             self._start_gateway()
+            for name in self._scenario.joined_endpoints:
+                self._join_host(name)
             for step in [*self._scenario.schedule.split(), "up", f"wait={3 * SILENCE_TIMEOUT}"]:
                 self._execute_step(step)
-            for run in self._gateway._finisher._list_open_runs():
-                self._gateway._finisher._finish_if_abandoned(run)
+            self._finish_abandoned_runs()
             self._stop_gateway()
         self._outcome.buffered_bytes = self._gateway.get_metrics()["gateway_buffered_bytes"]
         return self._outcome
 
     def _start_gateway(self):
+        own_names = self._scenario.endpoints.rstrip(self._scenario.joined_endpoints)
+        self._connections = dict(enumerate(range(len(own_names))))  # The tracker's index, by that of the schedule.
         settings = GatewaySettings(
-            endpoints=[f"tcp://{name}:1" for name in self._scenario.endpoints],
+            endpoints=[f"tcp://{name}:1" for name in own_names],
+            **({"is_listening": True} if self._scenario.joined_endpoints else {}),
             processor="processor",
             name_template="{series_unique_id}",
             silence_timeout=SILENCE_TIMEOUT,
@@ -132,6 +139,28 @@ class Simulation:
         source = SimpleNamespace(is_silent=False, is_reachable=True, check_link=lambda: None)
         gateway._sources = [source] * len(settings.endpoints)
         gateway._pool, gateway._advance_clock = SynchronousPool(), lambda: self._now
+
+    def _join_host(self, name):
+        for index, other_name in enumerate(self._scenario.endpoints):
+            if other_name == name and index not in self._connections:
+                self._connections[index] = self._gateway._tracker.open_connection(f"tcp://{name}:1")
+
+    def _end_host(self, name, is_killed):
+        for index in [index for index in self._connections if self._scenario.endpoints[index] == name]:
+            if is_killed:
+                self._gateway._tracker.record_interruption(self._connections[index])
+            self._gateway._tracker.close_connection(self._connections.pop(index), self._now)
+
+    def _finish_abandoned_runs(self):
+        for run in self._gateway._finisher._list_open_runs():
+            self._gateway._finisher._finish_if_abandoned(run)
+
+    def _has_new_series(self):
+        return self._gateway._has_passed_earlier_series()
+
+    def _restart_gateway(self):
+        self._outcome.has_unrecorded_readers |= bool(self._scenario.joined_endpoints) and not self._outcome.runs
+        self._start_gateway()
 
     def _stop_gateway(self):
         self._gateway._pool.is_cluster_down = False
@@ -146,16 +175,22 @@ class Simulation:
             gateway._pool.is_cluster_down = step == "down"
         elif step == "stop":
             self._stop_gateway()
-            self._start_gateway()
+            self._restart_gateway()
         elif step == "kill":
             outcome.killed |= outcome.delivered - list_stored_messages(outcome.runs)
-            self._start_gateway()
+            self._restart_gateway()
+        elif step.startswith("join="):
+            self._join_host(step[-1])
+        elif step.startswith(("leave=", "crash=")):
+            self._end_host(step[-1], is_killed=step.startswith("crash="))
         elif step.startswith("wait="):
             start_time, seconds, elapsed = self._now, float(step.removeprefix("wait=")), 0.0
             while elapsed < seconds:
                 elapsed = min(elapsed + (0.5 if elapsed < 3 else 10), seconds)
                 self._now = start_time + elapsed
                 gateway._handle_tick()
+            if self._has_new_series() and not gateway._pool.is_cluster_down:
+                self._finish_abandoned_runs()
         elif ":?" not in step:
             connection, message = step.split(":")
             if message.startswith("!"):
@@ -163,4 +198,5 @@ class Simulation:
             else:
                 outcome.delivered.add(message)
                 events = MessageParser().parse_messages([self._scenario.encode_message(message[0], message[1:])])
-            gateway.offer_events(int(connection), events, may_wait=False)
+            self._join_host(self._scenario.endpoints[int(connection)])
+            gateway.offer_events(self._connections[int(connection)], events, may_wait=False)

@@ -66,11 +66,116 @@ def test_images_past_a_declared_count_are_only_stored():
     assert describe_runs(schedule, 3, has_repeated_ids=True) == ["As of 0", "B1 B2 of 3 stored"]
 
 
+def test_refusal_run_of_an_ambiguous_series_is_flagged():
+    schedule = "0:As 0:Ae wait=3 0:?Bs 0:B1 0:B2 wait=1 0:C0 wait=1"
+    assert describe_runs(schedule, 3, has_repeated_ids=True)[1] == "C0 B1 B2 of 3 stored flagged"
+
+
 def test_first_repeat_without_any_evidence_gives_the_messages_of_one_series():
     """This is the limit in docs/guarantees.md: both schedules deliver a start message, image 0, image 1 and an end."""
     schedule = "0:As 0:A0 wait=1 kill 0:?Ae 0:?Bs 0:?B0 0:B1 0:Be"
-    assert describe_runs(schedule, 2, has_repeated_ids=True) == ["As A0 B1 of 2"]
-    assert describe_runs("0:As 0:A0 wait=1 kill 0:A1 0:Ae", 2, has_repeated_ids=True) == ["As A0 A1 of 2"]
+    options = {"has_repeated_ids": True, "date_kind": "none"}
+    assert describe_runs(schedule, 2, **options) == ["As A0 B1 of 2"]
+    assert describe_runs("0:As 0:A0 wait=1 kill 0:A1 0:Ae", 2, **options) == ["As A0 A1 of 2"]
+
+
+MISSED_START = "0:?Bs 0:?B0 0:?B1 0:?B2 0:B3 0:B4 0:B5 0:Be"
+
+
+def test_other_series_date_keeps_a_restarted_gateway_from_resuming_the_run():
+    descriptions = describe_runs(f"0:As 0:A0 0:A1 0:A2 wait=1 kill 0:?Ae {MISSED_START}", 6, has_repeated_ids=True)
+    assert descriptions == ["As A0 A1 A2 of ?", "B3 B4 B5 of 6 stored flagged"]
+
+
+@pytest.mark.parametrize("event", ["0:A2 wait=1 0:!Ae", "wait=1 kill 0:A2 wait=3 0:?Ae"])
+@pytest.mark.parametrize(("date_kind", "suffix"), [("series", " flagged"), ("image", "")])
+def test_change_of_a_constant_series_date_flags_the_run(event, date_kind, suffix):
+    descriptions = describe_runs(
+        f"0:As 0:A0 0:A1 {event} {MISSED_START}", 6, has_repeated_ids=True, date_kind=date_kind
+    )
+    assert descriptions == [f"As A0 A1 A2 B3 B4 B5 of 6{suffix}"]
+
+
+@pytest.mark.xfail(strict=True, reason="the registry does not record that a run of one connection was resumed")
+def test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart():
+    schedule = f"0:As 0:A0 0:A1 0:A2 wait=1 kill 0:?Ae {MISSED_START} wait=5 stop 0:Cs 0:C0 0:Ce"
+    assert describe_runs(schedule, 6, has_repeated_ids=True, date_kind="none")[0].endswith("flagged")
+
+
+@pytest.mark.parametrize(
+    ("schedule", "endpoints"),
+    [
+        ("0:As 0:A0 stop wait=3 0:A1 0:A2 0:Ae", "a"),
+        ("0:As 1:A0 0:A1 0:Ae wait=30 1:A2", "aa"),
+        ("0:As 1:As 0:A0 0:A1 0:Ae stop wait=3 1:A2 1:Ae", "ab"),
+        ("0:As 1:A0 0:A1 wait=1 kill 0:Bs wait=30 1:A2 1:Ae", "aa"),
+    ],
+)
+def test_only_silence_releases_the_last_wedge_before_its_images_have_arrived(schedule, endpoints):
+    frame_set = Simulation(Scenario(schedule, {"A": 3, "B": 3}, endpoints)).run_schedule().runs[0].frame_set
+    assert (len(frame_set.frames), frame_set.final_count) == (3, 3)
+    assert not frame_set.withdrawn_reasons and not frame_set.reported_gaps
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        "0:As 1:As 0:A0 1:A1 leave=b stop 0:A2 0:Ae wait=30 1:A3 1:Ae",
+        "0:As 1:As 0:A0 1:A1 leave=b 0:A2 0:Ae wait=200 1:A3 1:Ae",
+        "0:Bs 1:Bs 0:Be 1:Be wait=3 stop 0:As 0:A0 wait=1 kill 0:A2 0:Ae wait=30 1:As 1:A1 1:A3 1:Ae",
+        "0:Bs 1:Bs 0:Be 1:Be wait=3 kill down 0:As 0:A0 0:A2 0:Ae wait=30 up wait=3 1:As 1:A1 1:A3 1:Ae",
+    ],
+)
+def test_count_is_not_declared_before_an_absent_reader_has_delivered_its_end(schedule):
+    descriptions = describe_runs(schedule, 4, "ab", joined_endpoints="b")
+    assert [text for text in descriptions if not text.startswith("Bs")] == ["As A0 A1 A2 A3 of 4"]
+
+
+def test_start_message_of_a_lagging_endpoint_does_not_hide_the_images_of_a_killed_gateway():
+    schedule = "down 0:As 0:A1 0:Ae kill 1:As 1:A0 1:Ae 0:Bs 1:Bs"
+    assert describe_runs(schedule, 2, "ab")[0] == "As A0 of 2"
+
+
+def test_last_images_of_an_endpoint_without_a_reader_are_gaps():
+    schedule = "0:As 1:As 0:A0 leave=b 1:?A1 0:Ae wait=3 1:Ae"
+    assert describe_runs(schedule, 2, "ab", joined_endpoints="b") == ["As A0 of 2"]
+
+
+def test_endpoint_that_no_reader_has_announced_looks_like_an_early_stop():
+    """This is the limit in docs/guarantees.md: the leader gets the same messages until the other host joins."""
+    assert describe_runs("0:As 0:A0 0:Ae wait=3", 2) == ["As A0 of 1"]
+    descriptions = describe_runs("kill 0:As 0:A0 0:Ae wait=3 1:A1", 2, "ab", joined_endpoints="b")
+    assert descriptions == ["As A0 of 1", "A1 of 2 stored"]
+
+
+def test_resumed_series_is_declared_by_its_armed_count_without_an_end_on_every_connection():
+    schedule = "0:As 1:A0 0:A1 stop 1:A2 0:Ae wait=3 kill"
+    (run,) = Simulation(Scenario(schedule, {"A": 3}, "aa")).run_schedule().runs
+    assert run.frame_set.finish_reason == "the detector sent the end message; saved 3 of 3 expected frames"
+
+
+@pytest.mark.parametrize("event", ["stop", "wait=1 kill", "wait=200 stop"])
+def test_next_series_declares_the_run_that_an_earlier_gateway_left_undeclared(event):
+    assert describe_runs(f"0:As 0:A0 {event} 0:Bs", 3)[0] == "As A0 of 3"
+
+
+def test_next_series_on_only_one_connection_does_not_declare_the_run_of_an_earlier_gateway():
+    assert describe_runs("0:As 1:A0 wait=1 kill 0:Bs wait=30", 3, "aa")[0] == "As A0 of ?"
+
+
+@pytest.mark.parametrize("event", ["stop", "wait=200 stop"])
+def test_restart_invents_no_gap_for_a_series_whose_end_message_arrived(event):
+    assert describe_runs(f"0:As 1:A0 0:Ae {event} 0:Bs 1:B0", 3, "aa")[0] == "As A0 of ?"
+
+
+@pytest.mark.parametrize("first_series", ["0:As 1:A0 0:A1 1:Ae", "1:A0 1:Ae 0:As 0:A1"])
+def test_interruption_does_not_truncate_a_series_after_the_next_one(first_series):
+    schedule = f"0:!Cs 1:!Cs {first_series} wait=3 0:Bs 1:Be wait=3 0:Cs 1:C0"
+    assert describe_runs(schedule, 2, "aa")[1] == "Bs of 0"
+
+
+def test_images_of_a_later_series_declare_a_short_one_that_its_start_message_did_not_follow():
+    assert describe_runs("0:As 1:A0 2:Ae wait=3 3:Bs 0:B0 1:B1 2:B2", 3, "aaaa")[0] == "As A0 of 1"
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 from datetime import datetime
 
+import cbor2
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -9,7 +10,7 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.stream_v2 import SeriesKey, parse_image, parse_message, parse_start
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer
 from wedgeline.gateway.layout import create_layout
-from wedgeline.gateway.messages import create_series_start
+from wedgeline.gateway.messages import MessageParser, create_series_start
 from wedgeline.gateway.series import FrameCount
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings, format_run_name
 from wedgeline.gateway.tracker import (
@@ -153,7 +154,10 @@ def test_lagging_connection_keeps_its_images_awaited_and_its_series_open(endpoin
     assert list(series.skipped_ids) == [3] and get_reason(series) is None
     add_images(tracker, 1, [6, 8], 11)
     run_timers(tracker, 11, 12)
-    assert (list(series.received_ids), get_reason(series)) == ([0, 1, 2, 4, 5, 6, 7, 8], END_REASON)
+    assert get_reason(series) is None  # Image 9 is armed.
+    add_images(tracker, 1, [9], 12)
+    run_timers(tracker, 12, 13)
+    assert (list(series.received_ids), get_reason(series)) == ([0, 1, 2, 4, 5, 6, 7, 8, 9], END_REASON)
 
 
 def test_images_wait_for_the_start_message_on_a_lagging_connection_to_their_endpoint():
@@ -278,7 +282,7 @@ def test_every_image_ends_in_exactly_one_series_of_its_own_key(events):
     assert sorted((series.key, *image) for series in ready_series for image in list_images(series)) == sorted(
         expected_images
     )
-    assert all(get_reason(series) and len(list_images(series)) == len(series.received_ids) for series in ready_series)
+    assert all(series.is_closed and len(list_images(series)) == len(series.received_ids) for series in ready_series)
 
 
 @settings(derandomize=True, deadline=None)
@@ -333,8 +337,9 @@ def test_series_stops_waiting_for_its_start_message_before_the_buffer_overflows(
     assert len(ready_series) == 1 and not ready_series[0].queue.missing_frames
 
 
-@pytest.mark.parametrize("endpoint", ["a", "c"])
-def test_connection_of_another_host_holds_back_skips_until_its_reader_ends(endpoint):
+@pytest.mark.parametrize(("endpoint", "skip_time"), [("a", 3), ("c", 10)])
+def test_connection_of_another_host_holds_back_skips_until_its_reader_ends(endpoint, skip_time):
+    """An endpoint that has no other connection is awaited for `silence_timeout` more."""
     tracker, ready_series, _ = create_tracker()
     closed_connection = tracker.open_connection(endpoint)
     add_start(tracker, 0, START, b"start", 0)
@@ -344,7 +349,9 @@ def test_connection_of_another_host_holds_back_skips_until_its_reader_ends(endpo
         tracker.expire_timers(now)
     assert not ready_series[0].skipped_ids
     tracker.close_connection(closed_connection, 0)
-    for now in range(3, 6):
+    for now in range(3, skip_time + 3):
+        assert now > skip_time or not ready_series[0].skipped_ids
+        add_image(tracker, 1, KEY, 3, b"image", now)
         tracker.expire_timers(now)
     assert list(ready_series[0].skipped_ids) == [1]
 
@@ -384,16 +391,17 @@ def test_image_from_the_successor_of_a_lost_reader_shows_where_the_series_ends()
     tracker, series, connection = start_series_with_reader()
     tracker.record_interruption(connection)
     tracker.close_connection(connection, 0)
-    add_image(tracker, tracker.open_connection("a"), KEY, 2, b"image", 0)
+    add_image(tracker, connection := tracker.open_connection("a"), KEY, 2, b"image", 0)
+    add_start(tracker, connection, STARTS[0], b"start", 0)
     tracker.expire_timers(1)
     assert (list(series.skipped_ids), get_reason(series)) == ([], END_REASON)
 
 
 def test_incomplete_series_waits_for_a_silent_reader_and_stays_undeclared():
-    tracker, series, connection = start_series_with_reader()
-    tracker.expire_timers(9, [connection])
+    tracker, series, _ = start_series_with_reader()
+    tracker.expire_timers(9)
     assert series.finish is None
-    tracker.expire_timers(10, [connection])
+    tracker.expire_timers(10)
     assert (series.finish.frame_count, list(series.skipped_ids)) == (FrameCount.UNDECLARED, [])
 
 
@@ -421,8 +429,8 @@ def test_interruption_between_two_series_truncates_neither():
 
 
 def test_stop_does_not_hide_the_images_of_a_silent_connection():
-    tracker, series, connection = start_series_with_reader()
-    tracker.expire_timers(1, [connection])
+    tracker, series, _ = start_series_with_reader()
+    tracker.expire_timers(1)
     tracker.close_all()
     assert series.finish.frame_count is FrameCount.UNDECLARED
 
@@ -450,3 +458,11 @@ def test_early_images_wait_for_their_start_message_while_they_fit():
     assert not ready_series
     add_start(tracker, 0, START, b"start", 0.5)
     assert [(series.start.message, list(series.received_ids)) for series in ready_series] == [(START, list(range(5)))]
+
+
+@pytest.mark.parametrize("dates", [("2026-02-10T15:49:05Z", "2026-02-10T15:49:06Z"), (1.5, 2.5)])
+def test_parser_ends_a_batch_where_the_series_date_changes(dates):
+    tags = [cbor2.CBORTag(int(isinstance(date, float)), date) for date in dates]
+    payloads = [SERIES.encode_image(image_id, series_date=tags[image_id // 3]) for image_id in range(6)]
+    events = [(event.batch.numbers, event.series_date) for event in MessageParser().parse_messages(payloads)]
+    assert events == [([0, 1, 2], str(dates[0])), ([3, 4, 5], str(dates[1]))]
