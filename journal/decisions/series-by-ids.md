@@ -85,12 +85,17 @@ late, and no invariant about wedges that are processed too early. The table in "
 The price of the second rule is the one for which "What was tried and dropped" had rejected it: with several connections, the last wedge of a series that was stopped
 early waits for the next series or the timeout. A delay is the lesser cost. Series with all their images do not pay it, also after a restart, because the
 resumed run supplies the armed count and the saved images. A change of the date does not split a running series, because a detector with a coarse date for each image
-would then get a run for each second. Such a detector is flagged wrongly if it has several connections.
+would then get a run for each second. Such a detector is flagged wrongly if it has several connections. Parsing and tracking a small image, in three runs on a loaded machine, took 3.3 to 3.4 µs
+before and 2.3 to 3.0 µs after the change. With a date for each image, which now ends each batch, it took 63 to 65 µs before and 76 to 85 µs after.
 
 The schedules now have joined hosts that stop, are killed and join late, and the invariant that no image follows an undeclared finish without silence. They found four
 more defects. The start message of a lagging endpoint hid the last images that a killed gateway had received from another. The refusal run of an ambiguous series was not flagged. A reader that rejoined its endpoint did not count as interrupted, although the detector may have dropped images meanwhile. And a successor did not find the
 armed count of a run whose start message had come late. They also had a defect of their own: a restart kept messages that the endpoint had queued before an `end` that it
 had already delivered, whereas a PUSH socket discards those.
+
+Of 6,000 new schedules, two still break an invariant, as they did before these changes. Both have one connection and repeated ids. In seed 3292 an image overtakes its start
+message, which is the last limit below. In seed 3363 a duplicate arrives after its series is declared, and the run is flagged needlessly
+(`test_late_duplicate_does_not_flag_the_run_of_one_connection`).
 
 One case of the second rule remains. The registry keeps the request of an undeclared finish, and applies it again whenever the last sender closes. So after a silence
 in a series, a later stop of the gateway in that series releases a short wedge too (`test_sigterm_after_an_earlier_silence_leaves_the_run_open`).
@@ -130,3 +135,4 @@ further restart does not flag a run of a single connection, because the registry
 
 **That the only connection has reordered an image across the start message of a series with the same ids.** `start, 0, start, 0, 1, end` is the same whether
 image 1 is the second series' own or the first one's late image. It goes to the second series. If that series has an image with the id too, its run is flagged.
+Likewise an image that overtakes its own start message goes to the first series (`test_only_connection_is_trusted_to_deliver_no_image_before_its_start_message`).

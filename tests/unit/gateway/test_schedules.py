@@ -66,6 +66,17 @@ def test_images_past_a_declared_count_are_only_stored():
     assert describe_runs(schedule, 3, has_repeated_ids=True) == ["As of 0", "B1 B2 of 3 stored"]
 
 
+def test_only_connection_is_trusted_to_deliver_no_image_before_its_start_message():
+    """This is the limit in docs/guarantees.md: image 0 could as well be the first series' own."""
+    assert describe_runs("0:As 0:B0 0:Bs 0:B1", 2, has_repeated_ids=True) == ["As B0 of 2", "Bs B1 of 2"]
+
+
+@pytest.mark.xfail(strict=True, reason="a series that resumes a run counts as unordered, even if it adds no image")
+def test_late_duplicate_does_not_flag_the_run_of_one_connection():
+    schedule = "0:As 0:A0 0:Ae 0:Bs 0:B0 wait=3 0:B0 0:Be"
+    assert describe_runs(schedule, 1, has_repeated_ids=True) == ["As A0 of 1", "Bs B0 of 1"]
+
+
 def test_refusal_run_of_an_ambiguous_series_is_flagged():
     schedule = "0:As 0:Ae wait=3 0:?Bs 0:B1 0:B2 wait=1 0:C0 wait=1"
     assert describe_runs(schedule, 3, has_repeated_ids=True)[1] == "C0 B1 B2 of 3 stored flagged"
