@@ -161,7 +161,8 @@ def test_killed_worker_leaves_no_draft(run, files, start_worker, start_archiver,
 
 def test_paused_worker_replaces_no_file(run, files, start_worker, start_archiver, tmp_path):
     send_wedges(run, 1)
-    worker = hold_worker(start_worker, files, tmp_path, "--lease-duration", "2s")
+    # A traced child could start no thread while its tracer is paused, and so might never use its stale token.
+    worker = hold_worker(start_worker, files, tmp_path, "--lease-duration", "2s", "--no-trace-signals")
     pause_process(worker.pid)
     archiver = start_archiver()
     wait_until(lambda: run.get_status().archived_frame_count == WEDGE_SIZE)
