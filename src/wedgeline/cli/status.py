@@ -25,7 +25,6 @@ from wedgeline.errors import (
 from wedgeline.health import indicators
 from wedgeline.health.findings import shorten_reason
 from wedgeline.health.run_rules import has_unreadable_data, select_current_run
-from wedgeline.health.stage_rules import is_drained_with_stages
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FAULT_PAGE_SIZE
@@ -59,7 +58,7 @@ def _fetch_report(client: Client, run_name: str | None, gap_limit: int | None, t
 def _iter_reports(
     client: Client, run_name: str | None, needs_map: bool, timeout: float
 ) -> Iterator[tuple[Report | None, str | None]]:
-    """Yield the latest report and, while it is stale, a warning. End when the named run and its stages are drained."""
+    """Yield the latest report and, while it is stale, a warning. End when the named run is drained."""
     report, report_time = None, 0.0
     while True:
         try:
@@ -76,7 +75,7 @@ def _iter_reports(
         else:
             report, report_time = latest, time.time()
             yield report, None
-            if run_name is not None and report.run and is_drained_with_stages(report.run):
+            if run_name is not None and report.run and report.run.is_drained:
                 return
         time.sleep(WATCH_INTERVAL)
 
@@ -154,7 +153,7 @@ def show_status(
     run
         The name of a run. Default: the cluster, with its current run.
     watch
-        Update every second, until interrupted or until the named run and its stages are drained.
+        Update every second, until interrupted or until the named run is drained.
     check
         Exit with status 1 if the health is critical, or a warning needs a person.
     strict

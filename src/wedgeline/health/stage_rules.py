@@ -10,10 +10,6 @@ SETTLED_TITLES = ("Complete", "Keeping up")
 PARENT_WAIT_TITLES = ("Waiting for parent", "Waiting for frames")
 
 
-def is_drained_with_stages(run: RunStatus) -> bool:
-    return all(status.is_drained for status in (run, *run.stage_statuses))
-
-
 def _attribute_finding(stage: RunStatus, finding: Finding) -> Finding:
     return replace(finding, detail=f"stage {stage.name}: {finding.detail}", stage_name=stage.name)
 
