@@ -231,6 +231,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repair-takes-space-of-unordered-sender](bugs/clients/repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks (open)
 - [repeats-fill-the-sender-buffer](bugs/clients/repeats-fill-the-sender-buffer.md): Duplicates fill a sender's buffer during a registry outage
 - [replaced-sender-returns](bugs/clients/replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
+- [retries-keep-a-stale-membership](bugs/clients/retries-keep-a-stale-membership.md): A client that retried a write never learned of new receivers
 - [run-metadata-changed-silently](bugs/clients/run-metadata-changed-silently.md): `create_run` changed metadata that is not JSON data
 - [sender-misses-interrupt](bugs/clients/sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bugs/clients/sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers

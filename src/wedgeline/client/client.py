@@ -69,7 +69,7 @@ class Client:
                 f"the lookup of {', '.join(hosts)} did not end within {lookup_timeout:g} s; check the name servers"
             )
         self.registry = RegistryClient(config.registry_nodes, credential, registry_id, config_path=config.get_path())
-        self.records = RecordClient(credential, self.registry.get_membership)
+        self.records = RecordClient(credential, self.registry.get_membership, self.registry.check_membership)
         self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)
         self._cancellations = weakref.WeakValueDictionary[str, threading.Event]()  # Of the waiting claims, by key.

@@ -65,12 +65,18 @@ class RecordClient:
     """Thread-safe. `primaries` is always `RunInfo.primaries`.
 
     Each read or write stays with the registry id of the membership at its start, and raises `RegistryResetError` once
-    a receiver has replaced that registry.
+    a receiver has replaced that registry. Before each retry it calls `check_membership`, because the receivers that it
+    needs may have joined or moved since the last reply of the registry.
     """
 
-    def __init__(self, credential: Credential, get_membership: Callable[[], Membership]) -> None:
+    def __init__(
+        self,
+        credential: Credential,
+        get_membership: Callable[[], Membership],
+        check_membership: Callable[[], None] = lambda: None,
+    ) -> None:
         self.connections = ConnectionPool(credential)
-        self._get_membership = get_membership
+        self._get_membership, self._check_membership = get_membership, check_membership
         self._executor = DaemonExecutor(64, "wedgeline-records")
         self._failure_times: dict[str, float] = {}
 
@@ -141,6 +147,7 @@ class RecordClient:
                     f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
                     f"({_format_problems(problems)})"
                 )
+            self._check_membership()
             failure_count += 1
             delay = compute_backoff(failure_count, RETRY_DELAY, MAX_WRITE_RETRY_DELAY)
             time.sleep(max(min(delay, deadline - time.monotonic() - RETRY_DELAY), RETRY_DELAY))
@@ -235,6 +242,7 @@ class RecordClient:
                 )
                 available = itertools.takewhile(payloads.__contains__, numbers)
                 return _yield_then_raise([(number, payloads[number]) for number in available], failure)
+            self._check_membership()
             time.sleep(RETRY_DELAY * scale)
             # Since the read began, a receiver may have changed its address, or joined and received a repaired copy.
             current = Placement(request.collection_id, (), self._get_membership()).get_preference_list(0)

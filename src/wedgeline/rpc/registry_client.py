@@ -17,7 +17,7 @@ from wedgeline.config import Credential
 from wedgeline.errors import RegistryResetError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import convert_timeout
-from wedgeline.protocol.messages import Failure, Position, unwrap_reply
+from wedgeline.protocol.messages import Failure, Position, describe_reset, unwrap_reply
 from wedgeline.protocol.placement import Membership
 from wedgeline.rpc.control_channel import OutgoingCall
 from wedgeline.rpc.control_driver import CLOSED_MESSAGE, ControlDriver
@@ -56,6 +56,7 @@ class RegistryClient:
         self._driver = ControlDriver(coordinators, credential, registry_id, seen_position, config_path)
         self._channel = self._driver.channel
         self._membership: Membership | None = None
+        self._membership_check: Future[control.Reply] | None = None
         self._lock = threading.RLock()  # Orders each use of `_loop` before the close.
         self._loop = uvloop.new_event_loop()
         self._task = self._loop.create_task(self._driver.run_forever())
@@ -134,6 +135,16 @@ class RegistryClient:
                     raise
                 self._channel.membership_version = self._membership.version  # Until the registry answers again.
         return self._membership
+
+    def check_membership(self) -> None:
+        """Ask the registry for the version of the membership, without waiting. Raise an error after a reset.
+
+        Only a reply tells `get_membership` of a change, so a caller that makes no other call needs this one.
+        """
+        if self.reset_event.is_set():
+            raise RegistryResetError(describe_reset(self.registry_id or ""))
+        if self._membership_check is None or self._membership_check.done():
+            self._membership_check = self.start_call(control.GetMembership())
 
     def describe_problems(self) -> str:
         return self._channel.describe_problems()
