@@ -42,6 +42,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     discarded_frames: list[tuple[int, int]] = []
     accepted_wedges: list[tuple[int, int]] = []  # The wedges that are known to have an accepted result.
     earlier_wedges: list[tuple[int, int]] = []  # Those whose result was released into an earlier archive.
+    pause_reason: str | None = None  # Why a person must check the run before it is processed.
+    # Frames of which `export cluster` has seen several versions. A version in the wedge files is not to be used.
+    conflicting_frames: list[tuple[int, int]] = []
+    # Frames whose version in the wedge files is known to be the saved one. None, which means all, until the first
+    # `export cluster`: every other writer compares a frame with the registry's checksum.
+    confirmed_frames: list[tuple[int, int]] | None = None
 
     def find_gap_exclusions(self) -> BitMap:
         """Return the excluded frames that a new run would process if it had them, since nobody has rejected them."""
