@@ -207,7 +207,11 @@ MUTATIONS = {
             Replacement(
                 "registry/core.py",
                 "elif call.registry_id is not None and not",
-                """elif type(request).__name__.startswith(("Get", "List")) and not getattr(request, "wait_seconds", 0):
+                """elif (
+            type(request).__name__.startswith(("Get", "List"))
+            and not getattr(request, "wait_seconds", 0)
+            and not isinstance(request, control.GetRegistryIdentity)  # A receiver needs this answer to start.
+        ):
             from types import SimpleNamespace
             pending_call = SimpleNamespace(deadline=0, position=Position())
             try:
