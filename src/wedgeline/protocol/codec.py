@@ -15,7 +15,8 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.records import Payload, compute_checksum
 
-_PREFIX = struct.Struct("<IIQ")  # The length of the value, the bitwise complement of that, and the value's checksum.
+# The prefix holds the length of the value, the bitwise complement of that length, and the checksum of the value.
+_PREFIX = struct.Struct("<IIQ")
 _LENGTH_MASK = 0xFFFF_FFFF
 PREFIX_SIZE = _PREFIX.size
 

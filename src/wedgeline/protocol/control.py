@@ -31,7 +31,8 @@ Key = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 DirectoryName = Annotated[str, msgspec.Meta(pattern=r"^[^/.\0][^/\0]*$", max_length=255)]
 WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 GapPolicy = Literal["wait", "exclude"]
-StripeSize = Annotated[int, msgspec.Meta(ge=1, le=1024)]  # Of a frame set. None until a report has fixed it.
+# The stripe size of a frame set is None until a report has fixed it.
+StripeSize = Annotated[int, msgspec.Meta(ge=1, le=1024)]
 
 
 class Done(Message, frozen=True):
@@ -67,10 +68,12 @@ class Ping(Message, frozen=True):
 class Pong(Message, frozen=True):
     is_active: bool
     epoch: int
-    detail: str = ""  # Why this coordinator is not active.
-    active_name: str = ""  # This node if it is active, or else the node to which it would relay, if any.
+    detail: str = ""  # This text says why this coordinator is not active.
+    # This is the name of this node if it is active, or else that of the node to which it would relay, if any.
+    active_name: str = ""
     padding: bytes = b""
-    registry_id: str | None = None  # This and the next are those of the last head that it has read.
+    # `registry_id` and `generation` come from the last head that the coordinator has read.
+    registry_id: str | None = None
     generation: int = 0
 
 
@@ -88,28 +91,32 @@ class MembershipReply(Message, frozen=True):
 
 # Runs
 
-NON_HIT_REASON = "not a hit of the source run"  # For `CreateRun.non_hit_frames`, and for a stage's non-hits.
+# This is the exclusion reason of `CreateRun.non_hit_frames` and of the non-hits of a stage.
+NON_HIT_REASON = "not a hit of the source run"
 
 
 class RunInfo(Message, frozen=True):
     """The immutable part of a run."""
 
     run_id: int
-    frame_set_id: int  # Shared by a run and the runs that reprocess it.
+    frame_set_id: int  # A run shares its frame set with its stages and with the runs that reprocess it.
     name: str
-    processor: str | None  # None if the frames are only stored.
+    processor: str | None  # The processor is None if the frames are only stored.
     wedge_size: int
-    primaries: list[str]  # For `Placement`, of both frames and objects.
+    primaries: list[str]  # `Placement` uses these receivers for both frames and objects.
     metadata_json: bytes
     attachments: dict[str, ObjectPointer]
     expected_frame_count: int | None = None
-    original_run: tuple[str, int] | None = None  # Name and wedge size of the run that stored the frames, if another.
+    # If another run stored the frames, this holds the name and the wedge size of that run.
+    original_run: tuple[str, int] | None = None
     on_gap: GapPolicy = "wait"
-    first_name: str | None = None  # Set if the run lost its name to another one while its record was damaged.
-    group_by: str | None = None  # A key of each image's metadata. See groups.py.
-    parent_run_id: int | None = None  # Set for a stage, also after the deletion of its parent.
-    stage_names: list[str] = []  # The stages that were created with this run, without the prefix `PARENT.`.
-    source_run_id: int | None = None  # The run that this run reprocesses, also after the deletion of that run.
+    # The first name is set if the run lost it to another run while its record was damaged.
+    first_name: str | None = None
+    group_by: str | None = None  # This key of each image's metadata divides the frames into groups. See groups.py.
+    parent_run_id: int | None = None  # The parent's id is set for a stage, also after the deletion of the parent.
+    stage_names: list[str] = []  # These names of the stages that were created with this run omit the prefix `PARENT.`.
+    # This is the id of the run that this run reprocesses, also after the deletion of that run.
+    source_run_id: int | None = None
 
     @property
     def archive_name(self) -> str:
@@ -132,7 +139,7 @@ class ReserveRun(Message, frozen=True):
 
     name: str
     attachment_count: Count
-    reserves_frame_set_id: bool = False  # True for a run that stores frames of its own.
+    reserves_frame_set_id: bool = False  # A run that stores frames of its own sets this flag.
 
 
 class RunReservation(Message, frozen=True):
@@ -140,7 +147,7 @@ class RunReservation(Message, frozen=True):
     object_ids: list[int]
     primaries: list[str]
     frame_set_id: int | None  # The id of a stage must be above that of its frame set, so stages are reserved later.
-    registry_id: str  # This and the next are for the run's descriptor.
+    registry_id: str  # The creator writes `registry_id` and `creation_time` into the run's descriptor.
     creation_time: float
 
 
@@ -152,7 +159,7 @@ class NewStage(msgspec.Struct, frozen=True):
     """A stage in `CreateRun`. Its `run_id` is reserved after that of its parent, and has its own attachments."""
 
     run_id: Identifier
-    name: str  # Without the prefix `PARENT.`.
+    name: str  # The name omits the prefix `PARENT.`.
     processor: Key
     metadata_json: bytes
     attachments: dict[str, ObjectPointer]
@@ -173,13 +180,15 @@ class CreateRun(Message, frozen=True):
     expected_frame_count: Count | None = None
     source_run_id: Identifier | None = None
     on_gap: GapPolicy = "wait"
-    non_hit_frames: bytes | None = None  # Roaring bitmap of frames of the source run, which the new run excludes.
+    non_hit_frames: bytes | None = None  # This roaring bitmap holds frames of the source run that the new run excludes.
     group_by: str | None = None
-    stages: list[NewStage] = []  # Created in the same transaction.
-    reserved_frame_set_id: Identifier | None = None  # This and the next are from the reservation.
+    stages: list[NewStage] = []  # The stages are created in the same transaction as the run.
+    # `reserved_frame_set_id` and `creation_time` come from the `RunReservation`.
+    reserved_frame_set_id: Identifier | None = None
     creation_time: float | None = None
-    descriptors: list[ObjectPointer] = []  # Of the run and its stages.
-    excluded_frames: bytes | None = None  # Roaring bitmap. They are excluded before any wedge can be granted.
+    descriptors: list[ObjectPointer] = []  # These pointers locate the descriptors of the run and its stages.
+    # The frames in this roaring bitmap are excluded before any wedge can be granted.
+    excluded_frames: bytes | None = None
 
     def describe_runs(self, frame_set_id: int, primaries: list[str], source: RunInfo | None) -> list[RunInfo]:
         """Return the run that this request creates, followed by its stages. `source` is the run `source_run_id`."""
@@ -268,12 +277,13 @@ class ExcludeFrames(Message, frozen=True):
     """Reply: `ExcludedFrames`, or `PreconditionError` if a frame is in a wedge that has a result."""
 
     run_id: Identifier
-    frames: bytes | None  # Roaring bitmap. None: make every gap optional that no sender is expected to save.
+    # The frames are a roaring bitmap. None makes every gap optional that no sender is expected to save.
+    frames: bytes | None
     reason: Text
 
 
 class ExcludedFrames(Message, frozen=True):
-    frames: bytes  # Roaring bitmap of the frames that the request named.
+    frames: bytes  # This roaring bitmap holds the frames that the request named.
 
 
 class SetPaused(Message, frozen=True):
@@ -281,7 +291,8 @@ class SetPaused(Message, frozen=True):
 
     run_id: Identifier
     is_paused: bool
-    reason: Text | None = None  # Why the run needs a person. Status shows it until the run is resumed.
+    # The reason says why the run needs an operator. Status shows it until the run is resumed.
+    reason: Text | None = None
 
 
 class SetPriority(Message, frozen=True):
@@ -317,10 +328,11 @@ class FrameLocation(msgspec.Struct, frozen=True, array_like=True):
     directory: HostPath
     run_name: str
     wedge_size: int
-    data_name: str  # The run after which the wedge files are named.
+    data_name: str  # The wedge files are named after the run with this name.
     run_id: int
     directory_id: int
-    marker_id: str  # Of the archive, which is the parent of `directory`. Empty for an export.
+    # The marker id identifies the archive, which is the parent of `directory`. It is empty for an export.
+    marker_id: str
 
 
 class ReportScrub(Message, frozen=True):
@@ -350,14 +362,17 @@ class ReportFiles(Message, frozen=True):
 
     run_id: Identifier
     directory_id: Identifier
-    frames: bytes  # Roaring bitmap, like the next.
+    frames: bytes  # `frames` and `absent_frames` are roaring bitmaps.
     absent_frames: bytes
     lacks_objects: bool = False  # A released result or attachment is absent or damaged.
-    unreleased_frames: bytes = EMPTY_BITMAP  # Those of `absent_frames` that were not released when the read began.
-    # Set by a `verify` that has read every released object and stub from the directories of archives.
+    # This bitmap holds the `absent_frames` that were not released when the read began.
+    unreleased_frames: bytes = EMPTY_BITMAP
+    # The next two fields are set by a `verify` that has read every released object and stub from the archives'
+    # directories.
     verified_objects: list[RecordSet] | None = None
     verified_stubs: bytes = EMPTY_BITMAP
-    read_position: Position | None = None  # Seen before the read began. A loss that was reported later is not cleared.
+    # The reader saw this position before the read began. A loss that was reported later is not cleared.
+    read_position: Position | None = None
 
 
 class RecordResultExport(Message, frozen=True):
@@ -384,11 +399,12 @@ class ExportList(Message, frozen=True):
 
     frame_locations: list[FrameLocation]
     result_files: list[HostPath]
-    released_frames: bytes  # Roaring bitmap.
-    discarded_frames: bytes  # Roaring bitmap.
-    stub_frames: bytes  # The discarded and released frames whose metadata was archived.
-    earlier_frames: dict[int, bytes]  # The released frames that the present archive lacks, by directory id.
-    export_ids: list[int] = []  # The directory ids of those `frame_locations` that belong to no archive.
+    released_frames: bytes  # The released frames are a roaring bitmap.
+    discarded_frames: bytes  # The discarded frames are a roaring bitmap.
+    stub_frames: bytes  # This bitmap holds the discarded and released frames whose metadata was archived.
+    # This maps a directory id to the released frames that the directory holds and the present archive lacks.
+    earlier_frames: dict[int, bytes]
+    export_ids: list[int] = []  # These are the directory ids of the `frame_locations` that belong to no archive.
 
 
 class GetLostRecords(Message, frozen=True):
@@ -400,9 +416,9 @@ class GetLostRecords(Message, frozen=True):
 class LostRecordList(Message, frozen=True):
     """What neither a reachable receiver nor the archive holds."""
 
-    frames: bytes  # Roaring bitmap.
+    frames: bytes  # The frames are a roaring bitmap.
     objects: list[RecordSet]
-    is_final: bool  # False while a receiver can return with a copy.
+    is_final: bool  # The loss is not final while a receiver can return with a copy.
 
 
 class PlanDeletion(Message, frozen=True):
@@ -412,12 +428,13 @@ class PlanDeletion(Message, frozen=True):
 
 
 class RunContents(Message, frozen=True):
-    frames: bytes  # Roaring bitmap.
-    result_wedges: bytes  # Roaring bitmap.
+    frames: bytes  # The frames are a roaring bitmap.
+    result_wedges: bytes  # This roaring bitmap holds the indexes of the wedges that have a result.
     attachments: list[str]
-    non_hits: bytes = EMPTY_BITMAP  # Discarded frames that the receivers still hold. A file needs only their metadata.
-    has_metadata: bool = False  # Of the run.
-    verification_id: int = 0  # Of the `PlanDeletion` that preceded the reads of the results.
+    # This bitmap holds the discarded frames that the receivers still store. A file needs only their metadata.
+    non_hits: bytes = EMPTY_BITMAP
+    has_metadata: bool = False  # This flag refers to the metadata of the run, not to that of its frames.
+    verification_id: int = 0  # This id comes from the `PlanDeletion` that preceded the reads of the results.
 
 
 class DeleteRun(Message, frozen=True):
@@ -439,11 +456,11 @@ class OpenArchive(Message, frozen=True):
     """Reply: `ArchiveSettings`, `MarkerRequest`, or `PreconditionError` while archivers use other settings."""
 
     directory: HostPath
-    marker_id: Text  # Empty if the directory has none on this host.
+    marker_id: Text  # The marker id is empty if the directory has no marker on this host.
     keeps_only_hits: bool
     may_release: bool
     marker_inode: int = 0
-    mount_point: HostPath | None = None  # Of the file system that has `directory`.
+    mount_point: HostPath | None = None  # The file system that holds `directory` is mounted at this path.
 
 
 class MarkerRequest(Message, frozen=True):
@@ -453,15 +470,17 @@ class MarkerRequest(Message, frozen=True):
 
 
 class ArchiveSettings(Message, frozen=True):
-    options: OpenArchive  # With the id that the registry has accepted, and the mount point where it was last seen.
+    # The options have the marker id that the registry has accepted, and the mount point where the marker was last seen.
+    options: OpenArchive
     has_earlier_archives: bool = False
 
 
 class ExportSettings(Message, frozen=True):
     run_id: Identifier
     directory_id: Identifier
-    partition: Partition  # Of wedge indexes.
-    frame_count: Count  # Unless it `follows` the run until that is finished, later frames are not due.
+    partition: Partition  # The partition selects wedge indexes, not frame numbers.
+    # Frames from this number on are not due, unless the export `follows` the run until that is finished.
+    frame_count: Count
     follows: bool
     allows_incomplete: bool  # Wedges with gaps are due too.
     is_final: bool = False  # Only the run job is due.
@@ -494,10 +513,11 @@ class WedgeJob(Message, frozen=True):
     wedge_index: int
     first_frame: int
     stop_frame: int
-    frames: bytes  # Roaring bitmap.
-    non_hits: bytes  # Roaring bitmap of the frames of which the file needs only the metadata.
-    sources: list[FrameLocation]  # Directories of the archive from which an absent file can be linked.
-    linked_frames: bytes = EMPTY_BITMAP  # Not empty if the wedge's primary path may ever have been a link file.
+    frames: bytes  # The frames are a roaring bitmap.
+    non_hits: bytes  # This roaring bitmap holds the frames of which the file needs only the metadata.
+    sources: list[FrameLocation]  # An absent file can be linked from these directories of the archive.
+    # This bitmap is not empty if the wedge's primary path may ever have been a link file.
+    linked_frames: bytes = EMPTY_BITMAP
 
 
 class RunJob(Message, frozen=True):
@@ -507,16 +527,19 @@ class RunJob(Message, frozen=True):
     run_id: int
     generation: int
     sources: list[FrameLocation]
-    linked_frames: bytes = EMPTY_BITMAP  # A frame of each wedge whose primary path may ever have been a link file.
-    earlier_objects: list[RecordSet] = []  # The results and attachments that were released into other archives.
+    # This bitmap holds a frame of each wedge whose primary path may ever have been a link file.
+    linked_frames: bytes = EMPTY_BITMAP
+    earlier_objects: list[RecordSet] = []  # These results and attachments were released into other archives.
 
 
 class RenewArchiveJob(Message, frozen=True):
     """Reply to this and the next two: `Done`, or `StaleTokenError`, which the repeat of an ending gets too."""
 
     token: Identifier
-    replaces_file: bool = False  # The job is about to replace a file. Those of a run job are outdated until its commit.
-    linked_frames: bytes = EMPTY_BITMAP  # A frame of each wedge whose primary path is about to become a link file.
+    # The job is about to replace a file. The files of a run job are then outdated until its commit.
+    replaces_file: bool = False
+    # This bitmap holds a frame of each wedge whose primary path is about to become a link file.
+    linked_frames: bytes = EMPTY_BITMAP
 
 
 class FailArchiveJob(Message, frozen=True):
@@ -528,21 +551,24 @@ class CommitArchiveJob(Message, frozen=True):
     """The frames of a wedge job were read back from disk during its lease. A run job lists those of the master file."""
 
     token: Identifier
-    marker_id: Text  # As read after the job. Empty for an export.
-    directory_names: dict[int, DirectoryName]  # In the archive, by run id. A wedge job omits a further run that failed.
+    marker_id: Text  # The archiver has read this marker id after the job. It is empty for an export.
+    # This maps a run id to the name of its directory in the archive. A wedge job omits a further run that failed.
+    directory_names: dict[int, DirectoryName]
     frames: bytes = EMPTY_BITMAP
-    stub_frames: bytes = EMPTY_BITMAP  # The files have only their metadata.
-    objects: list[RecordSet] = []  # The results and attachments that were read back from disk during this lease.
-    is_complete: bool = True  # False if lost records were skipped.
+    stub_frames: bytes = EMPTY_BITMAP  # The files have only the metadata of these frames.
+    objects: list[RecordSet] = []  # These results and attachments were read back from disk during this lease.
+    is_complete: bool = True  # The job is incomplete if it has skipped lost records.
     has_written_wedge: bool = False
-    corrupt_frames: bytes = EMPTY_BITMAP  # Of a run job: listed in a wedge file, but masked by the master file.
+    # A run job reports these frames, which a wedge file lists but the master file masks.
+    corrupt_frames: bytes = EMPTY_BITMAP
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):
     """The frames of a table that no receiver can supply. Both sets are roaring bitmaps."""
 
     frames: bytes
-    discarded_frames: bytes  # A subset of `frames`. The others are in a wedge file at one of `locations`.
+    # These frames are a subset of `frames`. The others are in a wedge file at one of `locations`.
+    discarded_frames: bytes
     locations: list[FrameLocation]
 
 
@@ -558,7 +584,7 @@ class ArchivedObjects(Message, frozen=True):
     objects: list[RecordSet] = []
     locations: list[FrameLocation] = []
     result_files: list[HostPath] = []
-    creation_time: float = 0.0  # Of the run, by which a results file identifies it.
+    creation_time: float = 0.0  # A results file identifies its run by the creation time of that run.
 
 
 # Sender sessions
@@ -583,21 +609,22 @@ class OpenSession(Message, frozen=True):
     previous_session_id: Identifier | None = None
     unreported_frames: bytes | None = None
     unreported_table: bytes = b""
-    frame_extent: Count = 0  # As in `ReportFrames`.
+    frame_extent: Count = 0  # The extent is one more than the highest frame number that the sender has accepted.
     is_idle: bool = False
-    frame_set_id: Identifier | None = None  # Lets an open sender continue after the deletion of its run.
+    frame_set_id: Identifier | None = None  # This id lets an open sender continue after the deletion of its run.
 
 
 class SessionOpened(Message, frozen=True):
     session_id: int
-    frame_count: int | None  # The declared count, if any: frame numbers must be below it.
-    saved_frames: bytes  # Roaring bitmap of the whole run. `GetFrameTable` has the checksums.
+    frame_count: int | None  # If a frame count is declared, frame numbers must be below it.
+    # This roaring bitmap holds the saved frames of the whole run. `GetFrameTable` has their checksums.
+    saved_frames: bytes
     stripe_size: StripeSize | None = None
-    failed_frames: bytes | None = None  # Roaring bitmap of the gaps that senders have reported.
+    failed_frames: bytes | None = None  # This roaring bitmap holds the gaps that senders have reported.
 
 
 class FailedFrames(msgspec.Struct, frozen=True, array_like=True):
-    frames: bytes  # Roaring bitmap.
+    frames: bytes  # The frames are a roaring bitmap.
     reason: Text
 
 
@@ -615,12 +642,18 @@ class ReportFrames(Message, frozen=True):
     failures: list[FailedFrames] = []
     is_final: bool = False
     stripe_size: StripeSize | None = None
-    needs_adoption: bool = False  # With `is_final`: receivers may hold frames that the sender has reported as failed.
-    receipt_position: Position = Position()  # From the latest `ReportReceipt` received before this report was built.
-    frame_extent: Count = 0  # One more than the highest frame number that the sender has accepted, buffered or not.
-    retried_frames: bytes | None = None  # Roaring bitmap that covers the reported gaps which are in the buffer again.
-    is_idle: bool = False  # With `is_final`: its sender has not closed, and may open another session.
-    may_have_successor: bool = False  # With a close: another sender may send the rest, as after an exception.
+    # In a final report, this flag says that receivers may hold frames that the sender has reported as failed.
+    needs_adoption: bool = False
+    # This position comes from the latest `ReportReceipt` that arrived before this report was built.
+    receipt_position: Position = Position()
+    # The extent is one more than the highest frame number that the sender has accepted, buffered or not.
+    frame_extent: Count = 0
+    # This roaring bitmap covers the reported gaps that are in the sender's buffer again.
+    retried_frames: bytes | None = None
+    # In a final report, this flag says that the sender has not closed, and may open another session.
+    is_idle: bool = False
+    # In a closing report, this flag says that another sender may send the rest, as after an exception.
+    may_have_successor: bool = False
 
 
 class CloseSender(Message, frozen=True):
@@ -643,7 +676,8 @@ class CloseSender(Message, frozen=True):
 class ReportReceipt(Message, frozen=True):
     position: Position
     is_report_awaited: bool = False  # A call waits for the next report, so the sender should not delay it.
-    failed_frames: bytes | None = None  # Roaring bitmap: recent gaps of all partitions, if there are several.
+    # If the run has several partitions, this roaring bitmap holds the recent gaps of all of them.
+    failed_frames: bytes | None = None
 
 
 class GetFrameTable(Message, frozen=True):
@@ -657,7 +691,8 @@ class GetFrameTable(Message, frozen=True):
     frame_count: Count
     awaits_reports: bool = True
     is_for_repeats: bool = False  # A sender takes a row of size 0 to allow any bytes, so the loss must be final.
-    frame_set_id: Identifier | None = None  # Of an open sender, as in `OpenSession`.
+    # An open sender sets this id, so that it can continue after the deletion of its run.
+    frame_set_id: Identifier | None = None
 
 
 class FrameTable(Message, frozen=True):
@@ -665,7 +700,8 @@ class FrameTable(Message, frozen=True):
     stripe_size: StripeSize | None = None
     has_all_reports: bool = False  # Every sender has reported since the request, so further pages need not wait.
     archived: ArchivedFrames | None = None
-    lost_frames: bytes | None = None  # Roaring bitmap of the rows whose every copy is lost for good.
+    # This roaring bitmap holds the frames of `table` whose every copy is permanently lost.
+    lost_frames: bytes | None = None
 
 
 # Leases
@@ -684,10 +720,12 @@ class ClaimWedge(Message, frozen=True):
     fingerprint: Text
     lease_duration: float
     wait_seconds: WaitSeconds
-    needs_run_info: bool = False  # Saves a new client the round trip of `GetRun`.
-    unreadable_run_ids: tuple[Identifier, ...] = ()  # The worker cannot read their released wedges from the archive.
+    needs_run_info: bool = False  # This flag saves a new client the round trip of `GetRun`.
+    # The worker cannot read the released wedges of these runs from the archive.
+    unreadable_run_ids: tuple[Identifier, ...] = ()
     writes_drafts: bool = False  # The worker expects to write the draft that an `ArchiveOffer` asks for.
-    code_digests: dict[str, bytes] = {}  # Those for which the worker has got a `CodeMismatch`.
+    # The worker sends the digests of the names for which it has received a `CodeMismatch`.
+    code_digests: dict[str, bytes] = {}
 
 
 class CancelClaim(Message, frozen=True):
@@ -704,27 +742,29 @@ class ArchiveOffer(msgspec.Struct, frozen=True):
     """A worker that has one of `locations` can save the receivers a transfer. They have the frames in any case."""
 
     locations: list[FrameLocation]
-    has_wedge: bool  # True: read the frames there. False: write a draft of the wedge file there.
+    # If this is True, the worker reads the frames at a location. Otherwise it writes a draft of the wedge file there.
+    has_wedge: bool
 
 
 class Grant(Message, frozen=True):
     run_id: int
     wedge_index: int
     token: int
-    failure_count: int  # Earlier attempts on this wedge that failed, expired or lost their worker.
-    table: bytes  # The frames of the wedge, in order.
+    failure_count: int  # This counts the earlier attempts on this wedge that failed, expired or lost their worker.
+    table: bytes  # The table lists the frames of the wedge, in order.
     stripe_size: StripeSize | None = None
-    excluded_frames: bytes | None = None  # Roaring bitmap of the numbers of the wedge that `table` omits.
+    excluded_frames: bytes | None = None  # This roaring bitmap holds the frame numbers of the wedge that `table` omits.
     archived: ArchivedFrames | None = None
-    run_info: RunInfo | None = None  # If the claim has `needs_run_info`.
+    run_info: RunInfo | None = None  # The run info is set if the claim has `needs_run_info`.
     archived_attachments: ArchivedObjects | None = None
     archive_offer: ArchiveOffer | None = None
 
 
 class NoWork(Message, frozen=True):
-    unfinished_wedge_count: int  # Leased or in backoff, in runs that this worker could serve.
-    open_run_count: int  # Runs that this worker could serve and that may still get frames.
-    reason: str | None = None  # Set if wedges wait that this worker may not take.
+    # This counts the wedges that are leased or in backoff, in runs that this worker could serve.
+    unfinished_wedge_count: int
+    open_run_count: int  # This counts the runs that this worker could serve and that may still get frames.
+    reason: str | None = None  # The reason is set if wedges wait that this worker may not take.
 
 
 class RenewLease(Message, frozen=True):
@@ -764,14 +804,15 @@ class CommitResult(Message, frozen=True):
     wedge_index: Count
     result: ObjectPointer
     counters: dict[str, int] = {}
-    hit_frames: bytes | None = None  # Roaring bitmap of frames of the grant. None if the processor marks no frames.
+    # This roaring bitmap holds the hits among the frames of the grant. It is None if the processor marks no frames.
+    hit_frames: bytes | None = None
     is_complete: bool = True  # The result is known to account for every frame of the grant.
 
     # Readers
-    read_seconds: float = 0.0  # For which the processor waited for frames.
-    groups: dict[str, FrameGroup] = {}  # By name. Required if the run has `group_by`.
-    # The digest of each module or file that the result depends on, by name. Empty bytes stand for an absent file.
-    # The worker may omit those that an accepted result of the run has carried.
+    read_seconds: float = 0.0  # The processor has waited this long for frames.
+    groups: dict[str, FrameGroup] = {}  # The groups are keyed by name. They are required if the run has `group_by`.
+    # This maps the name of each module or file that the result depends on to its digest. Empty bytes stand for an
+    # absent file. The worker may omit the digests that an accepted result of the run has carried.
     code_digests: dict[str, bytes] = {}
 
 
@@ -817,22 +858,23 @@ class ListFaults(Message, frozen=True):
 
 
 class FaultList(Message, frozen=True):
-    missing_frames: list[Gap]  # Neither excluded nor in transit.
+    missing_frames: list[Gap]  # These gaps are neither excluded nor in transit.
     lost_frames: list[Gap]
-    failing_wedges: list[FailingWedge]  # Those whose first frame is `first_frame` or later.
+    failing_wedges: list[FailingWedge]  # Only wedges that start at `first_frame` or later are listed.
 
 
 class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     wedge_index: int
-    cursor: int  # Commit order within the run, from 1.
+    cursor: int  # The cursor numbers the results of a run in commit order, from 1.
     worker_id: str
     pointer: ObjectPointer
     counters: dict[str, int]
-    hit_frames: bytes | None = None  # As committed.
-    excluded_frames: bytes | None = None  # Roaring bitmap. None if the wedge has no excluded frame.
-    is_lost: bool = False  # Every copy of its payload is lost for good.
-    is_complete: bool = False  # As committed.
-    groups: dict[str, bytes] | None = None  # Roaring bitmaps of frames, by group name. None without `group_by`.
+    hit_frames: bytes | None = None  # The hit frames are copied from `CommitResult`.
+    excluded_frames: bytes | None = None  # The excluded frames are a roaring bitmap, or None if the wedge has none.
+    is_lost: bool = False  # Every copy of the result's payload is permanently lost.
+    is_complete: bool = False  # This flag is copied from `CommitResult`.
+    # This maps a group name to a roaring bitmap of frames. It is None unless the run has `group_by`.
+    groups: dict[str, bytes] | None = None
 
 
 class GetResult(Message, frozen=True):
@@ -853,7 +895,8 @@ class ListResults(Message, frozen=True):
 class ResultList(Message, frozen=True):
     results: list[AcceptedResult]
     is_drained: bool = False
-    lost_count: int = 0  # Results after the requested cursor whose records are lost for good. `results` is then empty.
+    # This counts the results after the requested cursor whose records are permanently lost. `results` is then empty.
+    lost_count: int = 0
 
 
 class GetWedgeHistory(Message, frozen=True):
@@ -875,7 +918,7 @@ class GetWedgeMap(Message, frozen=True):
 
 
 class WedgeMap(Message, frozen=True):
-    states: bytes  # One `WedgeState` per wedge.
+    states: bytes  # Each byte is the `WedgeState` of one wedge.
 
 
 class GetRequiredRecords(Message, frozen=True):
@@ -925,13 +968,15 @@ class HungRecords(msgspec.Struct, frozen=True):
 
     added: list[RecordSet]
     removed: list[RecordSet]
-    cached: list[RecordSet] | None  # All the others, which its cache serves. None until both sets are known.
+    # The cache serves these records, which are all the others on those disks. The value is None until both sets are
+    # known.
+    cached: list[RecordSet] | None
 
 
 class KnownDisks(msgspec.Struct, frozen=True):
     """The known disks of one receiver. It stores them, so that a registry that a reset has started inherits them."""
 
-    mount_points: dict[str, str] = {}  # By disk id.
+    mount_points: dict[str, str] = {}  # The mount points are keyed by disk id.
     abandoned_disk_ids: list[str] = []
 
 
@@ -959,29 +1004,40 @@ class SyncReceiver(Message, frozen=True):
     excludes is sealed on this receiver, and each of its frames that the receiver has acknowledged is in the stream.
     """
 
-    receiver: ReceiverInfo  # Its `state` is RETIRED if a registry has retired it. A reset does not undo that.
-    stream_key: Key  # Random for each inventory stream.
+    # The receiver's `state` is RETIRED if a registry has retired it. A reset does not undo that.
+    receiver: ReceiverInfo
+    stream_key: Key  # Each inventory stream has a random key.
     sequence: Count
     added: list[RecordSet]
     removed: list[RecordSet]
     is_complete: bool
     applied_position: Position
     health: ReceiverHealth
-    descriptions: list[RecordTable] = []  # Answers to `describe`: the records among them that it holds.
-    running_task_ids: list[int] = []  # Queued or running. The records of any other `Copy` are in the stream.
-    confirmed_task_ids: list[int] = []  # Each `Verify` that has found all its records valid since the last message.
-    quarantined: list[RecordSet] = []  # All the copies that it holds but cannot read. They are not in the inventory.
-    heard_session_ids: list[int] = []  # Sender sessions that sent a batch or a heartbeat since the previous message.
-    mount_points: dict[str, str] = {}  # By disk id.
-    boot_id: str = ""  # Of its kernel. Cloned hosts share /etc/machine-id, and containers have names of their own.
+    # These tables describe the records of `ReceiverDirective.describe` that the receiver holds.
+    descriptions: list[RecordTable] = []
+    # These tasks are queued or running. The records of any other `Copy` are in the stream.
+    running_task_ids: list[int] = []
+    # These `Verify` tasks have found all their records valid since the last message.
+    confirmed_task_ids: list[int] = []
+    # These are all the copies that the receiver holds but cannot read. They are not in the inventory.
+    quarantined: list[RecordSet] = []
+    # These sender sessions have sent a batch or a heartbeat since the previous message.
+    heard_session_ids: list[int] = []
+    mount_points: dict[str, str] = {}  # The mount points are keyed by disk id.
+    # The boot id of the kernel identifies the host. Cloned hosts share /etc/machine-id, and containers have names of
+    # their own.
+    boot_id: str = ""
     has_configured_domain: bool = False
     has_hung_disk: bool = False
-    hung_records: HungRecords | None = None  # While a read of that disk hangs. A frozen file system blocks only writes.
-    # By id of a recently written frame set: the frames from senders, and their bytes on disk beyond the payloads.
+    # This report is set while a read of a disk hangs. A frozen file system blocks only writes.
+    hung_records: HungRecords | None = None
+    # This maps the id of a recently written frame set to the number of its frames from senders, and to their bytes on
+    # disk beyond the payloads.
     entry_overheads: dict[int, tuple[Count, Count]] = {}
-    unreadable_collection_ids: list[int] = []  # Each has a segment whose records are unknown, because of read errors.
-    known_disks: KnownDisks = KnownDisks()  # Of the last directive.
-    lists_failed_disk: bool = False  # Its inventory may have records of a disk that is not in `health.disk_ids`.
+    # Each of these collections has a segment whose records are unknown, because of read errors.
+    unreadable_collection_ids: list[int] = []
+    known_disks: KnownDisks = KnownDisks()  # The receiver has stored these known disks from the last directive.
+    lists_failed_disk: bool = False  # The inventory may have records of a disk that is not in `health.disk_ids`.
 
 
 class Copy(Message, frozen=True):
@@ -1017,11 +1073,12 @@ class ReceiverDirective(Message, frozen=True):
     open_session_ids: list[int]
     next_id: int
     needs_full_inventory: bool = False
-    deleted_collection_ids: list[int] = []  # Tombstones for collections in this receiver's inventory.
-    describe: list[RecordSet] = []  # At most 65,536 records in all.
-    tasks: list[ReplicaTask] = []  # New tasks. One that the next message does not list has ended.
-    disk_refusal: str | None = None  # Why the receiver must take no writes.
-    known_disks: KnownDisks = KnownDisks()  # To be stored before a write is accepted.
+    # These collections have a tombstone, and the receiver still holds records of them.
+    deleted_collection_ids: list[int] = []
+    describe: list[RecordSet] = []  # The receiver is to describe these records, which are at most 65,536 in all.
+    tasks: list[ReplicaTask] = []  # These tasks are new. A task that the next message does not list has ended.
+    disk_refusal: str | None = None  # If it is set, this text says why the receiver must take no writes.
+    known_disks: KnownDisks = KnownDisks()  # The receiver must store the known disks before it accepts a write.
 
 
 WorkerRequest = (
@@ -1147,8 +1204,9 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     position: Position = Position()
     membership_version: int = 0
     position_proof: bytes = b""
-    client_count: int = 0  # Connected to this coordinator.
-    generation: int = 0  # Of `registry_id`. It is 0 unless `registry reset` has started that registry.
+    client_count: int = 0  # This counts the clients that are connected to this coordinator.
+    # The generation of the registry `registry_id` is 0 unless `registry reset` has started that registry.
+    generation: int = 0
 
 
 call_decoder = msgspec.msgpack.Decoder(Call)

@@ -40,16 +40,18 @@ class OpenWriteStream(Message, frozen=True):
 
     is_copy: bool = False
     failure_domain: str | None = None  # If the receiver is in another, the membership is outdated and the stream ends.
-    shares_credit: bool = False  # Its batches count against the credit of the sender's own streams.
+    shares_credit: bool = False  # The batches of this stream count against the credit of the sender's own streams.
 
 
 class SenderLoad(msgspec.Struct, frozen=True, array_like=True):
     """How far a sender is behind at one receiver. A full link or CPU shows here, and not in the latency of a disk."""
 
-    delay: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # Seconds from a frame's arrival to its acknowledgment.
-    # The further delay at which frames would be refused. Infinite for a sender that blocks.
+    # The delay is the time in seconds from a frame's arrival to its acknowledgment.
+    delay: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    # Frames would be refused after this much further delay. The value is infinite for a sender that blocks.
     time_to_overflow: Annotated[float, msgspec.Meta(ge=0)] = math.inf
-    occupancy: float = 0.0  # Of the whole buffer, if it refuses frames.
+    # If the sender refuses frames when its buffer is full, this is the occupancy of that whole buffer.
+    occupancy: float = 0.0
 
 
 class WriteBatch(Message, frozen=True):
@@ -59,7 +61,7 @@ class WriteBatch(Message, frozen=True):
     series: Series
     table: bytes
     forward_to: str | None = None
-    load: SenderLoad | None = None  # None in a forwarded copy.
+    load: SenderLoad | None = None  # The load is None in a forwarded copy.
 
 
 class Heartbeat(Message, frozen=True):
@@ -129,7 +131,7 @@ class VerifyCollection(Message, frozen=True):
 
 class VerifyProgress(Message, frozen=True):
     byte_count: int
-    valid: list[RecordSet]  # Since the last message, as is `corrupt`.
+    valid: list[RecordSet]  # `valid` and `corrupt` hold the records that were read since the last message.
     corrupt: list[RecordSet]
     is_done: bool
 
@@ -145,11 +147,11 @@ class ResourceUsage(msgspec.Struct, frozen=True, kw_only=True):
 
     monotonic_time: float
     cpu_seconds: float
-    cpu_wait_seconds: float  # Summed over threads that were runnable but had no CPU.
+    cpu_wait_seconds: float  # This time is summed over the threads that were runnable but had no CPU.
     has_gil: bool = True
-    pending_write_bytes: int  # Received, but not yet synced.
-    addresses: list[str]  # Of the host, on its connections to other hosts.
-    queued_peers: list[str]  # Addresses to which data waits for the network.
+    pending_write_bytes: int  # These bytes are received, but not yet synced.
+    addresses: list[str]  # The host has these local addresses on its connections to other hosts.
+    queued_peers: list[str]  # Data for these peer addresses waits for the network.
 
 
 class ReceiverReport(Message, frozen=True):
@@ -160,9 +162,10 @@ class ReceiverReport(Message, frozen=True):
     health: ReceiverHealth
     usage: ResourceUsage | None = None
     is_free_threaded: bool = False
-    generation: int = 0  # Of `registry_id`, as in `RegistryIdentity`.
-    is_of_other_cluster: bool = False  # Its directories have the id of a cluster with another secret.
-    earlier_registry_ids: list[str] = []  # Every earlier registry that it knows of, with or without records.
+    generation: int = 0  # This is the generation of the registry `registry_id`, as `RegistryIdentity` states it.
+    is_of_other_cluster: bool = False  # The receiver's directories have the id of a cluster with another secret.
+    # These are all earlier registries that the receiver knows of, with or without records.
+    earlier_registry_ids: list[str] = []
 
 
 class ListStoredRegistries(Message, frozen=True):
@@ -205,18 +208,18 @@ class PurgeStoredRecords(Message, frozen=True):
 
 
 class StoredRegistries(Message, frozen=True):
-    registry_id: str | None  # The registry that the receiver belongs to now.
-    earlier_registry_ids: list[str]  # Those that still have a segment, oldest first.
-    problems: list[str]  # One for each disk that is absent or unreadable, and so may hold further records.
+    registry_id: str | None  # The receiver belongs to this registry now.
+    earlier_registry_ids: list[str]  # These earlier registries still have a segment. The oldest is first.
+    problems: list[str]  # Each problem names a disk that is absent or unreadable, and so may hold further records.
 
 
 class StoredSegments(Message, frozen=True):
-    segments: list[tuple[int, int]]  # (collection id, nonce)
+    segments: list[tuple[int, int]]  # Each entry holds a collection id and a segment nonce.
 
 
 class StoredRecords(Message, frozen=True):
-    table: bytes  # Rows of `STORED_RECORD_DTYPE`.
-    problems: list[str]  # Read errors that may hide further records.
+    table: bytes  # The rows of the table have the type `STORED_RECORD_DTYPE`.
+    problems: list[str]  # These read errors may hide further records.
 
 
 class StoredPayloads(Message, frozen=True):

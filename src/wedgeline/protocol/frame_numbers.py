@@ -11,7 +11,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 
 def convert_frame_numbers(parameter: str, frame_numbers: Iterable[int]) -> BitMap:
     expectation = f"expected integers from 0 to {MAX_FRAME_COUNT - 1}"
-    if isinstance(frame_numbers, range) and frame_numbers:  # Checked before a long range is expanded.
+    if isinstance(frame_numbers, range) and frame_numbers:  # The bounds are checked before a long range is expanded.
         for number in (frame_numbers[0], frame_numbers[-1]):
             validate_range(f"a number in {parameter}", number, 0, MAX_FRAME_COUNT - 1)
     try:

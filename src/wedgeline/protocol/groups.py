@@ -25,9 +25,9 @@ OVERFLOW_GROUP = "(other values)"
 RESERVED_GROUPS = (OVERFLOW_GROUP, MISSING_GROUP)
 MAX_GROUP_COUNT = 64
 MAX_RESULT_GROUP_COUNT = 256
-MAX_GROUP_NAME_SIZE = 128  # Bytes of UTF-8.
+MAX_GROUP_NAME_SIZE = 128  # The size of a name is measured in bytes of UTF-8.
 MAX_GROUP_KEY_LENGTH = 200
-MAX_CRYSTAL_COUNT = 1000  # In one frame.
+MAX_CRYSTAL_COUNT = 1000  # This limit applies to the crystals of one frame.
 MAX_EXACT_INTEGER = 2**53
 FLOAT32_DIGIT_COUNT = 9  # So many decimal digits identify any 32-bit float.
 
@@ -37,7 +37,7 @@ _Value = TypeVar("_Value")
 class FrameGroup(msgspec.Struct, frozen=True, array_like=True):
     """The frames of one result that are in one group."""
 
-    frames: bytes  # Roaring bitmap.
+    frames: bytes  # The frames are a roaring bitmap.
     indexed_count: Count = 0
     crystal_count: Count = 0
 
@@ -47,9 +47,10 @@ class GroupStatus(msgspec.Struct, frozen=True, gc=False):
 
     frame_count: int = 0
     hit_count: int = 0
-    indexed_count: int = 0  # Frames.
+    indexed_count: int = 0  # This counts indexed frames, not crystals.
     crystal_count: int = 0
-    unmarked_frame_count: int = 0  # Frames of results that do not name their hits. `hit_count` omits those hits.
+    # This counts the frames of results that do not name their hits. `hit_count` omits those hits.
+    unmarked_frame_count: int = 0
 
     @property
     def hit_rate(self) -> float | None:

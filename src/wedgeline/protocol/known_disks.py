@@ -4,8 +4,8 @@ from pathlib import PurePath
 
 from wedgeline.protocol.control import KnownDisks
 
-# Among the known disks from a reset until the receiver has shown every disk that it had before, or the operator has
-# accepted its present ones. Until then, an absent disk may hold records of the earlier registry.
+# This id is among the known disks from a reset until the receiver has shown every disk that it had before, or the
+# operator has accepted its present ones. Until then, an absent disk may hold records of the earlier registry.
 UNKNOWN_DISK_ID = "unknown"
 
 

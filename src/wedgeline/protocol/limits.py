@@ -8,31 +8,31 @@ from collections.abc import Mapping
 from wedgeline.errors import InvalidRequestError
 
 MAX_FRAME_SIZE = 256 << 20
-MAX_OBJECT_SIZE = 256 << 20  # One result, one attachment or one part of a packed run.
+MAX_OBJECT_SIZE = 256 << 20  # An object is one result, one attachment or one part of a packed run.
 MAX_FRAME_COUNT = 1 << 28  # Frame numbers are below this.
 MAX_PRIORITY = 1000
 MAX_WEDGE_SIZE = 100_000
 MAX_BATCH_RECORD_COUNT = 4096
-MAX_REPORT_ROW_COUNT = 65_536  # Frames in one report of a sender.
-MAX_METADATA_SIZE = 64 << 10  # Encoded as JSON.
-MAX_METADATA_DEPTH = 200  # Well below the recursion limit of a reader.
+MAX_REPORT_ROW_COUNT = 65_536  # One report of a sender holds at most this many frames.
+MAX_METADATA_SIZE = 64 << 10  # The limit applies to the metadata after its encoding as JSON.
+MAX_METADATA_DEPTH = 200  # This depth is well below the recursion limit of a reader.
 MAX_ATTACHMENT_COUNT = 64
-MAX_STAGE_COUNT = 8  # Of one run.
+MAX_STAGE_COUNT = 8  # One run has at most this many stages.
 MAX_FAULT_PAGE_SIZE = 1000
 MAX_COUNTER_COUNT = 32
-MAX_CODE_DIGESTS_SIZE = 256 << 10  # The names and digests of the code that one run has pinned.
+MAX_CODE_DIGESTS_SIZE = 256 << 10  # The limit applies to the names and digests of the code that one run has pinned.
 MAX_CLAIM_DIGEST_COUNT = 64
 MAX_NAME_LENGTH = 128
-MAX_TEXT_LENGTH = 4096  # Reasons and fingerprints.
+MAX_TEXT_LENGTH = 4096  # The limit applies to texts such as reasons and fingerprints.
 MAX_PARTITION_COUNT = 4096
 MIN_LEASE_DURATION = 0.1
 MAX_LEASE_DURATION = 3600.0
-MAX_TIMEOUT = 1e8  # Stands for no timeout. Ten times this still fits every clock.
+MAX_TIMEOUT = 1e8  # This value stands for no timeout. Ten times this value still fits every clock.
 ARCHIVE_LEASE_DURATION = 10.0
-SCRUB_PAUSE_FACTOR = 50  # The pause after a check of archive files, as a multiple of its duration.
-MAX_DATA_HEADER_SIZE = 128 << 10  # A message to a receiver, without its payload.
+SCRUB_PAUSE_FACTOR = 50  # The pause after a check of archive files is this many times the duration of the check.
+MAX_DATA_HEADER_SIZE = 128 << 10  # The limit applies to a message to a receiver, without its payload.
 MAX_CONTROL_MESSAGE_SIZE = 32 << 20
-MAX_CONNECTION_COUNT = 16_000  # Authenticated connections to one node.
+MAX_CONNECTION_COUNT = 16_000  # One node accepts at most this many authenticated connections.
 
 _NAME = re.compile(r"\w[\w.+-]*")
 

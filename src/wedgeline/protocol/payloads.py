@@ -4,7 +4,7 @@ import re
 
 from wedgeline.errors import InvalidRequestError
 
-_FIELD_NAME = re.compile(":[^:]*:")  # In the format of a structured array.
+_FIELD_NAME = re.compile(":[^:]*:")  # This pattern matches a field name in the buffer format of a structured array.
 
 
 def get_byte_view(parameter: str, payload: object) -> memoryview:

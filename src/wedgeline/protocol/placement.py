@@ -8,7 +8,7 @@ import msgspec
 
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_PARTITION_COUNT, convert_to_integer, validate_range
 
-# (exclusive limit on frame size, frames per stripe). Larger frames have a stripe each.
+# Each entry holds an exclusive limit on the frame size, and the frames per stripe. Larger frames have a stripe each.
 STRIPE_SIZES = ((8 << 10, 1024), (32 << 10, 256), (128 << 10, 64), (512 << 10, 16))
 MAX_STRIPE_SIZE = 1024
 MAX_STRIPE_BYTES = 16 << 20  # A longer stripe is written and read in several parts.
@@ -17,8 +17,8 @@ OBJECT_STRIPE_SIZE = 64  # Many workers write objects at once. Longer stripes wo
 
 class ReceiverState(enum.StrEnum):
     ACTIVE = "active"
-    DRAINING = "draining"  # Serves reads and refuses writes.
-    RETIRED = "retired"  # Drained, or declared dead. Its copies do not count.
+    DRAINING = "draining"  # The receiver serves reads and refuses writes.
+    RETIRED = "retired"  # The receiver is drained or declared dead. Its copies do not count.
 
 
 class ReceiverInfo(msgspec.Struct, frozen=True):

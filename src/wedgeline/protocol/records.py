@@ -39,7 +39,7 @@ Payload = bytes | bytearray | memoryview
 
 compute_checksum = xxhash.xxh3_64_intdigest
 
-# One row of a record table: number, size, checksum. Tables travel as bytes, so that NumPy can read them whole.
+# A row of a record table holds number, size and checksum. Tables are sent as bytes, so that NumPy can read them whole.
 ROW = struct.Struct("<IIQ")
 ROW_FIELDS = [("number", "<u4"), ("size", "<u4"), ("checksum", "<u8")]
 Row = tuple[int, int, int]
@@ -79,7 +79,7 @@ class ObjectPointer(msgspec.Struct, frozen=True, array_like=True):
     collection_id: Identifier
     object_id: Identifier
     size: Count
-    checksum: Annotated[bytes, msgspec.Meta(min_length=8, max_length=8)]  # Little-endian.
+    checksum: Annotated[bytes, msgspec.Meta(min_length=8, max_length=8)]  # The checksum is little-endian.
 
     @classmethod
     def create(cls, collection_id: int, object_id: int, payload: Payload) -> "ObjectPointer":

@@ -28,11 +28,11 @@ class Finding(msgspec.Struct, frozen=True):
 
     health: Health
     title: str
-    detail: str  # The figures, the cause and the remedy. A command is between backticks.
-    needs_action: bool = False  # A warning that does not end without a person.
+    detail: str  # The detail states the figures, the cause and the remedy. A command is between backticks.
+    needs_action: bool = False  # This flag marks a warning that does not end without an operator's action.
     prevents_completion: bool = False
-    run_name: str | None = None  # Set in the cluster's findings, for one that a run contributed.
-    stage_name: str | None = None  # Set in a run's findings, for one that a stage contributed.
+    run_name: str | None = None  # In the cluster's findings, this names the run that contributed the finding, if any.
+    stage_name: str | None = None  # In a run's findings, this names the stage that contributed the finding, if any.
 
     @property
     def is_problem(self) -> bool:
@@ -51,7 +51,7 @@ class LeaseStatus(msgspec.Struct, frozen=True):
 
 class Gap(msgspec.Struct, frozen=True, gc=False):
     first_frame: int
-    last_frame: int  # Inclusive.
+    last_frame: int  # The gap includes this frame.
     reason: str
     is_pending: bool = False  # An open sender session may still save it, and has reported no failure.
 
@@ -61,8 +61,9 @@ class FailingWedge(msgspec.Struct, frozen=True):
     failure_count: int
     reason: str
     retry_in_seconds: float
-    is_processor_error: bool = True  # False if the last failure was a worker that disconnected or stopped renewing.
-    expiry_count: int = 0  # The failures in its history that are expiries of a lease.
+    # This is False if the last failure was a worker that disconnected or stopped renewing.
+    is_processor_error: bool = True
+    expiry_count: int = 0  # This counts the failures in the wedge's history that are expiries of a lease.
 
 
 class WedgeState(enum.IntEnum):
@@ -77,7 +78,7 @@ class WedgeState(enum.IntEnum):
 
 
 class WedgeEvent(msgspec.Struct, frozen=True):
-    kind: str  # granted, committed, released, failed, expired, disconnected or revoked.
+    kind: str  # The kind is granted, committed, released, failed, expired, disconnected or revoked.
     event_time: float
     token: int
     worker_id: str
@@ -88,116 +89,152 @@ class RunStatus(msgspec.Struct, kw_only=True):
     name: str
     health: Health = Health.OK
     summary: str = ""
-    findings: list[Finding] = []  # At least one, worst first. The first gives `health` and `summary`.
-    processor: str | None  # None for a run that is only stored.
-    fingerprint: str | None  # Pinned by the first accepted result.
+    # There is at least one finding, and the worst is first. The first gives `health` and `summary`.
+    findings: list[Finding] = []
+    processor: str | None  # The processor is None for a run that is only stored.
+    fingerprint: str | None  # The first accepted result pins the fingerprint.
     priority: int
     wedge_size: int
     creation_time: float
     is_finished: bool
-    is_drained: bool  # Finished, no sender has frames to deliver, and every wedge of saved frames has its result.
-    is_complete: bool  # Drained, with no gap that is not excluded, and every frame and result is known to be readable.
+    # A drained run is finished, no sender has frames to deliver, and every wedge of saved frames has its result.
+    is_drained: bool
+    # A complete run is drained, has no gap that is not excluded, and every frame and result is known to be readable.
+    is_complete: bool
     is_packed: bool
     finish_reason: str | None
-    frame_count: int | None  # None unless the run is finished. It is final unless `is_frame_count_uncertain`.
+    # The count is None unless the run is finished. It is final unless `is_frame_count_uncertain`.
+    frame_count: int | None
     expected_frame_count: int | None
     saved_frame_count: int
     saved_bytes: int
-    missing_frame_count: int  # Frames in all gaps.
-    pending_frame_count: int  # Frames in pending gaps.
+    missing_frame_count: int  # This counts the frames in all gaps.
+    pending_frame_count: int  # This counts the frames in pending gaps.
     gap_count: int
-    gaps: list[Gap]  # The first `gap_limit` of them.
+    gaps: list[Gap]  # Only the first `gap_limit` gaps are listed.
     under_replicated_frame_count: int
     lost_frame_count: int
-    lost_frames: list[Gap]  # Saved, but no reachable receiver holds a copy.
-    under_replicated_object_count: int  # Results, attachments and packed records.
+    # These frames were saved, but no reachable receiver holds a copy, or they were released and their archive file is
+    # damaged or absent.
+    lost_frames: list[Gap]
+    under_replicated_object_count: int  # Objects are results, attachments, descriptors and packed records.
     lost_object_count: int
     watermark: int
     wedge_count: int
     completed_wedge_count: int
     completed_frame_count: int
-    backlog_wedge_count: int  # Wedges whose frames are all saved and that have no result, leased ones included.
+    # This counts the wedges whose frames are all saved and that have no result, leased ones included.
+    backlog_wedge_count: int
     leased_wedge_count: int
     failing_wedge_count: int
-    failing_wedges: list[FailingWedge]  # At most 100.
+    failing_wedges: list[FailingWedge]  # At most 100 wedges are listed.
     sender_count: int
-    worker_count: int  # Slots that hold a lease, wait for one or back off, for this run's processor.
+    worker_count: int  # This counts the slots of this run's processor that hold a lease, wait for one or back off.
     counters: dict[str, int]
     ingest_frames_per_second: float
     ingest_bytes_per_second: float
     completed_wedges_per_second: float
-    backlog_wedges_per_second: float  # The trend: positive when the backlog grows.
+    backlog_wedges_per_second: float  # This rate is positive when the backlog grows.
     mean_wedge_seconds: float | None
-    needed_worker_count: int | None = None  # Slots for the present ingest rate of all runs with this processor.
-    additional_worker_count: int = 0  # Slots to add, while the backlog grows or has no worker.
-    busy_worker_count: int = 0  # Those of `worker_count` that hold a lease or back off, of any run.
-    read_share: float | None = None  # Of the time of recent wedges, in which their processor waited for frames.
+    # The present ingest rate of all runs with this processor needs this many slots.
+    needed_worker_count: int | None = None
+    additional_worker_count: int = 0  # This many slots should be added while the backlog grows or has no worker.
+    busy_worker_count: int = 0  # This counts the slots of `worker_count` that hold a lease or back off, in any run.
+    read_share: float | None = None  # The processor waited for frames during this share of the time of recent wedges.
     backlog_trend: Trend = Trend.STEADY
     is_cost_measured: bool = False  # Enough wedges are done for their mean duration to be representative.
     is_at_capacity: bool = False  # Wedges queue, and the estimates cannot tell whether the workers suffice.
     oldest_lease: LeaseStatus | None = None
-    idle_seconds: float = 0.0  # For which the backlog has had no lease.
-    seconds_since_frame: float = 0.0  # This and the next count from a takeover at most, and are 0 once drained.
+    idle_seconds: float = 0.0  # The backlog has had no lease for this long.
+    # `seconds_since_frame` and `seconds_since_result` count from a takeover at most, and are 0 once the run is drained.
+    seconds_since_frame: float = 0.0
     seconds_since_result: float = 0.0
-    newly_failing_wedge_count: int = 0  # Since the last result.
-    recent_counters: dict[str, int] = {}  # Of the last 10 s that had results. Empty after a takeover, and once drained.
-    recent_frame_count: int = 0  # Frames of those results.
-    blocking_frames: list[Gap] = []  # The first few ranges of `blocking_frame_count`.
+    newly_failing_wedge_count: int = 0  # `failing_wedge_count` has grown by this much since the last result.
+    # These counters cover the last 10 s that had results. They are empty after a takeover, and once the run is drained.
+    recent_counters: dict[str, int] = {}
+    recent_frame_count: int = 0  # This counts the frames of the results that `recent_counters` covers.
+    blocking_frames: list[Gap] = []  # These are the first few ranges of the frames in `blocking_frame_count`.
     overdue_frame_limit: int = 0  # A pending frame below this number has been overtaken for 3 s or more.
     overdue_frame_count: int = 0
-    overdue_frames: list[Gap] = []  # The first few ranges.
+    overdue_frames: list[Gap] = []  # These are the first few ranges of the frames in `overdue_frame_count`.
     is_sender_blocked: bool = False  # A sender has had frames for 3 s, in which none was saved.
     is_sender_cut_off: bool = False  # Receivers hear from a sender, but the registry does not.
     is_losing_frames: bool = False  # Frames were given up in the last 10 s.
     is_partition_missing: bool = False  # Frames are overdue or missing whose sender has failed or has not started.
-    lost_sender_count: int = 0  # Senders that ended without closing, and have no successor.
-    silent_sender_count: int = 0  # Senders that are connected but have not reported for 10 s, as after SIGSTOP.
-    has_partitions: bool = False  # Its latest senders each had a share of the frames.
-    sealing_receivers: list[str] | None = None  # Set while an adoption is overdue: the receivers that are silent.
-    unadopted_frame_count: int = 0  # Frames that this adoption waits for. They lack two readable copies.
-    unadopted_frames: list[Gap] = []  # The first few ranges.
-    are_copies_counted: bool = True  # False from a takeover until the counts of lost records are known.
-    required_lost_frame_count: int = 0  # Lost frames that are not excluded.
-    hung_record_count: int = 0  # Not lost or excluded, but every copy may be on a disk whose reads hang.
+    lost_sender_count: int = 0  # This counts the senders that ended without closing, and have no successor.
+    # This counts the senders that are connected but have not reported for 10 s, as after SIGSTOP.
+    silent_sender_count: int = 0
+    has_partitions: bool = False  # The newest sender session of the run has only a share of the frames.
+    # While an adoption is overdue, this names the receivers that have not answered or lack a disk. Otherwise it is
+    # None.
+    sealing_receivers: list[str] | None = None
+    unadopted_frame_count: int = 0  # The overdue adoption waits for this many frames, which lack two readable copies.
+    unadopted_frames: list[Gap] = []  # These are the first few ranges of the frames in `unadopted_frame_count`.
+    are_copies_counted: bool = True  # This is False from a takeover until the counts of lost records are known.
+    required_lost_frame_count: int = 0  # This counts the lost frames that are not excluded.
+    # This counts the records that are neither lost nor excluded, but whose every copy may be on a disk whose reads
+    # hang.
+    hung_record_count: int = 0
     is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
     eta_seconds: float | None
     is_exported: bool  # Every saved frame is in a verified file, which a current master file lists.
-    uncounted_record_count: int = 0  # Too new to be in the counts of copies; all records, just after a takeover.
+    # This counts the records that are too new to be in the counts of copies. Just after a takeover, it covers all
+    # records.
+    uncounted_record_count: int = 0
     is_paused: bool = False
     is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
     pause_reason: str | None = None
     excluded_frame_count: int = 0
-    non_hit_frame_count: int = 0  # The excluded frames that are not hits of the parent, or of the source run.
-    excluded_frames: list[Gap] = []  # The first `gap_limit` ranges. It includes the optional gaps.
-    blocking_frame_count: int = 0  # Frames in gaps that are neither pending nor excluded. Each blocks its wedge.
-    late_frame_count: int = 0  # Excluded as gaps, and saved afterwards. Only a reprocessed run processes them.
-    late_frames: list[Gap] = []  # The first `gap_limit` ranges.
+    # This counts the excluded frames that are not hits of the parent, or of the source run.
+    non_hit_frame_count: int = 0
+    excluded_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed. They include the optional gaps.
+    # This counts the frames in gaps that are neither pending nor excluded. Each blocks its wedge.
+    blocking_frame_count: int = 0
+    # This counts the frames that were excluded as gaps, and saved afterwards. Only a reprocessed run processes them.
+    late_frame_count: int = 0
+    late_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed.
     is_frame_count_uncertain: bool = False  # Nobody has declared `frame_count`, or a sender has contradicted it.
-    is_frame_count_provisional: bool = False  # It is uncertain and not final: a further sender opens the run again.
-    untaken_frame_count: int = 0  # Expected frames after the last one that a sender had. `stopped_early` removes them.
-    excludable_frame_count: int = 0  # Those of `blocking_frame_count` that `exclude_gaps` would make optional.
-    skipped_wedge_count: int = 0  # Wedges whose frames are all excluded. They get no result.
+    # The frame count is uncertain and not final: a further sender opens the run again.
+    is_frame_count_provisional: bool = False
+    # This counts the expected frames after the last one that a sender had. `stopped_early` removes them.
+    untaken_frame_count: int = 0
+    # This counts the frames of `blocking_frame_count` that `exclude_gaps` would make optional.
+    excludable_frame_count: int = 0
+    skipped_wedge_count: int = 0  # This counts the wedges whose frames are all excluded. They get no result.
     lost_result_count: int = 0
-    lost_result_wedges: list[int] = []  # The first `gap_limit` wedges whose accepted result has no reachable copy.
-    is_archived: bool = False  # It and its stages are drained, and their archive files are current, results included.
-    unreadable_directory: str | None = None  # Of an earlier archive. It holds the only copy of released frames.
+    # These are the first `gap_limit` wedges whose accepted result has no reachable copy.
+    lost_result_wedges: list[int] = []
+    # The run and its stages are drained, and their archive files are current, results included.
+    is_archived: bool = False
+    # The scrub cannot read this directory of an earlier archive, which holds the only copy of released frames.
+    unreadable_directory: str | None = None
     lacks_archived_objects: bool = False  # The archive has lost the only copy of a result or attachment.
-    archived_frame_count: int = 0  # In a verified file of `wedgeline archive`.
-    released_frame_count: int = 0  # No longer on the receivers. Each is archived or discarded.
-    discarded_frame_count: int = 0  # Left out of the archive by `--keep hits`.
-    omitted_non_hit_count: int = 0  # Discarded before their wedge was processed. They count in rates, but in no group.
-    hit_frame_count: int = 0  # Marked by complete results.
-    unverified_result_count: int = 0  # Results that are not known to account for every frame of their wedge.
-    unmarked_wedge_count: int = 0  # Results that mark no frames or may be incomplete. They permit no discard.
-    unreadable_wedge_count: int = 0  # Released wedges without a result, while no worker can read the archive.
-    unreachable_wedge_count: int = 0  # Wedges that are not granted, because one of their frames is unreachable.
+    archived_frame_count: int = 0  # This counts the frames that are in a verified file of `wedgeline archive`.
+    # This counts the frames that are no longer on the receivers. Each is archived or discarded.
+    released_frame_count: int = 0
+    discarded_frame_count: int = 0  # This counts the frames that `--keep hits` has left out of the archive.
+    # This counts the frames that were discarded before their wedge was processed. They count in rates, but in no group.
+    omitted_non_hit_count: int = 0
+    hit_frame_count: int = 0  # This counts the frames that complete results mark as hits.
+    # This counts the results that are not known to account for every frame of their wedge.
+    unverified_result_count: int = 0
+    # This counts the results that mark no frames or may be incomplete. They permit no discard.
+    unmarked_wedge_count: int = 0
+    # This counts the released wedges without a result, while no worker can read the archive.
+    unreadable_wedge_count: int = 0
+    # This counts the wedges that are not granted, because one of their frames is unreachable.
+    unreachable_wedge_count: int = 0
     group_by: str | None = None
-    groups: dict[str, GroupStatus] = {}  # By name, over the accepted results. See groups.py.
-    parent: str | None = None  # The name of the run of which this is a stage, while that run exists.
-    owner: str | None = None  # The name of the oldest run over the same frames, if that is another. It finishes both.
-    stages: list[str] = []  # The run names of its stages that exist.
-    stage_statuses: list["RunStatus"] = []  # Their statuses. `findings`, `health` and `summary` cover them too.
-    awaiting_parent_wedge_count: int = 0  # All frames are saved, but the parent has no result. Not in the backlog.
+    groups: dict[str, GroupStatus] = {}  # This maps a group name to its sums over the accepted results. See groups.py.
+    parent: str | None = None  # If this run is a stage, this is the name of its parent, while the parent exists.
+    # This names the oldest run over the same frames, if that is another run. A finish of that run finishes both.
+    owner: str | None = None
+    stages: list[str] = []  # These are the run names of the existing stages of this run.
+    # These are the statuses of `stages`. `findings`, `health` and `summary` cover them too.
+    stage_statuses: list["RunStatus"] = []
+    # This counts the wedges whose frames are all saved, but for which the parent has no result. They are not in the
+    # backlog.
+    awaiting_parent_wedge_count: int = 0
 
 
 class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -205,18 +242,20 @@ class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
 
     disk_ids: list[str]
     used_bytes: int
-    free_bytes: int  # Available for frames: the result reserve is excluded.
-    written_bytes: int  # This and the next three count from the start of the process.
+    free_bytes: int  # These bytes are available for frames. They exclude the reserve for results.
+    written_bytes: int  # `written_bytes` and the next three fields count from the start of the process.
     read_bytes: int
     repaired_bytes: int
     corrupt_record_count: int
     connection_count: int
-    problem: str | None  # Why it refuses frames, or which directory has failed.
-    disk_read_bytes: int = 0  # Read from disk to serve `read_bytes`.
+    problem: str | None  # The problem says why the receiver refuses frames, or which directory has failed.
+    disk_read_bytes: int = 0  # The receiver has read this many bytes from disk to serve `read_bytes`.
     accepts_frames: bool = True
-    is_full: bool = False  # It has a writable directory, but no space for the frames that it was offered last.
-    quarantined_record_count: int = 0  # Copies that are out of the inventory until a read verifies them.
-    # The part of `used_bytes` that belongs to each earlier registry, by its id, until `cluster purge` has freed it.
+    # The receiver has a writable directory, but no space for the frames that it was offered last.
+    is_full: bool = False
+    # This counts the copies that are out of the inventory until a read verifies them.
+    quarantined_record_count: int = 0
+    # This maps the id of each earlier registry to its part of `used_bytes`, until `cluster purge` has freed that part.
     earlier_registry_bytes: dict[str, int] = {}
 
 
@@ -229,8 +268,10 @@ class ReceiverStatus(msgspec.Struct, kw_only=True):
     is_up: bool
     health: ReceiverHealth | None
     write_bytes_per_second: float
-    remaining_record_count: int  # While draining: its records that lack two copies on receivers that stay.
-    unreadable_frame_count: int = 0  # Those that are unreported frames, and have no readable copy.
+    # During a drain, this counts the receiver's records that lack two copies on receivers that stay.
+    remaining_record_count: int
+    # This counts the remaining records that are unreported frames, and have no readable copy.
+    unreadable_frame_count: int = 0
     has_unexamined_disk: bool = False  # A disk that has been absent since a reset may hold earlier records.
 
 
@@ -239,42 +280,52 @@ class ArchiveStatus(msgspec.Struct, kw_only=True):
     keeps_only_hits: bool
     releases_frames: bool
     slot_count: int
-    backlog_frame_count: int  # Frames that could be archived now.
-    unarchived_run_count: int = 0  # Runs that have frames, and whose `is_archived` is false.
-    deleted_run_job_count: int = 0  # Jobs that are still leased, and can create files, although their run is deleted.
-    stalled_seconds: float  # Since a job last succeeded, or an archiver found no work.
-    error: str | None  # The latest of a job that still fails.
+    backlog_frame_count: int  # This counts the frames that could be archived now.
+    unarchived_run_count: int = 0  # This counts the runs that have frames, and whose `is_archived` is false.
+    # This counts the jobs that are still leased, and can create files, although their run is deleted.
+    deleted_run_job_count: int = 0
+    # This time has passed since a job last succeeded or an archiver found no work, or since the start of the oldest
+    # stalled job if that is earlier.
+    stalled_seconds: float
+    # This is the marker conflict if there is one, or else the latest error of a job that still fails.
+    error: str | None
     is_release_due: bool  # A receiver is so full that an archiver with `--release` removes frames.
     is_freeing_space: bool = False  # Releases keep up with ingest, so the receivers do not fill.
-    release_obstacle: str | None = None  # Why there is nothing to release, although the receivers are filling.
+    # This text says why there is nothing to release, although the receivers are filling.
+    release_obstacle: str | None = None
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):
     health: Health = Health.OK
     summary: str = ""
-    findings: list[Finding] = []  # As in `RunStatus`, with those of the runs.
+    findings: list[Finding] = []  # The findings are ordered like `RunStatus.findings`, and include those of the runs.
     registry_id: str
     coordinator: str
     epoch: int
-    registry_nodes: dict[str, bool]  # Whether each node's etcd member answers.
-    relayed_client_count: int = 0  # Clients that reach the active coordinator only through a standby.
+    registry_nodes: dict[str, bool]  # This maps each node name to whether its etcd member answers.
+    relayed_client_count: int = 0  # This counts the clients that reach the active coordinator only through a standby.
     silent_standbys: list[str] = []
-    corrupt_registry_nodes: dict[str, str] = {}  # What is wrong with the database of each such node's etcd member.
-    unconfirmed_nodes: list[str] = []  # Not heard from since a recent outage of the registry; they may be up.
+    # This maps a node name to what is wrong with the database of its etcd member.
+    corrupt_registry_nodes: dict[str, str] = {}
+    # These nodes have not answered since a recent outage of the registry, but may be up.
+    unconfirmed_nodes: list[str] = []
     etcd_size_bytes: int
     receivers: list[ReceiverStatus]
     worker_count: int
     run_count: int
-    runs: list[RunStatus]  # Runs that are not drained or that have a problem, and the newest few. At most 10 gaps each.
-    free_frame_bytes: int  # Frame bytes that still fit, at two copies each.
-    writable_domain_count: int = 0  # Failure domains that accept frames, or that would if they had space.
-    fill_bytes_per_second: float | None = None  # Ingest less releases. None until it is measured.
+    # The list holds the runs that are not drained or that have a problem, and the newest few. Each has at most 10 gaps.
+    runs: list[RunStatus]
+    free_frame_bytes: int  # This many bytes of frames still fit, at two copies each.
+    # This counts the failure domains that accept frames, or that would if they had space.
+    writable_domain_count: int = 0
+    # This is the ingest rate less the release rate. It is None until it is measured.
+    fill_bytes_per_second: float | None = None
     seconds_until_full: float | None
     under_replicated_record_count: int
     lost_record_count: int
-    repair_bytes: int  # Estimate of the space that repair needs.
-    repair_shortfall_bytes: int = 0  # Estimate of the space that repair and drains lack, besides that for new frames.
+    repair_bytes: int  # Repair needs about this much space.
+    repair_shortfall_bytes: int = 0  # Repair and drains lack about this much space, besides the space for new frames.
     repair_eta_seconds: float | None
-    problems: list[str]  # Each needs a person, and says what to do. Empty on a healthy cluster.
-    uncounted_record_count: int = 0  # As in `RunStatus`.
+    problems: list[str]  # Each problem needs an operator, and says what to do. A healthy cluster has none.
+    uncounted_record_count: int = 0  # This counts the records that are too new to be in the counts of copies.
     archive: ArchiveStatus | None = None
