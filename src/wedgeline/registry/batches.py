@@ -24,9 +24,10 @@ MAX_GROUP_SIZE = 4 << 20
 @dataclass(slots=True)
 class Batch:
     position: Position
-    writes: dict[bytes, bytes | None] = field(default_factory=dict)  # None deletes the key.
+    writes: dict[bytes, bytes | None] = field(default_factory=dict)  # The value None deletes the key.
     deleted_prefixes: list[bytes] = field(default_factory=list)  # None of them covers a key in `writes`.
-    answers: list[tuple[int, bytes]] = field(default_factory=list)  # Connection id and framed `Answer`.
+    # Each entry holds a connection id and a framed `Answer`.
+    answers: list[tuple[int, bytes]] = field(default_factory=list)
     byte_count: int = 0
 
 
@@ -40,7 +41,8 @@ class BatchQueue:
         self._open_batch(last_position)
 
     def _open_batch(self, last_position: Position) -> None:
-        self.position = Position(last_position.epoch, last_position.batch + 1)  # Of the next write or reply.
+        # The next write or reply goes into the batch with this position.
+        self.position = Position(last_position.epoch, last_position.batch + 1)
         self._open = Batch(self.position)
 
     @property

@@ -62,7 +62,8 @@ def select_partitions(numbers: BitMap, partitions: Iterable[Partition]) -> BitMa
     """Return the `numbers` in any of `partitions`. Those with the same period share one pass over `numbers`."""
     if not numbers:
         return BitMap()
-    masks: dict[int, BitMap] = {}  # The first repetition that can hold one of `numbers`, by period.
+    # This maps a period to the first repetition of its partitions that can hold one of `numbers`.
+    masks: dict[int, BitMap] = {}
     first, stop = numbers.min(), numbers.max() + 1
     for partition in partitions:
         if partition.count == 1:
@@ -94,7 +95,7 @@ def find_occupied_indexes(numbers: BitMap, partition_count: int, block_size: int
 
 def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
     """Return each index for which `numbers` holds the `block_size` numbers from `index * block_size` on."""
-    if numbers and numbers.max() - numbers.min() < len(numbers):  # One range, as in nearly every run.
+    if numbers and numbers.max() - numbers.min() < len(numbers):  # The numbers form one range, as in nearly every run.
         return create_range(-(-numbers.min() // block_size), (numbers.max() + 1) // block_size)
     starts, length = numbers, 1  # `starts` holds each number that begins `length` consecutive ones.
     while starts and length < block_size:
@@ -138,7 +139,7 @@ def add_numbers(bitmaps: dict[_Key, BitMap], key: _Key, numbers: BitMap) -> None
     if key not in bitmaps:
         if numbers:
             bitmaps[key] = numbers.copy()
-    elif len(numbers) == 1:  # As for each result. A union would rewrite a container of up to 8 KiB.
+    elif len(numbers) == 1:  # Each result adds one number. A union would rewrite a container of up to 8 KiB.
         bitmaps[key].add(numbers.min())
     else:
         bitmaps[key] |= numbers

@@ -11,15 +11,16 @@ MAX_RESTART_COUNT = 3
 @dataclass(slots=True)
 class Clock:
     monotonic: float = 0.0
-    wall: float = 0.0  # Only displayed.
-    service: float = 0.0  # Stops while clients cannot be served. Every expiry is measured on it.
+    wall: float = 0.0  # The wall time is only displayed.
+    service: float = 0.0  # The service time stops while clients cannot be served. Every expiry is measured on it.
 
 
 class RateMeter:
     """The mean rate over the last `RATE_WINDOW` seconds, or since the first amount after an idle window."""
 
     def __init__(self) -> None:
-        self._buckets: deque[list[float]] = deque(maxlen=RATE_WINDOW + 1)  # Start time and amount.
+        # Each bucket holds its start time and its amount.
+        self._buckets: deque[list[float]] = deque(maxlen=RATE_WINDOW + 1)
         self._start_time = 0.0
 
     def add_amount(self, now: float, amount: float) -> None:

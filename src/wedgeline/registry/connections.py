@@ -17,7 +17,7 @@ from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 logger = logging.getLogger(__name__)
 
 PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
-MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many, the connection is closed.
+MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many unsent bytes, the connection is closed.
 MAX_WAITING_SIZE = 64 << 10  # With this many bytes that wait for their turn, no further one is read.
 CALLS_PER_TURN = 64  # After this many calls, or TURN_SECONDS, other connections have their turn.
 TURN_SECONDS = 0.02  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
@@ -30,7 +30,8 @@ class TurnQueue:
     """
 
     def __init__(self) -> None:
-        self._queues: tuple[deque[Callable[[], None]], ...] = (deque(), deque())  # By `is_worker`.
+        # The queues are indexed by `is_worker`.
+        self._queues: tuple[deque[Callable[[], None]], ...] = (deque(), deque())
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
 

@@ -38,15 +38,17 @@ GUARD_PROBE_INTERVAL = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 PART_TIMEOUT = 10.0
-GC_THRESHOLD = 50_000  # Allocations between two collections. With the default, full ones scan every connection often.
+# The garbage collector runs after this many allocations. With the default, full collections scan every connection
+# often.
+GC_THRESHOLD = 50_000
 
 
 class GuardFindings(NamedTuple):
-    corruption: dict[str, str]  # Of each corrupt etcd member, by node name.
-    generation: int  # Of the latest reset that a launch guard knows of.
+    corruption: dict[str, str]  # This maps a node name to what is wrong with its corrupt etcd member.
+    generation: int  # This is the generation of the latest reset that a launch guard knows of.
 
 
-GuardProbe = Callable[[], GuardFindings]  # It blocks.
+GuardProbe = Callable[[], GuardFindings]  # A probe is a blocking call.
 
 
 class Coordinator:
@@ -61,7 +63,7 @@ class Coordinator:
         self._records = RecordClient(credential, self._get_membership)
         self._listener = Listener(node_name, node.bind_host, node.port, credential, self._serve_connection)
         self._connections: dict[int, ClientConnection] = {}
-        self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # By connection id.
+        self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # The tasks are keyed by connection id.
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_flush_scheduled = False
@@ -138,7 +140,7 @@ class Coordinator:
     def _flush_outputs(self) -> None:
         self._is_flush_scheduled = False
         core = self._core
-        answers: dict[int, list[bytes]] = {}  # By connection id.
+        answers: dict[int, list[bytes]] = {}  # The answers are keyed by connection id.
         for output in core.take_outputs():
             if isinstance(output, SendAnswer):
                 answers.setdefault(output.connection_id, []).append(output.data)
@@ -252,7 +254,8 @@ class Coordinator:
 
     async def _watch_store(self) -> None:
         status = self._core.store_status
-        written_bytes = 0  # Sampled one interval before a measurement, because etcd's sizes trail its writes.
+        # This count is sampled one interval before a measurement, because etcd's sizes trail its writes.
+        written_bytes = 0
         while True:
             reports_by_name = await self._store.measure_space()
             status.members = {name: report is not None for name, report in reports_by_name.items()}

@@ -77,7 +77,7 @@ class Phase(enum.StrEnum):
 
 class SendAnswer(msgspec.Struct, frozen=True, gc=False):
     connection_id: int
-    data: bytes  # One framed `Answer`.
+    data: bytes  # The data is one framed `Answer`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,16 +103,18 @@ Output = SendAnswer | CloseConnection | StartRelay | StoreRequest | ReadPart | W
 class InFlight:
     transaction: Transaction
     head: schema.Head
-    batch: Batch | None  # None for a takeover.
-    age: float = 0.0  # Excludes stalls of this process.
+    batch: Batch | None  # The batch is None for a takeover.
+    age: float = 0.0  # The age excludes stalls of this process.
 
 
 @dataclass(slots=True)
 class Load:
     revision: int
-    member_indexes: Sequence[int | None]  # The source of this attempt, then those of the next. None: any member.
-    record_types: list[type[schema.Record]]  # Still to be loaded.
-    error: Exception | None = None  # Raised only if no other member has other records.
+    # The first index is the member that this attempt reads, and later attempts read the others. None stands for any
+    # member.
+    member_indexes: Sequence[int | None]
+    record_types: list[type[schema.Record]]  # These record types are still to be loaded.
+    error: Exception | None = None  # This error is raised only if no other member has other records.
 
 
 class CoordinatorCore:
@@ -131,33 +133,42 @@ class CoordinatorCore:
         self._operation_limit = operation_limit
         self._member_count = member_count
         self.phase = Phase.STANDBY
-        self.halt_reason: str | None = None  # Being persisted; in the phase HALTED, persisted.
+        # The halt is being persisted while this reason is set. In the phase HALTED, it has been persisted.
+        self.halt_reason: str | None = None
         self.machine: StateMachine | None = None
         self.clock = Clock()
         self.store_status = StoreStatus()
-        self.head: schema.Head | None = None  # The last that it has read or written.
-        self.revision = 0  # Of its last confirmed transaction.
+        self.head: schema.Head | None = None  # This is the last head that this coordinator has read or written.
+        self.revision = 0  # This is the etcd revision of this coordinator's last confirmed transaction.
         self.confirmed_batch_count = 0
-        self.is_quota_exceeded = False  # Set by the driver, and only displayed.
-        self._seen_position = Position()  # The highest that it has read as a standby or confirmed while active.
+        self.is_quota_exceeded = False  # The driver sets this flag, which is only displayed.
+        # This is the highest position that this coordinator has read as a standby or confirmed while active.
+        self._seen_position = Position()
         self._detector = election.FailureDetector(node_name)
         self._takeover_count = 0
         self._in_flight: InFlight | None = None
         self._read: ReadHead | ReadPage | None = None
         self._load = Load(0, [], [])
-        self._digest = RecordDigest()  # Of the records that are loaded, or written by a batch that has started.
-        self._damaged_records = DamagedRecords()  # What the loads since the last complete one have met.
-        self._damaged_digest_matched = False  # Those records are as written, so every member has the same.
-        self._load_error: str | None = None  # Of the last load.
+        # The digest covers the records that are loaded, or written by a batch that has started.
+        self._digest = RecordDigest()
+        # The loads since the last complete one have found these damaged records.
+        self._damaged_records = DamagedRecords()
+        # If the digest matched, the damaged records are as they were written, so every member has the same ones.
+        self._damaged_digest_matched = False
+        self._load_error: str | None = None  # This text describes the failure of the last load, until a load succeeds.
         self._part_requests: list[ReadPart | WritePart] = []
         self._is_store_reachable = False
-        self._is_suspended = False  # Active, but cut off from etcd: clients are sent to look for a successor.
+        # A suspended coordinator is in the phase ACTIVE but cannot reach etcd, so clients are sent to look for a
+        # successor.
+        self._is_suspended = False
         self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
         self._next_store_time = self._next_timer_time = 0.0
-        self._client_ids: dict[int, str] = {}  # By connection id, from `Hello` on.
-        self._routes: dict[str, tuple[int, int]] = {}  # The route number and the connection id, by client id.
-        self._relay_times: dict[int, float] = {}  # When each connection through a standby began, by connection id.
-        self.worker_connection_ids: set[int] = set()  # Connections that have claimed or held a lease.
+        self._client_ids: dict[int, str] = {}  # This maps a connection id to its client id, from `Hello` on.
+        # This maps a client id to its route number and its connection id.
+        self._routes: dict[str, tuple[int, int]] = {}
+        # This maps the id of each connection through a standby to the time at which it began.
+        self._relay_times: dict[int, float] = {}
+        self.worker_connection_ids: set[int] = set()  # These connections have claimed or held a lease.
         self._outputs: list[Output] = []
 
     @property

@@ -32,17 +32,19 @@ def _parse_collection_id(key: bytes) -> int:
 
 
 class DamagedRecords:
-    """Outlives failed loads, and then belongs to the state that was loaded."""
+    """The damaged records that loads have found. The object outlives failed loads, and then belongs to the state that
+    was loaded.
+    """
 
     def __init__(self, logs_tracebacks: bool = True) -> None:
         self._logs_tracebacks = logs_tracebacks
-        self.errors: dict[bytes, str] = {}  # By key.
-        self.collection_ids: set[int] = set()  # Of the frame sets and runs that are skipped.
-        self.run_names: set[str] = set()  # Of those runs, as far as they are known.
+        self.errors: dict[bytes, str] = {}  # This maps the key of each damaged record to its error.
+        self.collection_ids: set[int] = set()  # The frame sets and runs with these ids are skipped.
+        self.run_names: set[str] = set()  # These are the names of the skipped runs, as far as they are known.
         self.undecoded_run_ids: set[int] = set()
-        self._failed_ids: set[int] = set()  # Collections with an error in the present load.
+        self._failed_ids: set[int] = set()  # These collections have had an error in the present load.
         self._has_new_error = False
-        self._runs: dict[int, tuple[int, str]] = {}  # The frame set id and the name, by run id.
+        self._runs: dict[int, tuple[int, str]] = {}  # This maps a run id to the frame set id and the name of that run.
 
     def is_skipped(self, key: bytes, record_type: type[schema.Record]) -> bool:
         is_of_collection = record_type.KEY_FIELD_COUNT > 0 and record_type not in INDEPENDENT_TYPES

@@ -30,7 +30,7 @@ class RecordDigest:
     """Keeps the hash of each stored record, which a write of the same key must subtract."""
 
     def __init__(self) -> None:
-        self._hashes: dict[bytes, dict[bytes, int]] = {}  # By group, then by key.
+        self._hashes: dict[bytes, dict[bytes, int]] = {}  # The hashes are keyed by group, and then by record key.
         self._sum = 0
         self._offset = 0
         self._damaged_keys: set[bytes] = set()

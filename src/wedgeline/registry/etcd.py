@@ -115,9 +115,10 @@ class EtcdStore:
         self._members = [Member(node, credentials, config.etcd.tls_directory) for node in config.registry_nodes]
         names = [member.name for member in self._members]
         self._member_index = names.index(preferred_node_name) if preferred_node_name else 0
-        self.is_quota_exceeded = False  # The outcome of the last transaction.
+        self.is_quota_exceeded = False  # This flag says whether etcd refused the last transaction because of its quota.
         self._next_reclaim_time = 0.0
-        self.generation = 0  # The highest that is known. A member whose head has a lower one counts as failed.
+        # This is the highest known generation. A member whose head has a lower one counts as failed.
+        self.generation = 0
 
     async def __aenter__(self) -> Self:
         return self
@@ -213,7 +214,7 @@ class EtcdStore:
         await asyncio.sleep(self._next_reclaim_time - loop.time())
         logger.error("etcd has exceeded its quota; compacting and defragmenting it")
         await self.compact_history(await self._read_revision())
-        for member in self._members:  # In turn, so that a quorum keeps running.
+        for member in self._members:  # The members are defragmented in turn, so that a quorum keeps running.
             await member.space.defragment_database()
         await self._members[self._member_index].space.clear_space_alarms()
         self._next_reclaim_time = loop.time() + RECLAIM_INTERVAL
@@ -235,7 +236,7 @@ class EtcdStore:
     ) -> Any:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout
-        attempts: dict[asyncio.Future[Any], int] = {}  # With the index of the member.
+        attempts: dict[asyncio.Future[Any], int] = {}  # This maps each attempt to the index of its member.
         error = "timed out"
         try:
             for _ in range(ATTEMPT_COUNT):
@@ -270,5 +271,5 @@ class EtcdStore:
         finally:
             for attempt in attempts:
                 if not attempt.cancel():
-                    attempt.exception()  # Marks it as retrieved.
+                    attempt.exception()  # This call marks the exception as retrieved.
         raise UnavailableError(f"etcd did not answer: {error}")

@@ -19,7 +19,7 @@ MIN_FREE_FRACTION = 0.05  # A defragmentation blocks the member, so it must free
 
 
 class SpaceReport(NamedTuple):
-    file_bytes: int  # What etcd compares with the quota. Only a defragmentation lowers it.
+    file_bytes: int  # etcd compares this size with the quota. Only a defragmentation lowers it.
     used_bytes: int
     quota_bytes: int | None
 

@@ -62,9 +62,9 @@ logger = logging.getLogger(__name__)
 
 RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
-MAX_EPOCH_COUNT = 1000  # Epoch records that are kept. A position in an older epoch is accepted without a check.
-MAX_PARKED_CALL_COUNT = 4096  # For one client.
-MAX_HELD_ANSWER_SIZE = 64 << 20  # Bytes of unconfirmed answers for one connection.
+MAX_EPOCH_COUNT = 1000  # This many epoch records are kept. A position in an older epoch is accepted without a check.
+MAX_PARKED_CALL_COUNT = 4096  # One client may have this many parked calls.
+MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of unconfirmed answers.
 # A claim costs CLAIM_BASE_COST plus one for each undrained run. Parked claims past the limit wait for the next timers.
 CLAIM_BASE_COST = 20
 CLAIM_COST_LIMIT = 5000
@@ -86,7 +86,7 @@ QueryRequest = (
 
 class GracePeriod(NamedTuple):
     deadline: float
-    restart_count: int = 0  # How often outages have postponed `deadline`.
+    restart_count: int = 0  # Outages have postponed `deadline` this often.
 
 
 class HandlerError(Exception):
@@ -115,16 +115,20 @@ class StateMachine:
         self.excluder = Excluder(state, scheduler)
         self._finisher = Finisher(state, sessions, self._sealer)
         self._epochs: dict[int, schema.EpochRecord] = {}
-        self._old_records: list[schema.Record] = []  # Of the types that only earlier formats have.
-        self._converted_records: list[schema.Record] = []  # Stored in an earlier format, with other fields.
-        self._client_ids: dict[int, str] = {}  # By connection id.
-        self._grace_periods: dict[str, GracePeriod] = {}  # Of disconnected clients.
+        self._old_records: list[schema.Record] = []  # These records have types that only earlier formats have.
+        # These records were stored in an earlier format, with other fields.
+        self._converted_records: list[schema.Record] = []
+        self._client_ids: dict[int, str] = {}  # This maps a connection id to its client id.
+        # This maps the id of each disconnected client to its grace period.
+        self._grace_periods: dict[str, GracePeriod] = {}
         self._proof_cache = (Position(), b"")
-        self._claim_cost = 0  # Of the parked claims that were answered since the last `run_timers` began.
-        self._served_topics: set[Topic | None] = set()  # Of those claims.
+        # This is the cost of the parked claims that were answered since the last `run_timers` began.
+        self._claim_cost = 0
+        self._served_topics: set[Topic | None] = set()  # These are the topics of the claims that `_claim_cost` covers.
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
-        self.held_answer_sizes: dict[int, int] = {}  # By connection id.
+        # This maps a connection id to the bytes of its unconfirmed answers.
+        self.held_answer_sizes: dict[int, int] = {}
         run_requests = RunRequests(state, self.excluder)
         destinations = Destinations(state)
         discards = DiscardPolicy(state)

@@ -30,9 +30,9 @@ from wedgeline.registry.model.run import PackedWedges, Run, add_counters
 from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
-MAX_LOG_KEY_COUNT = 1000  # Deleted by one job.
-FREE_SMALL_PART_COUNT = 4  # Parts under half their full size that a collection gets after the plain `pack_delay`.
-MAX_MERGED_FAILURE_SIZE = 1 << 20  # Bytes in one summary.
+MAX_LOG_KEY_COUNT = 1000  # One job stops adding log sections once it has this many keys to delete.
+FREE_SMALL_PART_COUNT = 4  # A collection gets this many parts under half their full size after the plain `pack_delay`.
+MAX_MERGED_FAILURE_SIZE = 1 << 20  # The merged failures of one summary take at most this many bytes.
 RETRY_DELAY = 10.0
 LOSS_SCAN_INTERVAL = 1.0
 
@@ -63,8 +63,9 @@ def summarize_failures(frame_set: FrameSet, sections: list[LogSection]) -> list[
 class Packer:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._jobs: dict[int, Job] = {}  # By collection id.
-        self._loaded_parts: list[schema.PackedPart] = []  # This and the next are kept until `finish_page`.
+        self._jobs: dict[int, Job] = {}  # The jobs are keyed by collection id.
+        # `_loaded_parts` and `_loaded_results` are kept until `finish_page`.
+        self._loaded_parts: list[schema.PackedPart] = []
         self._loaded_results: list[tuple[RecordSet, int]] = []
         self._retry_time = 0.0
         self._loss_scan_time = 0.0

@@ -34,7 +34,8 @@ class Topic(NamedTuple):
     code_digests: frozenset[tuple[str, bytes]] = frozenset()
 
 
-INVENTORY_TOPIC = Topic(TopicKind.SESSION)  # For a call that waits for the receivers. Each tick notifies it.
+# A call that waits for the receivers parks on this topic. Each tick notifies it.
+INVENTORY_TOPIC = Topic(TopicKind.SESSION)
 
 
 class NotReadyError(Exception):
@@ -50,8 +51,8 @@ class PendingCall:
     call_id: int
     client_id: str
     request: Request
-    deadline: float  # Monotonic. Infinite for a request without `wait_seconds`.
-    position: Position  # Of the batch that was open at its arrival.
+    deadline: float  # The deadline is a monotonic time. It is infinite for a request without `wait_seconds`.
+    position: Position  # This is the position of the batch that was open when the call arrived.
     topic: Topic | None = None
 
 

@@ -18,7 +18,7 @@ from wedgeline.protocol import control
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind, get_sender_session_id
 
 MAX_RESERVE_BYTES = 1 << 30
-SPACE_TIMEOUT = 8.0  # Seconds that a request waits. A deletion shows as free space only after the next compaction.
+SPACE_TIMEOUT = 8.0  # A request waits this many seconds. A deletion shows as free space only after the next compaction.
 QUOTA_HINT = "raise etcd.quota in the cluster file and restart the registry nodes"
 
 _GROWING_REQUESTS = (control.ReserveRun, control.CreateRun, control.OpenSession, control.ClaimWedge)
@@ -29,7 +29,7 @@ class QuotaUsage:
 
     def __init__(self) -> None:
         self.quota_bytes: int | None = None
-        self.written_bytes = 0  # By this coordinator, since its start.
+        self.written_bytes = 0  # This coordinator has written this many bytes since its start.
         self._offset_bytes = 0
 
     @property

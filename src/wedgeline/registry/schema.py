@@ -64,15 +64,18 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     KIND: ClassVar[str] = "head"
     registry_id: str
     position: Position
-    first_batch: int  # Of this epoch. It is random, so that an epoch that is reused after a rollback is detected.
+    # The first batch number of this epoch is random, so that an epoch that is reused after a rollback is detected.
+    first_batch: int
     writer_id: str
-    node_name: str | None  # None after a reset: any coordinator may take over at once.
-    # Above 1 only if version 0.3.3 or earlier has restored this registry, which may have lost writes of earlier epochs.
+    node_name: str | None  # The name is None after a reset, and any coordinator may then take over at once.
+    # This is above 1 only if version 0.3.3 or earlier has restored this registry, which may have lost writes of earlier
+    # epochs.
     first_intact_epoch: int = 1
     halt_reason: str | None = None
-    digest: int | None = None  # Of all records. None until the first load of a registry of format 1 or 2.
-    # 0 unless `registry reset` has started this registry. It is then above that of every earlier registry of the
-    # cluster, and a receiver changes only to a registry with a higher generation.
+    # The digest covers all records. It is None until the first load of a registry of format 1 or 2.
+    digest: int | None = None
+    # The generation is 0 unless `registry reset` has started this registry. It is then above that of every earlier
+    # registry of the cluster, and a receiver changes only to a registry with a higher generation.
     generation: int = 0
     # The earlier registries that the cluster's nodes knew at that reset. A data directory without the id of the
     # cluster, as versions before 0.4.0 left it, follows this registry only from one of those.
@@ -85,7 +88,7 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     HAS_CHECKSUM: ClassVar[bool] = True
     KIND: ClassVar[str]
     KEY_FIELD_COUNT: ClassVar[int] = 1
-    PAGE_SIZE: ClassVar[int] = 1000  # Keys in one read.
+    PAGE_SIZE: ClassVar[int] = 1000  # One read returns at most this many keys.
 
     @classmethod
     def format_key(cls, *identifiers: int) -> bytes:
@@ -110,10 +113,13 @@ class MembershipRecord(Record):
     KIND = "membership"
     KEY_FIELD_COUNT = 0
     version: int
-    receivers: list[tuple[ReceiverInfo, list[str] | None]]  # With its disk ids, or None if it has never synced.
-    identities: dict[str, tuple[str, dict[str, str]]] = {}  # The boot id and the known disks, by receiver name.
+    # Each receiver is paired with its disk ids, or with None if it has never synced.
+    receivers: list[tuple[ReceiverInfo, list[str] | None]]
+    # This maps a receiver name to its boot id and its known disks.
+    identities: dict[str, tuple[str, dict[str, str]]] = {}
     deleted_id_bound: int = 0  # The highest id whose tombstone was removed, because no receiver held its records.
-    abandoned_disk_ids: dict[str, list[str]] = {}  # The absent known disks for which nothing waits, by receiver name.
+    # This maps a receiver name to its absent known disks for which nothing waits.
+    abandoned_disk_ids: dict[str, list[str]] = {}
 
 
 class TombstoneRecord(Record):
@@ -129,7 +135,8 @@ class Finish(msgspec.Struct, frozen=True, array_like=True):
     stopped_early: bool = False
     may_lack_last_frames: bool = False
     abandons_partitions: bool = False  # A request has stated that no further partition will be sent.
-    writer_client_id: str | None = None  # Of the whole run's sender that left the count provisional, or "".
+    # If the sender of the whole run left the count provisional, this is its client id, or "".
+    writer_client_id: str | None = None
 
     @property
     def is_count_given(self) -> bool:
@@ -164,27 +171,32 @@ class FrameSetRecord(Record):
     frame_count: int | None = None  # The declared count. Frames past it are refused.
     finish_reason: str | None = None
     finish: Finish | None = None
-    sender_extent: int = 0  # As `SessionRecord.frame_extent`, for senders of version 0.3.3 or earlier without one.
-    stripe_size: int | None = None  # None: each frame is placed by its own size.
+    # This replaces `SessionRecord.frame_extent` for senders of version 0.3.3 or earlier whose record has none.
+    sender_extent: int = 0
+    stripe_size: int | None = None  # If the stripe size is None, each frame is placed by its own size.
     is_frame_count_contradicted: bool = False  # Frames past `frame_count` may exist, and no caller has confirmed it.
-    unconfirmed_session_ids: list[int] = []  # Their senders had stated no extent when `frame_count` was declared.
-    provisional_frame_count: int | None = None  # Set while a finish is in effect that has declared no count.
+    # The senders of these sessions had stated no extent when `frame_count` was declared.
+    unconfirmed_session_ids: list[int] = []
+    # This count is set while a finish is in effect that has declared no count.
+    provisional_frame_count: int | None = None
 
 
 class ArchiveRecord(Record):
     KIND = "destination"
     archive_id: int
-    marker_id: str = ""  # Empty until an archiver has given an archive of format 2 an id.
-    paths: list[HostPath] = []  # At which archivers have had it, newest first.
+    marker_id: str = ""  # The id is empty until an archiver has given an archive of format 2 an id.
+    paths: list[HostPath] = []  # Archivers have had the archive at these paths. The newest is first.
     keeps_only_hits: bool = False
     releases_frames: bool = False
-    is_present: bool = False  # Archivers write to it. True for at most one.
+    is_present: bool = False  # Archivers write to the present archive. At most one archive is present.
     is_forgotten: bool = False  # Another archive may take its path.
-    mount_point: HostPath | None = None  # Of the file system on which an archiver last started with the marker.
-    scrubbed_run_id: int = 0  # This and the next are the scrub's cursors.
-    scrubbed_wedge: tuple[int, int] = (0, 0)  # The frame set id and the wedge index.
-    marker_conflict: str = ""  # Why an archiver doubts that the marker is on the right file system.
-    marker_inode: int = 0  # At the newest path that had the marker, or 0 if unknown. A copy has another.
+    # An archiver last started with the marker on the file system that is mounted at this path.
+    mount_point: HostPath | None = None
+    scrubbed_run_id: int = 0  # `scrubbed_run_id` and `scrubbed_wedge` are the cursors of the scrub.
+    scrubbed_wedge: tuple[int, int] = (0, 0)  # The tuple holds the frame set id and the wedge index.
+    marker_conflict: str = ""  # This text says why an archiver doubts that the marker is on the right file system.
+    # This is the inode of the marker at the newest path that had it, or 0 if unknown. A copy has another inode.
+    marker_inode: int = 0
 
     def has_path(self, path: HostPath) -> bool:
         return any(known.path == path.path for known in self.paths)
@@ -212,16 +224,16 @@ class DirectoryRecord(Record):
     directory_id: int
     run_id: int
     run_name: str
-    data_name: str  # This and the next give the names of the wedge files.
+    data_name: str  # `data_name` and `wedge_size` give the names of the wedge files.
     wedge_size: int
     archive_id: int | None = None
-    name: str = ""  # In that archive.
+    name: str = ""  # The directory has this name in the archive `archive_id`.
     export_path: HostPath | None = None
-    generation: int = 0  # Of the master and results files: the token of the job that wrote them.
+    generation: int = 0  # The generation of the master and results files is the token of the job that wrote them.
     version: FileVersion | None = None
     lacks_objects: bool = False  # A read has not found a released result or attachment.
     is_unreadable: bool = False  # The scrub of an earlier archive cannot tell its loss from a missing mount.
-    earlier_objects: list[RecordSet] = []  # The results and attachments that were released into other archives.
+    earlier_objects: list[RecordSet] = []  # These results and attachments were released into other archives.
 
     def has_names_of(self, run: RunInfo) -> bool:
         return (self.data_name, self.wedge_size) == (run.file_run_name, run.file_wedge_size)
@@ -258,11 +270,11 @@ class FrameSummaryRecord(Record):
     KIND = "frame-summary"
     frame_set_id: int
     parts: list[PackedPart]
-    required: list[tuple[RecordSet, int]]  # With the byte count of the records.
+    required: list[tuple[RecordSet, int]]  # Each record set is paired with the byte count of its records.
     saved_bytes: int
     failures: list[FailedFrames]
     sequence: int | None = None
-    frames: bytes | None = None  # Roaring bitmap. None in format 1.
+    frames: bytes | None = None  # The frames are a roaring bitmap, or None in format 1.
 
     @property
     def key(self) -> bytes:
@@ -284,7 +296,7 @@ class FrameLogRecord(Record):
     PAGE_SIZE = 64
     frame_set_id: int
     sequence: int
-    tables: dict[int, bytes]  # By session id, oldest first.
+    tables: dict[int, bytes]  # The tables are keyed by session id, oldest first.
     failures: list[FailedFrames]
 
 
@@ -292,7 +304,7 @@ class SessionState(enum.IntEnum):
     OPEN = 0
     SEALING = 1  # It can report nothing more. Its partition stays held until its frames are adopted.
     SEALED = 2
-    ENDED = 3  # By a final report.
+    ENDED = 3  # A final report has ended the session.
 
 
 class SenderState(enum.IntEnum):
@@ -312,10 +324,11 @@ class SessionRecord(Record):
     request_key: str
     partition: Partition
     state: SessionState = SessionState.OPEN
-    disk_loss_domains: list[str] = []  # Failure domains that may have lost frames which it has not reported.
+    disk_loss_domains: list[str] = []  # These failure domains may have lost frames that the sender has not reported.
     has_final_report: bool = False  # It is sealed only to adopt frames that had no acknowledgment.
     has_unconfirmed_repeats: bool = False  # It reported released frames whose copies may be repeats or stale.
-    frame_extent: int = 0  # One more than the highest frame that its sender has accepted, buffered or not.
+    # The extent is one more than the highest frame that the sender has accepted, buffered or not.
+    frame_extent: int = 0
     sender_state: SenderState = SenderState.UNKNOWN
     is_abandoned: bool = False  # A forced finish has stopped the wait for its unreachable frames.
     may_have_successor: bool = False  # Its sender has closed, and another one may send the rest of its frames.
@@ -344,10 +357,11 @@ class RunRecord(Record):
     fingerprint: str | None = None
     is_paused: bool = False
     code_digests: dict[str, bytes] = {}  # See runs/code_identity.py.
-    source_run_id: int | None = None  # The run that it reprocesses.
+    source_run_id: int | None = None  # This is the id of the run that this run reprocesses.
     descriptor: ObjectPointer | None = None
-    needs_descriptor: bool = True  # Until the coordinator has stored one, for a run of version 0.3.3 or earlier.
-    lowest_watermark: int = 0  # Its watermark when a frame count was last withdrawn.
+    # A run of version 0.3.3 or earlier needs a descriptor until the coordinator has stored one.
+    needs_descriptor: bool = True
+    lowest_watermark: int = 0  # The run had this watermark when a frame count was last withdrawn.
     pause_reason: str | None = None
 
 
@@ -356,10 +370,11 @@ class ExclusionRecord(Record):
     KEY_FIELD_COUNT = 2
     PAGE_SIZE = 64
     run_id: int
-    index: int  # Of the reason and a block of frame numbers. Formats 1 and 2 had one record for each reason.
+    # The index encodes the reason and a block of frame numbers. Formats 1 and 2 had one record for each reason.
+    index: int
     reason: str
-    frames: bytes  # Roaring bitmap.
-    gaps: bytes | None = None  # Roaring bitmap of the `frames` that were excluded because they were missing.
+    frames: bytes  # The frames are a roaring bitmap.
+    gaps: bytes | None = None  # This roaring bitmap holds the `frames` that were excluded because they were missing.
 
 
 class OptionalGapsRecord(ExclusionRecord):
@@ -379,7 +394,8 @@ class RunSummaryRecord(Record):
     counters: dict[str, int]
     mean_wedge_seconds: float | None
     sequence: int | None = None
-    hit_frame_count: int = 0  # This and the next two are as in `Run`, for the wedges of this summary.
+    # This field and the next two count what the same attributes of `Run` count, for the wedges of this summary.
+    hit_frame_count: int = 0
     marked_wedge_count: int = 0
     complete_result_count: int = 0
     groups: dict[str, GroupStatus] = {}
@@ -395,14 +411,15 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     request_key: str
     worker_id: str
     duration: float
-    fingerprint: str | None = None  # Stored only if the run was not pinned at the grant.
-    result: ObjectPointer | None = None  # The only one that may be written and committed, once it has a permit.
-    omitted_frames: bytes | None = None  # Roaring bitmap of the unsaved frames that the commit will exclude.
+    fingerprint: str | None = None  # The fingerprint is stored only if the run was not pinned at the grant.
+    # Once this result has a permit, it is the only one that may be written and committed.
+    result: ObjectPointer | None = None
+    omitted_frames: bytes | None = None  # This roaring bitmap holds the unsaved frames that the commit will exclude.
 
 
 class StoredGroups(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    frames: dict[str, bytes]  # Roaring bitmaps, by group name.
-    counts: dict[str, GroupStatus]  # What the result adds to the status of its run.
+    frames: dict[str, bytes]  # This maps a group name to a roaring bitmap of frames.
+    counts: dict[str, GroupStatus]  # The result adds these counts to the status of its run.
 
 
 class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -410,9 +427,9 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     worker_id: str
     pointer: ObjectPointer
     counters: dict[str, int]
-    hit_frames: bytes | None = None  # Roaring bitmap.
+    hit_frames: bytes | None = None  # The hit frames are a roaring bitmap.
     is_complete: bool = False  # The result is known to account for every frame of its wedge. Absent before format 3.
-    groups: StoredGroups | None = None  # None unless the run has `group_by`.
+    groups: StoredGroups | None = None  # The groups are None unless the run has `group_by`.
 
     def decode_hit_frames(self) -> BitMap | None:
         """Return None unless the result shows that every other frame of its wedge is no hit."""
@@ -430,7 +447,7 @@ class WedgeRecord(Record):
     lease: StoredLease | None = None
     result: StoredResult | None = None
     failure_count: int = 0
-    healthy_failure_count: int = 0  # Failures by workers whose previous attempt had not failed.
+    healthy_failure_count: int = 0  # This counts the failures of workers whose previous attempt had not failed.
     failure_reason: str = ""
     # The fields of `WedgeEvent`. The garbage collector skips such tuples, but would scan a list for each wedge.
     events: tuple[tuple[str, float, int, str, str], ...] = ()
@@ -438,7 +455,7 @@ class WedgeRecord(Record):
 
     @property
     def key(self) -> bytes:
-        """Equal to that of `Record`, at a fifth of the cost. Each commit needs it three times."""
+        """The key equals `Record.key`, at a fifth of the cost. Each commit needs it three times."""
         return b"wedgeline/wedge/%016x/%016x/" % (self.run_id, self.wedge_index)
 
 

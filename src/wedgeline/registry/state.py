@@ -47,7 +47,8 @@ class Settings:
     repair_delay: float
     pack_delay: float
     admin_key: bytes = field(repr=False)
-    reservation_timeout: float = 60.0  # From the last new attachment of a run that is not created yet.
+    # This timeout counts from the last new attachment of a run that is not created yet.
+    reservation_timeout: float = 60.0
     part_frame_count: int = 1 << 17
     part_wedge_count: int = 1000
     scrub_interval: float = 5.0  # The least time between two checks of archive files.
@@ -59,17 +60,18 @@ class StoreStatus:
     """What the coordinator last saw of etcd, the standbys and its own timers. It outlives a takeover."""
 
     members: dict[str, bool] = field(default_factory=dict)
-    corrupt_members: dict[str, str] = field(default_factory=dict)  # What each launch guard has found, by node name.
+    # This maps a node name to the corruption that its launch guard has found.
+    corrupt_members: dict[str, str] = field(default_factory=dict)
     size_bytes: int = 0
     silent_standbys: list[str] = field(default_factory=list)
-    relayed_client_count: int = 0  # Clients that reach this coordinator only through a standby.
+    relayed_client_count: int = 0  # This counts the clients that reach this coordinator only through a standby.
     quota: QuotaUsage = field(default_factory=QuotaUsage)
     timer_failures: TimerFailures = field(default_factory=TimerFailures)
 
 
 class State:
     def __init__(self, head: Head, settings: Settings, clock: Clock, batches: BatchQueue) -> None:
-        self.head = head  # As written by the takeover.
+        self.head = head  # This is the head that the takeover wrote.
         self.settings = settings
         self.clock = clock
         self.batches = batches
@@ -77,8 +79,9 @@ class State:
         self.next_id = head.position.epoch << ID_COUNTER_BITS
         self.runs: dict[int, Run] = {}
         self.runs_by_name: dict[str, Run] = {}
-        self._undrained_runs: dict[str | None, dict[int, Run]] = {}  # By processor. May still hold drained ones.
-        self.undescribed_run_ids: set[int] = set()  # Runs whose descriptor the coordinator has yet to store.
+        # The runs are keyed by processor and run id. Drained runs may still be among them.
+        self._undrained_runs: dict[str | None, dict[int, Run]] = {}
+        self.undescribed_run_ids: set[int] = set()  # The coordinator has yet to store the descriptors of these runs.
         self.frame_sets: dict[int, FrameSet] = {}
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
@@ -86,15 +89,18 @@ class State:
         self.membership = Membership(0, [], head.registry_id)
         self.locations = Locations(head.first_intact_epoch)
         self.copies = FileCopies()
-        self.changed_run_ids: set[int] = set()  # Since the archive last planned its work.
-        self.changed_frame_set_ids: set[int] = set()  # Since the states of all their wedges were last derived.
-        self._skipping_runs: dict[int, Run] = {}  # By id. They have an empty wedge that is not skipped yet.
+        self.changed_run_ids: set[int] = set()  # These runs have changed since the archive last planned its work.
+        # These frame sets have changed since the states of all their wedges were last derived.
+        self.changed_frame_set_ids: set[int] = set()
+        # These runs, keyed by id, have an empty wedge that is not skipped yet.
+        self._skipping_runs: dict[int, Run] = {}
         self.part_cache = PartCache(clock, self.locations)
         self.row_recovery = RowRecovery(self.locations)
         self.lost_results = LostResults(clock, self.locations, self.runs)
         self.parked = ParkedCalls()
-        self.connection_counts: Counter[str] = Counter()  # By client id.
-        self.change_times: dict[int, float] = {}  # Of the last frame or result that is not packed, by collection id.
+        self.connection_counts: Counter[str] = Counter()  # The counts are keyed by client id.
+        # This maps a collection id to the time of its last frame or result that is not packed.
+        self.change_times: dict[int, float] = {}
 
     def allocate_id(self) -> int:
         self.next_id += 1
@@ -250,7 +256,8 @@ class State:
                 self.update_wedges(run, first_frame, last_frame)
             if frame_set.is_finished:  # The frames can raise a provisional count, or outdate the close of a sender.
                 self.changed_frame_set_ids.add(frame_set.frame_set_id)
-        self.retain_frames(frame_set, repeats)  # Last, so that the stored state requires what is not released.
+        # The repeats are retained last, so that the stored state requires what is not released.
+        self.retain_frames(frame_set, repeats)
 
     def retain_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
         """Cancel the release and the discard of frames that were stored again, and prevent any later discard."""

@@ -18,7 +18,7 @@ class Transaction:
 
     expected_head: bytes | None
     new_head: bytes
-    writes: dict[bytes, bytes | None] = field(default_factory=dict)  # None deletes the key.
+    writes: dict[bytes, bytes | None] = field(default_factory=dict)  # The value None deletes the key.
     deleted_prefixes: list[bytes] = field(default_factory=list)
 
 
@@ -29,21 +29,21 @@ class ReadPage:
     prefix: bytes
     start_key: bytes
     limit: int
-    revision: int  # 0: the member's latest.
-    member_index: int | None = None  # The only member to ask. None: any.
+    revision: int  # Revision 0 stands for the member's latest revision.
+    member_index: int | None = None  # Only this member is asked. None stands for any member.
 
 
 @dataclass(frozen=True, slots=True)
 class HeadValue:
     value: bytes | None
-    revision: int  # At which `value` was written.
+    revision: int  # `value` was written at this revision.
 
 
 @dataclass(frozen=True, slots=True)
 class Page:
-    values: dict[bytes, bytes]  # By key, in key order.
-    next_key: bytes | None  # None after the last page.
-    revision: int = 0  # The member's latest.
+    values: dict[bytes, bytes]  # The values are in key order.
+    next_key: bytes | None  # The next key is None after the last page.
+    revision: int = 0  # This is the member's latest revision.
 
 
 StoreRequest = ReadHead | Transaction | ReadPage

@@ -25,7 +25,8 @@ class TimerFailure(NamedTuple):
 
 class TimerFailures:
     def __init__(self) -> None:
-        self._failures: dict[str, TimerFailure] = {}  # By task name, until the task has succeeded.
+        # A failure is kept under the name of its task until that task has succeeded.
+        self._failures: dict[str, TimerFailure] = {}
 
     def run_task(
         self, name: str, task: Callable[[], _Result], now: float, refusals: tuple[type[Exception], ...] = ()

@@ -25,10 +25,11 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.state import State
 
-MAX_LOCATION_COUNT = 32  # Exports of one frame set or run. The oldest is forgotten.
-MAX_PATH_COUNT = 4  # Of one archive.
-SCRUB_VALIDITY_SECONDS = 3600.0  # How long one host's successful scrub overrides the failures of other hosts.
-MAX_LOSS_REPORT_COUNT = 1024  # Kept in memory. A read that began before all of them clears no loss.
+MAX_LOCATION_COUNT = 32  # One frame set or run has at most this many exports. The oldest is forgotten.
+MAX_PATH_COUNT = 4  # The record of one archive keeps at most this many paths.
+SCRUB_VALIDITY_SECONDS = 3600.0  # One host's successful scrub overrides the failures of other hosts for this long.
+# This many loss reports are kept in memory. A read that began before all of them clears no loss.
+MAX_LOSS_REPORT_COUNT = 1024
 
 
 class _LossReport(NamedTuple):
@@ -41,7 +42,9 @@ class _LossReport(NamedTuple):
 class Destinations:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._scrub_times: dict[int, dict[str, float]] = {}  # Of the last success, by directory id and host.
+        # This holds the time of the last successful scrub by directory id and host, or -inf if the host's last scrub
+        # failed.
+        self._scrub_times: dict[int, dict[str, float]] = {}
         self._loss_reports: deque[_LossReport] = deque(maxlen=MAX_LOSS_REPORT_COUNT)
 
     # Archives

@@ -32,13 +32,15 @@ from wedgeline.registry.retention.policy import Retention, WedgePlan
 from wedgeline.registry.state import State
 
 PLANNING_INTERVAL = 0.1
-RUN_JOB_INTERVAL = 10.0  # While a run changes, and at least `RUN_JOB_PAUSE_FACTOR` times what its last job took.
+# While a run changes, the pause between its run jobs is at least this long, and at least `RUN_JOB_PAUSE_FACTOR` times
+# the duration of the last job.
+RUN_JOB_INTERVAL = 10.0
 RUN_JOB_PAUSE_FACTOR = 10
 
 
 class JobKey(NamedTuple):
-    run_id: int  # For a wedge of the archive, that of the oldest run over its frames.
-    wedge_index: int | None  # None for a run job.
+    run_id: int  # For a wedge of the archive, this is the id of the oldest run over its frames.
+    wedge_index: int | None  # The index is None for a run job.
     export_id: int = 0  # The id of the export's directory, or 0 for the archive.
 
 
@@ -46,8 +48,8 @@ class JobKey(NamedTuple):
 class Scrub:
     advance_cursor: Callable[[schema.ArchiveRecord], JobKey | None]
     due_time: float
-    key: JobKey | None = None  # Of its pending job.
-    job_seconds: float = 0.0  # The duration of its last job.
+    key: JobKey | None = None  # This is the key of the scrub's pending job, if it has one.
+    job_seconds: float = 0.0  # The scrub's last job took this long.
 
 
 def _has_same_files(first: Run, second: Run) -> bool:
@@ -59,18 +61,21 @@ class Planner:
     def __init__(self, state: State, retention: Retention) -> None:
         self._state = state
         self._retention = retention
-        self.plans: dict[int, WedgePlan] = {}  # This and the next are by frame set id.
+        self.plans: dict[int, WedgePlan] = {}  # `plans` and `_repairs` are keyed by frame set id.
         self._repairs: dict[int, BitMap] = {}
-        self._copy_wedges: dict[int, BitMap] = {}  # Those that need a copy job, by run id.
+        self._copy_wedges: dict[int, BitMap] = {}  # This maps a run id to the wedges that need a copy job.
         self._outdated_run_ids: set[int] = set()
         self.unarchived_run_ids: set[int] = set()
-        self._run_job_times: dict[tuple[int, int], float] = {}  # The earliest start of the next, by run and export id.
+        # This maps a run id and an export id to the earliest start of the next run job.
+        self._run_job_times: dict[tuple[int, int], float] = {}
         self._suspects: dict[JobKey, None] = {}
-        self._failed_run_keys: dict[JobKey, None] = {}  # Run jobs without a commit since, by the time of the failure.
+        # These run jobs have failed and have not committed since. They are ordered by the time of the failure.
+        self._failed_run_keys: dict[JobKey, None] = {}
         scrub_time = state.clock.service + state.settings.scrub_interval
         self._scrubs = Scrub(self._advance_run_cursor, scrub_time), Scrub(self._advance_wedge_cursor, scrub_time)
         self._next_planning_time = 0.0
-        self.ended_wedges: dict[int, BitMap] = {}  # By export id: those that its present pass does not try again.
+        # This maps an export id to the wedges that the present pass of that export does not try again.
+        self.ended_wedges: dict[int, BitMap] = {}
 
     # The archive
 

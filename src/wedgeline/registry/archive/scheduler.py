@@ -46,28 +46,29 @@ STOPPED_WEDGE_COUNT = 2
 INITIAL_BACKOFF = 0.25
 MAX_BACKOFF = 8.0
 RETRY_PAUSE_FACTOR = 10  # A job that found records lost, and added none, waits this many times as long as it took.
-FAILURE_RETENTION_SECONDS = 10.0  # How long past its backoff a job that was not tried again counts as failing.
+FAILURE_RETENTION_SECONDS = 10.0  # A job that was not tried again counts as failing for this long past its backoff.
 
 
 class JobFailure(NamedTuple):
     failure_count: int
     retry_time: float
-    error: str | None  # None if the job succeeded, but had to skip lost records.
+    # The error is None for a job of an export, and for a job that succeeded but had to skip lost records.
+    error: str | None
 
 
 @dataclass
 class Slot:
-    options: control.OpenArchive | None  # None for a slot of an export.
+    options: control.OpenArchive | None  # The options are None for a slot of an export.
     deadline: float
     job: Job | None = None
-    restart_count: int = 0  # How often outages have postponed `deadline` since its last request.
+    restart_count: int = 0  # Outages have postponed `deadline` this often since the slot's last request.
 
 
 class StalledJob(NamedTuple):
     """A job of the archive whose lease has expired, and that has neither committed nor failed since."""
 
-    start_time: float  # Of its first expired lease.
-    deadline: float  # When it stops counting, unless it is leased again.
+    start_time: float  # The first expired lease of the job started at this time.
+    deadline: float  # The job stops counting as stalled at this time, unless it is leased again.
 
 
 class MarkerConflict(NamedTuple):
@@ -93,11 +94,12 @@ class ArchiveScheduler:
         self._retention = retention
         self._planner = Planner(state, retention)
         self._jobs = Jobs(state, destinations, retention, self._planner)
-        self._slots: dict[str, Slot] = {}  # By client id.
-        self._marker_conflicts: dict[str, MarkerConflict] = {}  # By client id, which is "" for a restored one.
+        self._slots: dict[str, Slot] = {}  # The slots are keyed by client id.
+        # The conflicts are keyed by client id. The key "" holds a conflict that was restored from the archive's record.
+        self._marker_conflicts: dict[str, MarkerConflict] = {}
         self._failures: dict[JobKey, JobFailure] = {}
         self._stalled_jobs: dict[JobKey, StalledJob] = {}
-        self._unwritten_keys: set[JobKey] = set()  # Jobs with new frames that first failed after the last write.
+        self._unwritten_keys: set[JobKey] = set()  # These jobs have new frames, and first failed after the last write.
         self._progress_time = state.clock.service
 
     # Destinations

@@ -37,16 +37,17 @@ CUT_OFF_TIMEOUT = 3.0  # A sender that is alive, and has not reported for this m
 class ActiveSession:
     record: SessionRecord
     frame_set: FrameSet
-    contact_time: float  # Of its last report, or of the start of sealing.
+    contact_time: float  # This is the time of the session's last report, or of the start of sealing.
     disk_loss_time: float
     seal_position: Position  # A directive confirmed after it excludes a sealing session, and follows every disk loss.
-    receiver_contact_time: float = -math.inf  # When a receiver last said that it hears from the sender.
+    receiver_contact_time: float = -math.inf  # At this time, a receiver last said that it hears from the sender.
     is_disconnected: bool = False  # Its client has had no connection for the grace period, and no report since.
-    restart_count: int = 0  # How often outages have restarted `contact_time` since its last report.
-    report_count: int = 0  # Distinct whole reports that were built after the latest disk loss.
-    receipt_position: Position = field(default_factory=Position)  # Of the last of them.
-    unreported_frames: BitMap | None = None  # From its sender's request for the next session.
-    unreported_rows: Rows | None = None  # Sorted rows of the first of those frames.
+    restart_count: int = 0  # Outages have restarted `contact_time` this often since the last report.
+    report_count: int = 0  # This counts the distinct whole reports that were built after the latest disk loss.
+    # This is the receipt position of the last counted report, or the position of a later disk loss.
+    receipt_position: Position = field(default_factory=Position)
+    unreported_frames: BitMap | None = None  # The sender has named these frames in its request for the next session.
+    unreported_rows: Rows | None = None  # These are the sorted rows of the first `unreported_frames`.
 
     @property
     def series(self) -> Series:
@@ -66,9 +67,13 @@ class Sessions:
         self.active: dict[int, ActiveSession] = {}
         self._adoption_series: dict[Series, None] = {}
         self._freed_frame_set_ids: set[int] = set()  # A session has ended, so earlier ones may adopt in its partition.
-        self._unconfirmed_end_positions: dict[int, Position] = {}  # Of ended sessions with `has_unconfirmed_repeats`.
-        self.connection_times: dict[int, float] = {}  # When each awaited sender was last connected, by session id.
-        self._request_times: dict[int, float] = {}  # Of the senders that are active, by session id.
+        # This maps the id of each ended session with `has_unconfirmed_repeats` to the position of the takeover that
+        # started this epoch.
+        self._unconfirmed_end_positions: dict[int, Position] = {}
+        # This maps the session id of each awaited sender to the time at which it was last connected.
+        self.connection_times: dict[int, float] = {}
+        # This maps the session id of each active sender to the time of its last request.
+        self._request_times: dict[int, float] = {}
         self._restart_time = 0.0  # The service time at which the load ended.
 
     def finish_load(self) -> None:

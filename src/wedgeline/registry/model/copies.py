@@ -17,14 +17,14 @@ from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.batches import BatchQueue
 
-BLOCK_SIZE = 1 << 16  # One roaring container, of at most 8 KiB.
+BLOCK_SIZE = 1 << 16  # A block is one roaring container, of at most 8 KiB.
 NO_FRAMES = FrozenBitMap()
 RELEASED_BITMAP_ID = 0
 DISCARDED_BITMAP_ID = 1
 PROTECTED_BITMAP_ID = 2
 ARCHIVE_LINK_BITMAP_ID = 5  # Format 3 had other bitmaps with the ids 3 and 4.
 EXPORT_LINK_BITMAP_ID = 6
-STUB_BITMAP_OFFSET = 1 << 62  # Added to the id of a directory.
+STUB_BITMAP_OFFSET = 1 << 62  # The id of a directory plus this offset is the id of its bitmap of stubs.
 
 
 def compute_bitmap_checksum(numbers: BitMap) -> int:
@@ -63,8 +63,9 @@ class StoredBitmap:
 @dataclass
 class FrameCopies:
     frame_set_id: int
-    archives: dict[int, schema.ArchiveRecord]  # Those of `FileCopies`.
-    directories: dict[int, schema.DirectoryRecord] = field(default_factory=dict)  # By id, oldest first.
+    archives: dict[int, schema.ArchiveRecord]  # This is the same dictionary as `FileCopies.archives`.
+    # The directories are keyed by id, oldest first.
+    directories: dict[int, schema.DirectoryRecord] = field(default_factory=dict)
     stored_bitmaps: dict[int, StoredBitmap] = field(default_factory=dict)
 
     def get_bitmap(self, bitmap_id: int) -> StoredBitmap:
@@ -134,7 +135,7 @@ class FrameCopies:
         return [FrameLocation(path, *names, record.run_id, record.directory_id, marker_id) for path in paths]
 
     def list_locations(self) -> list[FrameLocation]:
-        """Newest first."""
+        """Return the locations of all directories, newest first."""
         return [
             location for record in reversed(self.directories.values()) for location in self.locate_directory(record)
         ]
@@ -191,8 +192,10 @@ class FrameCopies:
 class FileCopies:
     def __init__(self) -> None:
         self._frame_copies: dict[int, FrameCopies] = {}
-        self.result_files: defaultdict[int, list[HostPath]] = defaultdict(list)  # Exports by run id, oldest first.
-        self.archives: dict[int, schema.ArchiveRecord] = {}  # By id. The earlier ones still hold released records.
+        # This maps a run id to its exported results files, oldest first.
+        self.result_files: defaultdict[int, list[HostPath]] = defaultdict(list)
+        # The archives are keyed by id. The earlier ones still hold released records.
+        self.archives: dict[int, schema.ArchiveRecord] = {}
 
     @property
     def archive(self) -> schema.ArchiveRecord | None:
@@ -208,7 +211,7 @@ class FileCopies:
         return [record for each in self._frame_copies.values() for record in each.list_archive_directories(archive_id)]
 
     def list_damaged_frame_sets(self) -> list[int]:
-        """Return the ids of those with a released record that the archive lacks or may lack."""
+        """Return the ids of the frame sets with a released record that the archive lacks or may lack."""
         return [
             frame_set_id
             for frame_set_id, copies in self._frame_copies.items()
@@ -217,7 +220,7 @@ class FileCopies:
         ]
 
     def list_result_files(self, run: RunInfo) -> list[HostPath]:
-        """Return those of the archives, then the exports, newest first."""
+        """Return the results files of `run` in the archives, and then the exported ones, newest first."""
         archived_files = [
             location.directory.join_name(get_results_file_name(run.archive_name))
             for location in self.get_frame_copies(run.frame_set_id).list_locations()

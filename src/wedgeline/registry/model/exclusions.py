@@ -12,8 +12,8 @@ from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.schema import ExclusionRecord
 
 MAX_REASON_COUNT = 64
-OTHER_REASON = "excluded"  # Replaces a new reason once a table has `MAX_REASON_COUNT` of them.
-BLOCK_SIZE = 1 << 18  # Frame numbers in one record. It bounds the bytes that one further frame writes.
+OTHER_REASON = "excluded"  # This reason replaces a new one once a table has `MAX_REASON_COUNT` reasons.
+BLOCK_SIZE = 1 << 18  # One record covers this many frame numbers. That bounds the bytes that one further frame writes.
 BLOCK_COUNT = limits.MAX_FRAME_COUNT // BLOCK_SIZE
 NON_HIT_BLOCK_SIZE = 1 << 12  # A stage adds non-hits with each result of its parent, so their records are smaller.
 FIRST_NON_HIT_INDEX = 1 << 32  # The records of all other reasons have lower indexes.

@@ -24,9 +24,9 @@ class LogSection:
     sequences: list[int] = field(default_factory=list)
     frames: BitMap = field(default_factory=BitMap)
     failed_frames: BitMap = field(default_factory=BitMap)
-    failures: list[FailedFrames] = field(default_factory=list)  # As reported, in order.
-    saved_bytes: int = 0  # Of the frames that were not saved before.
-    size: int = 0  # Of its tables and failures.
+    failures: list[FailedFrames] = field(default_factory=list)  # The failures are kept as they were reported, in order.
+    saved_bytes: int = 0  # This counts only the bytes of the frames that were not saved before.
+    size: int = 0  # This is the size in bytes of the section's tables and failures.
 
     def add_record(self, record: FrameLogRecord, frames: BitMap, saved_bytes: int) -> None:
         self.sequences.append(record.sequence)
@@ -43,7 +43,8 @@ class FrameLog:
     def __init__(self, frame_set_id: int) -> None:
         self._frame_set_id = frame_set_id
         self._next_sequence = 0
-        self._mergeable_records: list[FrameLogRecord] = []  # Those of the last section, while it can grow.
+        # These are the records of the last section, while that section can grow.
+        self._mergeable_records: list[FrameLogRecord] = []
         self.sections: list[LogSection] = []
 
     def restore_record(self, record: FrameLogRecord, frames: BitMap, saved_bytes: int) -> None:

@@ -30,10 +30,10 @@ from wedgeline.registry.schema import FrameSetRecord, SessionRecord, SessionStat
 Rows = NDArray[Any]
 
 ROW_TYPE = np.dtype(ROW_FIELDS)
-CHUNK_SIZE = 2048  # Rows in one array.
-MAX_RUN_FAILURE_REASON_COUNT = 256  # Above what one sender can report.
-RECOVERY_READAHEAD_COUNT = 32_768  # Rows that are recovered together with those that a call needs.
-MAX_GAP_TEXT_SIZE = 12 << 20  # Bytes of the reasons in one list of gaps. Reasons are truncated to fit.
+CHUNK_SIZE = 2048  # One array holds this many rows.
+MAX_RUN_FAILURE_REASON_COUNT = 256  # This limit is above the number of reasons that one sender can report.
+RECOVERY_READAHEAD_COUNT = 32_768  # Up to this many rows are recovered together with those that a call needs.
+MAX_GAP_TEXT_SIZE = 12 << 20  # The reasons in one list of gaps are truncated to fit into this many bytes.
 
 OTHER_REASON = f"its reason is not kept, because the run has {MAX_RUN_FAILURE_REASON_COUNT} others"
 PENDING_REASON = "not reported yet; a sender is open"
@@ -94,7 +94,7 @@ class RowStore:
     def get_rows(self, numbers: BitMap) -> Rows:
         if numbers and numbers.max() - numbers.min() < len(numbers):
             chunk_index, offset = divmod(numbers.min(), CHUNK_SIZE)
-            if offset + len(numbers) <= CHUNK_SIZE:  # As for nearly every wedge.
+            if offset + len(numbers) <= CHUNK_SIZE:  # The rows are in one chunk, as they are for nearly every wedge.
                 return parse_rows(self._chunks[chunk_index][offset : offset + len(numbers)].tobytes())
         rows = np.empty(len(numbers), ROW_TYPE)
         for chunk_index, row_slice, offsets in self._split_by_chunk(bitmaps.convert_to_array(numbers)):
@@ -154,8 +154,8 @@ class ReportProgress:
     """What the reports of one session have shown in this epoch."""
 
     position: Position = field(default_factory=Position)  # Frames acknowledged before its confirmation are saved.
-    retried_frames: BitMap = field(default_factory=BitMap)  # Failed frames that are in the sender's buffer again.
-    report_time: float | None = None  # Service time.
+    retried_frames: BitMap = field(default_factory=BitMap)  # These failed frames are in the sender's buffer again.
+    report_time: float | None = None  # The time of the last report is a service time.
 
 
 class FrameSet:
@@ -166,17 +166,19 @@ class FrameSet:
         self._row_recovery = row_recovery
         self.run_ids: list[int] = []
         self.sessions: dict[int, SessionRecord] = {}
-        self.active_sessions: dict[int, SessionRecord] = {}  # Open or sealing. Their partitions are disjoint.
-        self.awaited_sessions: dict[int, SessionRecord] = {}  # Not open, but their senders may have buffered frames.
-        self.report_progress: dict[int, ReportProgress] = {}  # By session id.
+        # These sessions are open or sealing. Their partitions are disjoint.
+        self.active_sessions: dict[int, SessionRecord] = {}
+        # These sessions are not open, but their senders may have buffered frames.
+        self.awaited_sessions: dict[int, SessionRecord] = {}
+        self.report_progress: dict[int, ReportProgress] = {}  # The progress is keyed by session id.
         self.awaited_report_position = Position()
         self.saved = BitMap()
         self.saved_bytes = 0
-        self.failures: dict[str, BitMap] = {}  # Disjoint, by reason.
+        self.failures: dict[str, BitMap] = {}  # This maps a reason to its failed frames. The bitmaps are disjoint.
         self.rows = RowStore()
         self.log = FrameLog(self.frame_set_id)
         self.parts = PartIndex()
-        self.version = 0  # Rises with each change of the frames, the sessions or the frame count.
+        self.version = 0  # The version rises with each change of the frames, the sessions or the frame count.
         self.failure_time = -math.inf  # The service time at which a sender last reported failed frames.
         self.last_frame_time = 0.0  # The service time of the last saved frame, or of the takeover if that is later.
         self.frame_rate = RateMeter()
@@ -279,7 +281,9 @@ class FrameSet:
         return selections[0] if len(selections) == 1 else sort_unique_rows(np.concatenate(selections))
 
     def get_pinned_rows(self, numbers: BitMap) -> Rows:
-        """As `get_rows`, for the comparison with frames that are sent again."""
+        """Return the rows of `get_rows` for the comparison with frames that are sent again. A row of size 0 is returned
+        only if its loss is final.
+        """
         rows = self.get_rows(numbers)
         if lost_numbers := bitmaps.convert_to_bitmap(rows["number"][rows["size"] == 0]):
             pointers = [part.pointer for part, _ in self.parts.iter_parts(lost_numbers)]

@@ -24,7 +24,8 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.replica_policy import COPY_COUNT, METADATA_COPY_COUNT, Inventory, ReplicaPolicy
 
-ASSESSMENT_BUDGET = 1200  # Series times receivers in one step, which bounds it to some tens of milliseconds.
+# One step assesses this many pairs of a series and a receiver, which bounds it to some tens of milliseconds.
+ASSESSMENT_BUDGET = 1200
 RECORDS_PER_ASSESSMENT_UNIT = 1 << 17  # A series counts once more for each this many records to assess.
 
 
@@ -38,43 +39,58 @@ class Liveness(enum.Enum):
 @dataclass(eq=False)
 class Receiver:
     info: ReceiverInfo
-    disk_ids: list[str] | None = None  # None if it has never synced, and so has never accepted a write.
-    known_disks: dict[str, str] = field(default_factory=dict)  # Mount points by disk id, absent disks included.
-    abandoned_disk_ids: set[str] = field(default_factory=set)  # Absent known disks for which nothing waits.
-    copied_disk_ids: set[str] = field(default_factory=set)  # Those of `disk_ids` that may be copies of absent disks.
-    lists_failed_disk: bool = False  # As in `SyncReceiver`.
-    disk_refusal: str | None = None  # Why it may not write to its present disks.
-    refused_disks: dict[str, str] = field(default_factory=dict)  # Mount points by id of the new disks in that refusal.
+    # The ids are None if the receiver has never synced, and so has never accepted a write.
+    disk_ids: list[str] | None = None
+    # This maps a disk id to its mount point, absent disks included.
+    known_disks: dict[str, str] = field(default_factory=dict)
+    abandoned_disk_ids: set[str] = field(default_factory=set)  # Nothing waits for these absent known disks.
+    copied_disk_ids: set[str] = field(default_factory=set)  # These members of `disk_ids` may be copies of absent disks.
+    lists_failed_disk: bool = False  # The inventory may have records of a disk that is not in `health.disk_ids`.
+    disk_refusal: str | None = None  # This text says why the receiver may not write to its present disks.
+    # This maps the id of each new disk in `disk_refusal` to its mount point.
+    refused_disks: dict[str, str] = field(default_factory=dict)
     boot_id: str = ""
     inventory: Inventory = field(default_factory=dict)
-    dropping: Inventory = field(default_factory=dict)  # Out of `inventory`, from a `Drop` until the next message.
-    issued_drops: Inventory = field(default_factory=dict)  # Likewise, with the quarantined copies of that `Drop`.
-    released_copies: Inventory = field(default_factory=dict)  # Frames that it held at their release, until a `Drop`.
-    quarantined: Inventory = field(default_factory=dict)  # Copies that it cannot read. They are not in `inventory`.
-    droppable_quarantined: Inventory = field(default_factory=dict)  # Those whose archive file was verified since.
-    quarantine_deadline: float | None = None  # The service time until which they are expected to become readable.
-    awaited_message_count: int = 0  # Complete messages until one is known to have been built after the latest loss.
+    # These copies are out of `inventory`, from a `Drop` until the next message.
+    dropping: Inventory = field(default_factory=dict)
+    # This holds all records of the last `Drop` tasks, quarantined copies included, until the next message.
+    issued_drops: Inventory = field(default_factory=dict)
+    # The receiver held these frames at their release. They stay here until a `Drop`.
+    released_copies: Inventory = field(default_factory=dict)
+    # The receiver cannot read these copies. They are not in `inventory`.
+    quarantined: Inventory = field(default_factory=dict)
+    # The archive files of these quarantined copies have been verified since the quarantine.
+    droppable_quarantined: Inventory = field(default_factory=dict)
+    # The quarantined copies are expected to become readable until this service time.
+    quarantine_deadline: float | None = None
+    # After this many further complete messages, one is known to have been built after the latest loss.
+    awaited_message_count: int = 0
     has_inventory: bool = False  # A stream has been completed in this epoch.
-    collection_ids: set[int] = field(default_factory=set)  # Of `inventory`.
+    collection_ids: set[int] = field(default_factory=set)  # These are the ids of the collections in `inventory`.
     stream_key: str = ""
     next_sequence: int = 0
-    staged_inventory: Inventory | None = None  # A stream that is not complete yet.
-    applied_position: Position = field(default_factory=Position)  # Of its last complete message.
+    staged_inventory: Inventory | None = None  # This holds an inventory stream that is not complete yet.
+    # This position comes from the receiver's last complete message.
+    applied_position: Position = field(default_factory=Position)
     connection_id: int | None = None
-    client_id: str = ""  # Of the process that sent the last message.
+    client_id: str = ""  # This id identifies the process that sent the last message.
     liveness: Liveness = Liveness.DOWN
     deadline: float = 0.0  # The service time at which `liveness` expires, unless it is DOWN.
-    restart_count: int = 0  # How often outages have postponed `deadline` since its last message.
+    restart_count: int = 0  # Outages have postponed `deadline` this often since the receiver's last message.
     up_time: float = 0.0  # The service time at which `liveness` last became UP.
     drain_position: Position = field(default_factory=Position)
     health: ReceiverHealth | None = None
     has_hung_disk: bool = False  # Its copies may never be readable again, so they are sources and not replicas.
     has_hung_reads: bool = False
-    unreadable_collection_ids: frozenset[int] = frozenset()  # As in `SyncReceiver`.
-    unreadable: Inventory = field(default_factory=dict)  # Copies on a disk with a hung read. They stay in `inventory`.
-    # The other copies on that disk, which only the cache can serve. None until the receiver has listed both kinds.
+    # Each of these collections has a segment whose records are unknown, because of read errors.
+    unreadable_collection_ids: frozenset[int] = frozenset()
+    # These copies are on a disk with a hung read. They stay in `inventory`.
+    unreadable: Inventory = field(default_factory=dict)
+    # Only the cache can serve the other copies on that disk. The value is None until the receiver has listed both
+    # kinds.
     cached_only: Inventory | None = field(default_factory=dict)
-    entry_overheads: dict[int, tuple[int, int]] = field(default_factory=dict)  # As in `SyncReceiver`.
+    # This maps a frame set id to a frame count, and to the bytes of those frames on disk beyond their payloads.
+    entry_overheads: dict[int, tuple[int, int]] = field(default_factory=dict)
     write_rate: RateMeter = field(default_factory=RateMeter)
 
     def select_stored(self, series: Series, numbers: BitMap) -> BitMap:
@@ -184,18 +200,22 @@ class Locations(ReplicaPolicy):
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
         self._dirty: Inventory = {}
         self._needs_full_assessment: dict[Series, None] = {}
-        self.metadata_copy_count = COPY_COUNT  # The target of metadata with the present receivers.
-        # The results of `assess_series` for required records.
-        self.under_replicated: Inventory = {}  # One readable copy.
-        self.lost: Inventory = {}  # No readable copy.
-        self.repairable: Inventory = {}  # Fewer than two copies that count as replicas, and a source that is up.
-        self.metadata_below_target: Inventory = {}  # Two copies that count as replicas, but fewer than its target.
+        # With the present receivers, metadata has this many copies as its target.
+        self.metadata_copy_count = COPY_COUNT
+        # The next five inventories hold the results of `assess_series` for required records.
+        self.under_replicated: Inventory = {}  # These records are readable, but not reliably in two failure domains.
+        self.lost: Inventory = {}  # These records have no readable copy.
+        # These records have fewer than two copies that count as replicas, and a source that is up.
+        self.repairable: Inventory = {}
+        # These records have two copies that count as replicas, but fewer than their target.
+        self.metadata_below_target: Inventory = {}
         self.surplus: Inventory = {}  # The target is met, and there is a further or a quarantined copy.
-        # Its results for the other records of receivers that are up, quarantined ones included.
-        self.droppable: Inventory = {}  # The target is none.
+        # The next two hold its results for the other records of receivers that are up, quarantined ones included.
+        self.droppable: Inventory = {}  # These records have the target none.
         self.unclaimed: Inventory = {}
-        self.unreported_single_copies: Inventory = {}  # Set by `unreported`. They count as under-replicated.
-        self.may_have_lost_copies = False  # Since `unreported` last looked.
+        # The module `unreported` sets these frames. They count as under-replicated.
+        self.unreported_single_copies: Inventory = {}
+        self.may_have_lost_copies = False  # Copies may have been lost since the last scan of `unreported`.
         self.assessments = (self.under_replicated, self.lost, self.repairable, self.metadata_below_target, self.surplus)
 
     def record_rewrite(self, series: Series, numbers: BitMap, position: Position) -> None:

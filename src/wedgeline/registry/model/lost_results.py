@@ -21,15 +21,16 @@ from wedgeline.registry.model.run import Run, wedge_decoder
 from wedgeline.registry.schema import WedgeRecord
 
 PARTS_PER_STEP = 4
-STATUS_WAIT_SECONDS = 1.0  # From the start of a search. After that, status lists what has been found so far.
+# Status waits this long from the start of a search. After that, it lists what has been found so far.
+STATUS_WAIT_SECONDS = 1.0
 
 
 @dataclass(slots=True)
 class Search:
-    lost_objects: Inventory  # Results, attachments and parts.
+    lost_objects: Inventory  # The objects are results, attachments and parts.
     start_time: float
     wedge_indexes: BitMap = field(default_factory=BitMap)
-    part_count: int = 0  # Searched so far.
+    part_count: int = 0  # This many parts have been searched so far.
 
 
 class LostResults:
@@ -37,7 +38,7 @@ class LostResults:
         self._clock = clock
         self._locations = locations
         self._runs = runs
-        self._searches: dict[int, Search] = {}  # By run id.
+        self._searches: dict[int, Search] = {}  # The searches are keyed by run id.
 
     def find_wedges(self, run: Run) -> tuple[int, BitMap]:
         """Return the number of lost results, and the wedges among them that are known so far."""

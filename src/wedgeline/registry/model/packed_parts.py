@@ -45,7 +45,9 @@ class PartMissError(NotReadyError):
 
 class IndexedPart(NamedTuple):
     part: PackedPart
-    numbers: BitMap  # Its frames or wedges. A superset for the parts of version 0.1.0, which stored only their bounds.
+    # These are the frames or wedges of the part. They are a superset for a part of version 0.1.0, which stored only its
+    # bounds.
+    numbers: BitMap
 
 
 class PartIndex:
@@ -54,9 +56,10 @@ class PartIndex:
     def __init__(self) -> None:
         self.entries: list[IndexedPart] = []
         self.entry_offsets = [0]  # The sum of `entry_count` before each part, then the total.
-        # Both are sorted, so that the cost of a lookup does not grow with the length of a run that arrives in order.
-        self._highest_numbers: list[int] = []  # Of each part and those before it.
-        self._lowest_numbers: list[int] = []  # Of each part and those after it.
+        # The next two lists are sorted, so that the cost of a lookup does not grow with the length of a run that
+        # arrives in order.
+        self._highest_numbers: list[int] = []  # Entry i is the highest number in part i and the parts before it.
+        self._lowest_numbers: list[int] = []  # Entry i is the lowest number in part i and the parts after it.
 
     def add_parts(self, parts: list[PackedPart], numbers: BitMap) -> None:
         for part in parts:
@@ -82,7 +85,7 @@ class PartCache:
         self._byte_count = 0
         self._pin_deadlines: dict[ObjectPointer, float] = {}
         self._reading: set[ObjectPointer] = set()
-        self._failures: dict[ObjectPointer, tuple[float, str]] = {}  # Retry time and error.
+        self._failures: dict[ObjectPointer, tuple[float, str]] = {}  # Each value holds the retry time and the error.
         self.requests: list[ReadPart | WritePart] = []
 
     def find_problem(self, pointer: ObjectPointer) -> str | None:

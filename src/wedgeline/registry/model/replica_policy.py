@@ -54,13 +54,15 @@ def index_objects(pointers: Iterable[ObjectPointer]) -> Inventory:
 class ReplicaPolicy(ABC):
     def __init__(self) -> None:
         self.required: Inventory = {}
-        self.metadata: Inventory = {}  # A subset of `required`.
+        self.metadata: Inventory = {}  # The metadata is a subset of `required`.
         self.orphans: Inventory = {}
-        self.reported_series: set[Series] = set()  # Of the sessions with a final report and no unconfirmed repeat.
-        self.released_after_seal: Inventory = {}  # Frames that a sealed session required until their release.
-        self._released_frames: dict[int, BitMap] = {}  # By frame set id.
-        self._released_objects: dict[int, Inventory] = {}  # By run id.
-        self._byte_counts: dict[int, dict[Series, int]] = {}  # Of the required records, by collection id.
+        # These series belong to sessions with a final report and no unconfirmed repeat.
+        self.reported_series: set[Series] = set()
+        self.released_after_seal: Inventory = {}  # A sealed session required these frames until their release.
+        self._released_frames: dict[int, BitMap] = {}  # The released frames are keyed by frame set id.
+        self._released_objects: dict[int, Inventory] = {}  # The released objects are keyed by run id.
+        # This holds the bytes of the required records, by collection id and series.
+        self._byte_counts: dict[int, dict[Series, int]] = {}
 
     @abstractmethod
     def _record_target_change(self, series: Series, numbers: BitMap, position: Position | None) -> None:

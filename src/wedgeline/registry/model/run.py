@@ -40,7 +40,8 @@ from wedgeline.registry.schema import (
 
 RESULT_PAGE_SIZE = 1000
 GROUPED_RESULT_PAGE_SIZE = 100  # The groups of one result take up to 250 kB.
-WATERMARK_WINDOW_SIZE = 1024  # Wedges that the first bitmap operation searches for a hole. Each further one doubles it.
+# The first bitmap operation searches this many wedges for a hole. Each further operation doubles the window.
+WATERMARK_WINDOW_SIZE = 1024
 MAX_SUMMED_COUNTER_COUNT = 1024
 COUNTER_LIMIT = 2**63 - 1
 
@@ -79,35 +80,42 @@ class Run:
         self.part_cache = part_cache
         self.full = BitMap()
         self.exclusions = ExclusionTable(self.run_id, ExclusionRecord, has_non_hits=self.info.parent_run_id is not None)
-        self.optional_gaps = ExclusionTable(self.run_id, OptionalGapsRecord)  # As stated by an operator for this run.
+        # An operator has made these gaps optional for this run.
+        self.optional_gaps = ExclusionTable(self.run_id, OptionalGapsRecord)
         self.empty = BitMap()
-        self.skipped = BitMap()  # Empty wedges that are known to exist. Their frames are all excluded.
-        self.granted = BitMap()  # Wedges that have had a grant, whatever became of it.
+        self.skipped = BitMap()  # These empty wedges are known to exist. Their frames are all excluded.
+        self.granted = BitMap()  # These wedges have had a grant, whatever its outcome.
         self.parent: Run | None = None
         self.stages: list[Run] = []
-        self.awaiting_parent = BitMap()  # Full wedges for which `parent` has no result.
+        self.awaiting_parent = BitMap()  # These wedges are full, but `parent` has no result for them.
         self.ready = BitMap()
         self.leased = BitMap()
-        self.drafting = BitMap()  # The leased wedges whose workers write a draft for the archive. Not persisted.
-        self.archiving: dict[int, float] = {}  # Until when such workers pass over a wedge that an archiver is fetching.
+        # The workers of these leased wedges write a draft for the archive. The set is not persisted.
+        self.drafting = BitMap()
+        # This maps each wedge that an archiver is fetching to the time until which workers that write drafts skip it.
+        self.archiving: dict[int, float] = {}
         self.completed = BitMap()
-        self.lease_counts: dict[str, int] = {}  # By worker id.
-        self.waiting: dict[int, Retry] = {}  # With the retry time for a healthy worker.
-        self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}  # By whether the worker is suspect.
+        self.lease_counts: dict[str, int] = {}  # The counts are keyed by worker id.
+        # This maps a wedge index to its retry, with the retry time for a healthy worker.
+        self.waiting: dict[int, Retry] = {}
+        # The heaps are keyed by whether the worker is suspect.
+        self._retry_heaps: dict[bool, list[Retry]] = {False: [], True: []}
         self._was_last_grant_retry = False
-        self.failing = BitMap()  # Wedges that have failed and have no result.
+        self.failing = BitMap()  # These wedges have failed and have no result.
         self.wedges: dict[int, WedgeRecord] = {}
-        self.committed: list[WedgeRecord] = []  # Those in `wedges` that have a result, in commit order.
+        self.committed: list[WedgeRecord] = []  # These are the records in `wedges` that have a result, in commit order.
         self.parts = PartIndex()
         self.watermark = record.lowest_watermark
-        self._counted_short_wedges = BitMap()  # Completed wedges that `_omitted_frame_count` covers.
+        self._counted_short_wedges = BitMap()  # `_omitted_frame_count` covers these completed wedges.
         self._omitted_frame_count = 0
-        self.idle_start_time = 0.0  # Service time at which a lease last ended, or the backlog began.
+        self.idle_start_time = 0.0  # At this service time, a lease last ended or the backlog began.
         self.counters: dict[str, int] = {}
         self.groups: dict[str, GroupStatus] = {}
-        self.marked_wedge_count = 0  # Results that tell the hits of their wedge from its non-hits.
-        self.hit_frame_count = 0  # Of those results.
-        self.complete_result_count = 0  # Results that are known to account for every frame of their wedge.
+        # This counts the results that distinguish the hits of their wedge from its non-hits.
+        self.marked_wedge_count = 0
+        self.hit_frame_count = 0  # This counts the hits of the results in `marked_wedge_count`.
+        # This counts the results that are known to account for every frame of their wedge.
+        self.complete_result_count = 0
         self.result_bytes = 0
         self.mean_wedge_seconds: float | None = None
         self.activity = WorkerActivity()
@@ -372,7 +380,8 @@ class Run:
             self.marked_wedge_count += 1
             self.hit_frame_count += len(hit_frames)
         self.complete_result_count += bool(wedge.result and wedge.result.is_complete)
-        seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)  # From the grant to the commit.
+        # The last two events are the grant and the commit.
+        seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)
         mean = self.mean_wedge_seconds or 0.0
         self.mean_wedge_seconds = mean + (seconds - mean) / min(len(self.completed), 200)
 

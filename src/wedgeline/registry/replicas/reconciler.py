@@ -34,8 +34,8 @@ from wedgeline.registry.replicas.trimming import Trimmer
 from wedgeline.registry.replicas.unreported import UnreportedFrames
 from wedgeline.registry.state import State
 
-MAX_DROP_SERIES_COUNT = 64  # Of records with the target none, in one directive.
-MAX_DROP_RECORD_COUNT = 65_536  # In each of those series.
+MAX_DROP_SERIES_COUNT = 64  # One directive drops records with the target none from at most this many series.
+MAX_DROP_RECORD_COUNT = 65_536  # One directive drops at most this many records from each of those series.
 
 
 class Reconciler:
@@ -50,7 +50,7 @@ class Reconciler:
         self.drainer = Drainer(state, self._space)
         self.trimmer = Trimmer(state, sessions, task_ids, self.drainer.unverified)
         self._unreported = UnreportedFrames(state, sessions)
-        self._draining_records: list[Inventory] = []  # Unclaimed records that need a copy.
+        self._draining_records: list[Inventory] = []  # These unclaimed records need a copy.
 
     def advance_reconciliation(self) -> None:
         """Take one bounded step."""

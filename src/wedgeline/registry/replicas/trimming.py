@@ -26,21 +26,23 @@ from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
 from wedgeline.registry.state import State
 
 TRIM_SIZE = 128_000_000
-MAX_STRIPE_COUNT = 128  # In one trim.
-SERIES_SCAN_BUDGET = 16  # Series that one step examines.
+MAX_STRIPE_COUNT = 128  # One trim covers at most this many stripes.
+SERIES_SCAN_BUDGET = 16  # One step examines at most this many series.
 TRIM_TIMEOUT = 120.0
-RETRY_DELAY = 2.0  # Before the records of a trim that has ended can be in another.
+RETRY_DELAY = 2.0  # The records of a trim that has ended can be in another trim after this delay.
 
 
 @dataclass(eq=False, slots=True)
 class Trim:
-    series: Series  # Of the copies to drop.
-    kept_series: Series  # The required address. It differs from `series` for superseded frames.
+    series: Series  # The copies to drop belong to this series.
+    kept_series: Series  # This series is the required address. It differs from `series` for superseded frames.
     deadline: float
     numbers: BitMap = field(default_factory=BitMap)
     kept: dict[Receiver, BitMap] = field(default_factory=dict)
-    dropped: dict[Receiver, BitMap] = field(default_factory=dict)  # Those that have not been sent their `Drop`.
-    unasked: set[Receiver] = field(default_factory=set)  # This and the next are subsets of `kept`.
+    # These receivers have not been sent their `Drop` yet.
+    dropped: dict[Receiver, BitMap] = field(default_factory=dict)
+    # `unasked` and `unconfirmed` are subsets of the receivers in `kept`.
+    unasked: set[Receiver] = field(default_factory=set)
     unconfirmed: set[Receiver] = field(default_factory=set)
 
 
@@ -51,7 +53,7 @@ class Trimmer:
         self._sessions = sessions
         self._task_ids = task_ids
         self._unverified = unverified
-        self.trims: dict[int, Trim] = {}  # By task id.
+        self.trims: dict[int, Trim] = {}  # The trims are keyed by task id.
         self._assigned: Inventory = {}
         self._ended_trims: deque[Trim] = deque()  # Their records stay assigned until `deadline`.
         self._unscanned_series: list[Series] = []

@@ -41,8 +41,8 @@ from wedgeline.registry.state import State
 
 RELEASE_THRESHOLD = 0.5  # The other half takes the copies of a lost receiver, and the frames of an archive outage.
 LAG_THRESHOLD = 0.75  # Above this share of a receiver's space, releases are not keeping up.
-LEASE_GRACE_SECONDS = 10.0  # From a grant until its worker has normally fetched the wedge.
-RECLAIM_SECONDS = 2.0  # From a release until the receivers have reported the space that it frees.
+LEASE_GRACE_SECONDS = 10.0  # A worker has normally fetched its wedge this long after the grant.
+RECLAIM_SECONDS = 2.0  # The receivers have reported the space that a release frees this long after the release.
 
 
 @dataclass
@@ -51,9 +51,10 @@ class WedgePlan:
 
     run: Run
     unarchived_wedges: BitMap
-    processed_wedges: BitMap  # This and the next have a frame that is not released.
+    processed_wedges: BitMap  # Each of `processed_wedges` and `unprocessed_wedges` has a frame that is not released.
     unprocessed_wedges: BitMap
-    object_bytes: dict[int, int]  # Of the results and attachments that may be released, by run id.
+    # This maps a run id to the estimated bytes of its results and attachments that may be released.
+    object_bytes: dict[int, int]
     backlog_frame_count: int
     is_volatile: bool  # The plan can change without a notification.
 
@@ -74,9 +75,9 @@ class WedgePlan:
 class FilePlan:
     """What a wedge file must hold, besides the frames that are released already."""
 
-    numbers: BitMap  # Of the whole wedge.
+    numbers: BitMap  # These are the frame numbers of the whole wedge.
     frames: BitMap
-    non_hits: BitMap  # Only their metadata.
+    non_hits: BitMap  # The file needs only the metadata of these frames.
 
 
 class Retention:
@@ -97,12 +98,13 @@ class Retention:
         self._excluder = excluder
         self._scheduler = scheduler
         self._sealer = sealer
-        self._preferred_job_time = -math.inf  # When there last was a release to prefer to that of unprocessed wedges.
+        # At this time there last was a release to prefer to the release of unprocessed wedges.
+        self._preferred_job_time = -math.inf
 
     # Changes that cancel discards
 
     def cancel_discards(self, frame_set: FrameSet | None = None) -> None:
-        """The default is every frame set."""
+        """Cancel the discards of `frame_set`, or those of every frame set if it is None."""
         for each in [frame_set] if frame_set else self._state.frame_sets.values():
             self._discards.cancel_discards(each)
 
@@ -125,7 +127,8 @@ class Retention:
             gaps = source.find_omitted_frames() - source.frame_set.saved
             if request_frame_reports(call, source.frame_set, gaps):
                 raise NotReadyError(Topic(TopicKind.REPORT, source.info.frame_set_id))
-            self._discards.cancel_discards(source.frame_set)  # First, so that it is durable whenever the run is.
+            # The discards are cancelled first, so that the cancellation is durable whenever the run is.
+            self._discards.cancel_discards(source.frame_set)
         reply = self._run_requests.create_run(call, request)
         # Also for a repeated request, because a takeover may have lost the writes that followed the run's record.
         self.exclude_discarded_frames(source.frame_set)

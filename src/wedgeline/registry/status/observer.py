@@ -34,11 +34,11 @@ from wedgeline.registry.schema import SenderState, SessionState
 from wedgeline.registry.state import State, StoreStatus
 
 RECOVERY_SECONDS = 5.0
-REMEASUREMENT_SECONDS = 2.0  # The end of a recovery, in which rates are measured again.
+REMEASUREMENT_SECONDS = 2.0  # Rates are measured again during this last part of a recovery.
 SLOW_SEALING_SECONDS = 5.0
 MAX_SAMPLED_RUN_COUNT = 500
 UNADOPTED_REASON = "it may have been acknowledged, but lacks two readable copies"
-COPY_COUNT_SECONDS = 3.5  # From a takeover, how long status waits for the inventories. A receiver times out after 3.
+COPY_COUNT_SECONDS = 3.5  # Status waits this long after a takeover for the inventories. A receiver times out after 3 s.
 
 
 class WorkerPool(NamedTuple):
@@ -97,19 +97,22 @@ class Observer:
         self._sealer = sealer
         self._archive = archive
         self._space_history = SpaceHistory()
-        self.defects: list[Finding] = []  # Of the last sample.
-        self._histories: dict[int, RunHistory] = {}  # Of the runs that are not drained, by run id.
-        self._drained_run_ids: set[int] = set()  # Of the runs that were drained at any sample.
+        self.defects: list[Finding] = []  # These defects occurred in the last sample.
+        self._histories: dict[int, RunHistory] = {}  # This maps the id of each run that is not drained to its history.
+        self._drained_run_ids: set[int] = set()  # These runs were drained at some sample.
         self._next_sample_time = 0.0
         self._recovery_deadline = 0.0
         self._recovery_position = Position()
         self._takeover_time = 0.0
         self._takeover_position: Position | None = None
         self._has_counted_copies = False
-        self._busy_worker_counts: dict[str | None, int] = {}  # By processor, at the last sample.
-        self._open_lease_seconds: dict[int, float] = {}  # By run id, at the last sample.
+        # This maps a processor to the number of its workers that held a lease at the last sample.
+        self._busy_worker_counts: dict[str | None, int] = {}
+        # This maps a run id to the summed age of its open leases at the last sample.
+        self._open_lease_seconds: dict[int, float] = {}
         self._first_new_run_id = 0  # Runs from this id on were created after the last outage.
-        self._confirmed_down_nodes: list[str] = []  # This and the next are of the last sample outside a recovery.
+        # `_confirmed_down_nodes` and `_confirmed_members` come from the last sample outside a recovery.
+        self._confirmed_down_nodes: list[str] = []
         self._confirmed_members: dict[str, bool] = {}
 
     @property
@@ -168,7 +171,7 @@ class Observer:
         def get_sample_time(run: Run) -> float:
             return history.latest_sample.sample_time if (history := self._histories.get(run.run_id)) else -math.inf
 
-        groups: tuple[list[Run], list[Run]] = ([], [])  # By whether the run is busy.
+        groups: tuple[list[Run], list[Run]] = ([], [])  # The groups are indexed by whether the run is busy.
         for run in runs:
             history = self._histories.get(run.run_id)
             was_arriving = history and history.latest_sample.wedge_rate
@@ -261,7 +264,7 @@ class Observer:
         ):
             frame_sets = {}
         expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)]) for other in frame_sets]
-        free_bytes: dict[str, int] = {}  # By failure domain.
+        free_bytes: dict[str, int] = {}  # The free bytes are keyed by failure domain.
         for receiver in receivers.values():
             health, domain = receiver.health, receiver.info.failure_domain
             is_active = receiver.is_up and receiver.info.state == ReceiverState.ACTIVE
