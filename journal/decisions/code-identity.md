@@ -43,7 +43,8 @@ Independent testers found six wrong answers and four false refusals in it. Each 
 | Leave it out of an attempt during which it changes | That attempt may have read the edited content |
 | Its digest is "written" | Built first, so that `--log FILE` would keep working. Its proof said that an edit conflicts with the pinned content, and forgot that the first commit has nothing to conflict with |
 | Accept "written" after two consecutive attempts | Two saves defeat it |
-| Fail the attempt | **Chosen.** It deletes code. The cost is that `--log FILE` needs `{wedge}` or `{scratch}`, which the error says |
+| Fail the attempt | Built second, and it deletes code. But every attempt of a program with `--log run.log` or a pid file then failed, which had worked in 0.3.3 |
+| Fail the attempt, but leave out names that end in `.log`, `.err` or `.pid` | **Chosen.** The name decides, before anything runs, so no edit can change a file's class. An input with such a name needs `--dependency`. Any other output needs `{wedge}` or `{scratch}`, which the error says |
 
 ### The name of a module
 

@@ -187,7 +187,7 @@ def test_change_during_the_attempt_fails_it(script, name):
         process_wedge(create_shell(script))
 
 
-@pytest.mark.parametrize("name", ["settings.json", "progress.log"])
+@pytest.mark.parametrize("name", ["settings.json", "progress.txt"])
 def test_argument_that_is_written_during_the_attempt_fails_it(name):
     with pytest.raises(ChangedCodeError, match=f"the file {name} has changed"):
         process_wedge(CommandProcessor(f"touch {name}"))
@@ -195,9 +195,14 @@ def test_argument_that_is_written_during_the_attempt_fails_it(name):
 
 @pytest.mark.parametrize(
     "command",
-    ["touch {wedge}.log {scratch}/progress.log", "sh -c 'touch progress.log'", "sh -c 'date >> progress.log'"],
+    [
+        "touch {wedge}.txt {scratch}/progress.txt",
+        "sh -c 'touch progress.txt'",
+        "sh -c 'date >> progress.txt'",
+        "touch progress.log program.pid program.err",
+    ],
 )
-def test_log_of_a_wedge_or_inside_a_shell_script_has_no_digest(command):
+def test_output_of_a_wedge_or_inside_a_shell_script_or_with_the_suffix_of_a_log_has_no_digest(command):
     assert not any(process_wedge(CommandProcessor(command))[1].values())
 
 

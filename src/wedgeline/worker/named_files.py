@@ -4,6 +4,8 @@ The command is only split into words. Nothing here knows a program, a shell's gr
 
 Rules:
 - Each argument, and the value of each option, names a file, whether or not that exists.
+- A name with one of `OUTPUT_SUFFIXES` declares a log or a pid file, which is left out. What the program does with a
+  file never decides that.
 - A word inside an argument, as in the script of `sh -c`, names a file only if it has the suffix of a script or a
   parameter file, or is an executable file.
 - A relative path counts in the working directory and in each directory that a word names, under one name.
@@ -25,6 +27,7 @@ from wedgeline.worker.messages import FileSet
 from wedgeline.worker.python_hook.wedgeline_module_recorder import VIRTUAL_PREFIXES
 
 CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", ".phil", ".geom", ".cell")
+OUTPUT_SUFFIXES = (".log", ".err", ".pid")
 SYSTEM_PREFIXES = ("/usr/bin/", "/usr/sbin/", "/usr/lib", "/usr/local/bin/", "/bin/", "/sbin/")
 MAX_PATH_LENGTH = 1024  # A longer argument is a program's text.
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'",]+""")
@@ -96,7 +99,7 @@ def _iter_words(text: str) -> Iterator[str]:
 
 
 def _list_paths(words: Sequence[str]) -> list[str]:
-    """Return those of `words`, and of their values if they are options, that can be the path of an ordinary file."""
+    """Return those of `words`, and of their values if they are options, that can be the path of an input file."""
     values = [word[match.end() :] for word in words if (match := _OPTION_PREFIX.match(word))]
     return [
         path
@@ -104,6 +107,7 @@ def _list_paths(words: Sequence[str]) -> list[str]:
         if 0 < len(path) <= MAX_PATH_LENGTH
         and not {_ANY_TEXT, _WEDGE_NUMBER, "\n"} & {*path}
         and not path.startswith(("-", *VIRTUAL_PREFIXES))
+        and not path.endswith(OUTPUT_SUFFIXES)
     ]
 
 
