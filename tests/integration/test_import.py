@@ -136,6 +136,11 @@ def test_import_names_the_earlier_archive_that_has_frames(client, tmp_path, name
     assert "frames 3-8, which are in the earlier archive /old" in import_incomplete_run(client, tmp_path, name)[0]
 
 
+def test_import_names_the_frames_that_the_manifest_lists_as_lost(client, tmp_path, name):
+    create_directory(tmp_path, numbers=range(6), lost_frames=[Gap(6, 8, "its file is absent")])
+    assert "frames 6-8, which were saved" in import_incomplete_run(client, tmp_path, name)[0]
+
+
 def test_import_omits_the_wedge_file_of_another_run(client, tmp_path, name):
     create_directory(tmp_path)
     write_wedge_file(
@@ -195,3 +200,39 @@ def test_interrupted_import_says_what_it_has_left_and_the_advice_works(client, t
     assert f"`wedgeline run delete {name} --force`, and import again" in caplog.text
     client.get_run(name).delete(force=True)
     assert list(read_frames(import_run(client, tmp_path, name))) == list(range(9))
+
+
+def test_killed_import_leaves_a_pause_reason_and_the_exclusions(client, tmp_path, name, monkeypatch):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    create_directory(tmp_path)
+    monkeypatch.setattr("wedgeline.archive.importing._describe_absent_frames", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        import_run(client, tmp_path, name)
+    run = client.get_run(name)
+    assert "delete the run and import it again" in run.get_status().pause_reason
+    run.resume()
+    assert list(client.claim_wedge(run.info.processor, timeout=30).frame_numbers) == [0, 2]
+
+
+def test_run_that_was_paused_for_a_check_stays_paused(client, shared_cluster, tmp_path, name):
+    create_directory(tmp_path, pause_reason="two series")
+    assert "two series" in run_cli("run", "import", tmp_path, "--name", name, cluster=shared_cluster).stdout
+    status = client.get_run(name).get_status()
+    assert (status.is_paused, status.pause_reason) == (True, "two series")
+
+
+def test_count_of_an_open_run_is_uncertain(client, tmp_path, name):
+    create_directory(tmp_path, frame_count=9, gaps=[], is_finished=False)
+    (run := import_run(client, tmp_path, name)).finish()
+    assert run.get_status().is_frame_count_uncertain
+
+
+def test_import_of_an_interrupted_export_fails_and_has_an_uncertain_count(client, tmp_path, name):
+    directory = create_directory(tmp_path)
+    shutil.rmtree(directory.layout.manifest_directory)
+    directory.claim()
+    text, numbers = import_incomplete_run(client, tmp_path, name)
+    assert "its export is unfinished" in text and numbers == list(range(9))
+    assert client.get_run(name).get_status().is_frame_count_uncertain

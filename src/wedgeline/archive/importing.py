@@ -26,14 +26,20 @@ from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 logger = logging.getLogger(__name__)
 
+INCOMPLETE_REASON = (
+    "its import is in progress or has stopped, so it lacks frames; if `wedgeline run import` is no longer running, "
+    "delete the run and import it again"
+)
+
 
 def import_run(client: Client, path: Path, name: str | None) -> Run:
-    """Return the new run, which is open unless its frame count is uncertain.
+    """Return the new run, which is open if the manifest has a declared frame count, and otherwise uncertain.
 
     An absent or damaged file raises `StorageError` after the rest is imported.
     """
@@ -89,24 +95,38 @@ def _fill_run(
     wedge_paths: dict[int, list[Path]],
     stages: list[tuple[Stage, Manifest]],
 ) -> list[str]:
-    """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read."""
+    """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read.
+
+    The process can be killed at any step, so the registry has the pause with its reason, and the exclusions of rejected
+    frames, before it has a frame. The pause also holds the stages, which await the results of their parent.
+    """
+
+    def exclude_frames(arrived_frames: BitMap) -> None:
+        """Apply the exclusions, except those of the gaps that `arrived_frames` fill."""
+        filled_gaps = arrived_frames & manifest.find_gap_exclusions()
+        for reason, frames in _group_exclusions(manifest, filled_gaps).items():
+            run.exclude_frames(frames, reason)
+        for stage, stage_manifest in stages:
+            stage_run = client.get_run(control.format_stage_run_name(run.name, stage.name))
+            stage_filled_gaps = filled_gaps | (arrived_frames & stage_manifest.find_gap_exclusions())
+            for reason, frames in _group_exclusions(stage_manifest, stage_filled_gaps).items():
+                if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
+                    stage_run.exclude_frames(frames, reason)
+
+    def set_pause_reason(reason: str | None) -> None:
+        client.registry.call(control.SetPaused(run.info.run_id, reason is not None, reason), control.Done)
+
     omissions: list[str] = []
-    run.pause()  # A wedge that has a result can no longer get an exclusion. Those of a stage await their parent's.
-    sent_frames = _send_frames(run, directory, wedge_paths, omissions)
+    set_pause_reason(INCOMPLETE_REASON)
+    exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
+    conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
+    sent_frames = _send_frames(run, directory, wedge_paths, conflicting_frames, omissions)
     omissions += _describe_absent_frames(manifest, sent_frames)
-    arrived_frames = sent_frames & manifest.find_gap_exclusions()
-    for reason, frames in _group_exclusions(manifest, arrived_frames).items():
-        run.exclude_frames(frames, reason)
-    for stage, stage_manifest in stages:
-        stage_run = client.get_run(control.format_stage_run_name(run.name, stage.name))
-        stage_arrived_frames = arrived_frames | (sent_frames & stage_manifest.find_gap_exclusions())
-        for reason, frames in _group_exclusions(stage_manifest, stage_arrived_frames).items():
-            if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
-                stage_run.exclude_frames(frames, reason)
-    run.resume()
-    if manifest.is_frame_count_uncertain:  # A later finish would derive a certain count from `expected_frame_count`.
+    exclude_frames(sent_frames)
+    if manifest.is_frame_count_uncertain or not manifest.is_finished:  # A plain finish would declare a count.
         frame_extent = get_frame_extent(run.get_status(0))  # Wedge files can hold frames past `manifest.frame_count`.
-        run.finish(max(manifest.frame_count, frame_extent), may_lack_last_frames=True)
+        run.finish(max(run.info.expected_frame_count or 0, frame_extent), may_lack_last_frames=True)
+    set_pause_reason(manifest.pause_reason)
     return omissions
 
 
@@ -137,6 +157,10 @@ def _read_run_files(directory: RunDirectory, omissions: list[str]) -> tuple[dict
     attachments, manifest = directory.read_attachments(), directory.read_manifest()
     assert manifest is not None
     omissions += [f"attachment {name}" for name in directory.descriptor.attachments if name not in attachments]
+    if not (manifest.generation or manifest.frame_count or manifest.is_finished or manifest.is_frame_count_uncertain):
+        omissions.append(  # This manifest only claims the directory.
+            f"the count and the exclusions of {directory.descriptor.name} (its export is unfinished; repeat it)"
+        )
     return attachments, manifest
 
 
@@ -165,7 +189,9 @@ def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[S
             omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
 
 
-def _send_frames(run: Run, directory: RunDirectory, wedge_paths: dict[int, list[Path]], omissions: list[str]) -> BitMap:
+def _send_frames(
+    run: Run, directory: RunDirectory, wedge_paths: dict[int, list[Path]], skipped_frames: BitMap, omissions: list[str]
+) -> BitMap:
     """Return the frames that were sent, and add each unusable file to `omissions`. The newest version counts."""
     sent_frames, store = BitMap(), directory.wedges
     with run.open_sender() as sender:
@@ -178,13 +204,15 @@ def _send_frames(run: Run, directory: RunDirectory, wedge_paths: dict[int, list[
                     omissions.append(f"{path.relative_to(directory.path)}, which has the frames of another run")
                     continue
                 listed_frames.update(contents.index["number"].tolist() if contents else ())
-                needed_frames = {number for number in numbers if number not in sent_frames}
+                needed_frames = {
+                    number for number in numbers if number not in sent_frames and number not in skipped_frames
+                }
                 for (number, _, _), view in iter_intact_views(path, needed_frames, verifies_chunks=False):
                     sender.send_frame(number, bytes(view))
                     sent_frames.add(number)
                 if contents is None and any(number in sent_frames for number in needed_frames):
                     omissions.append(f"proof that the damaged file {path.relative_to(directory.path)} is this run's")
-            if listed_frames - sent_frames:
+            if listed_frames - sent_frames - skipped_frames:
                 omissions.append(f"the unreadable frames of {directory.layout.get_wedge_path(wedge_index).name}")
     return sent_frames
 
@@ -192,9 +220,7 @@ def _send_frames(run: Run, directory: RunDirectory, wedge_paths: dict[int, list[
 def _describe_absent_frames(manifest: Manifest, sent_frames: BitMap) -> list[str]:
     omissions = []
     absent_frames = sent_frames.flip(0, manifest.frame_count) - sent_frames
-    absent_frames -= get_gap_frames(manifest.gaps + manifest.lost_frames) | get_interval_numbers(
-        manifest.discarded_frames
-    )
+    absent_frames -= get_gap_frames(manifest.gaps) | get_interval_numbers(manifest.discarded_frames)
     if earlier_frames := [gap for gap in manifest.earlier_frames if absent_frames & get_gap_frames([gap])]:
         omissions.append(f"frames {format_gaps(earlier_frames)}, which are {earlier_frames[0].reason}")
     if absent_frames := absent_frames - get_gap_frames(earlier_frames):

@@ -371,4 +371,6 @@ def import_directory(directory: Path, /, *, name: str | None = None, cluster: Cl
     note = f"finish it with `wedgeline run finish {run.name}`"
     if status.is_frame_count_uncertain:
         note = f"it is finished, and its last frames may be lost, see `wedgeline status {run.name}`"
+    if status.pause_reason:
+        note += f"; it stays paused for a check: {escape_text(status.pause_reason)}"
     print(f"run {run.name} is imported with {format_count(status.saved_frame_count, 'frame')}; {note}")
