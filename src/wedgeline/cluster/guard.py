@@ -80,8 +80,8 @@ from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.control import Done
 from wedgeline.protocol.messages import Failure, Message
 from wedgeline.registry.dump import describe_corruption
+from wedgeline.registry.election import create_reset
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.schema import Head
 from wedgeline.registry.verification import find_corruption
 from wedgeline.rpc.framing import read_message
 from wedgeline.storage.directory import describe_missing_disk
@@ -214,10 +214,10 @@ class LaunchGuard:
             logger.error("cannot save an intact dump", extra={"error": problem})
         return problem
 
-    async def _create_registry(self, head: Head) -> None:
-        if self._files.read_generation() != head.generation or self._files.log_directory.exists():
+    async def _create_registry(self, request: CreateRegistry) -> None:
+        if self._files.read_generation() != request.head.generation or self._files.log_directory.exists():
             raise PreconditionError(f"another `wedgeline registry reset` has reached {self._node.name}")
-        await create_log(self._binary, self._config, self._node, head)
+        await create_log(self._binary, self._config, self._node, create_reset(request.head, request.receivers))
         self._has_new_registry = True
 
     async def _wait_for_launch(self) -> list[str]:
@@ -488,7 +488,7 @@ class LaunchGuard:
                     reply = await self._end_log(request.generation)
             elif isinstance(request, CreateRegistry):
                 async with self._suspend_for_reset():
-                    await self._create_registry(request.head)
+                    await self._create_registry(request)
             elif isinstance(request, DeclareLost):
                 self._lost_urls = request.peer_urls
             elif isinstance(request, GetGuardSummary):

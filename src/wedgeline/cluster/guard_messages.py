@@ -8,6 +8,7 @@ from wedgeline.cluster.launch_policy import MemberState
 from wedgeline.config import RegistryNodeConfig
 from wedgeline.protocol.control import Done
 from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.registry.schema import Head
 
 
@@ -72,6 +73,7 @@ class CreateRegistry(Message, frozen=True):
     """Reply: `Done`, or `PreconditionError` unless the last `EndLog` had the generation of `head`."""
 
     head: Head
+    receivers: list[ReceiverInfo]  # The first membership.
 
 
 class GuardEndpoint(NamedTuple):

@@ -28,7 +28,6 @@ from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.registry.dump import Dump, read_dump
 from wedgeline.registry.etcd import EtcdStore, retry_until_available
-from wedgeline.registry.schema import Head, encode_stored
 from wedgeline.registry.store import Transaction
 from wedgeline.storage.files import sync_directory
 
@@ -63,8 +62,10 @@ async def read_log_dump(binary: EtcdBinary, config: ClusterConfig, node: Registr
         shutil.rmtree(copy.data_directory, ignore_errors=True)
 
 
-async def create_log(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, head: Head) -> None:
-    """Give `node`, which has no log, one that holds only `head`, and in which it is the only voter."""
+async def create_log(
+    binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, transaction: Transaction
+) -> None:
+    """Give `node`, which has no log, one that holds only `transaction`, and in which it is the only voter."""
     new_node = create_private_node(node, PRIVATE_DIRECTORY_NAME)
     new_node = msgspec.structs.replace(new_node, etcd_peer_port=node.etcd_peer_port)  # The log records that address.
     # etcd derives its cluster id from the token, and refuses the Raft messages of any member with another.
@@ -72,7 +73,7 @@ async def create_log(binary: EtcdBinary, config: ClusterConfig, node: RegistryNo
         _run_private_etcd(binary, config, new_node, f"--initial-cluster-token={secrets.token_hex(16)}") as new_config,
         EtcdStore(new_config) as store,
     ):
-        await retry_until_available(store.commit_transaction, Transaction(None, encode_stored(head)))
+        await retry_until_available(store.commit_transaction, transaction)
     summary = read_log_summary(get_etcd_directory(new_node))
     if summary is None:
         raise UnavailableError(f"{binary} wrote a log in an unknown format")

@@ -26,7 +26,6 @@ from wedgeline.protocol.codec import encode_value
 from wedgeline.protocol.control import Done
 from wedgeline.protocol.messages import Message, Position, unwrap_reply
 from wedgeline.protocol.status import ClusterStatus
-from wedgeline.registry.schema import Head
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 
 PROBE_TIMEOUT = 1.0
@@ -58,8 +57,8 @@ def end_log(node: RegistryNodeConfig, credential: Credential, generation: int) -
     return unwrap_reply(_call_guard(node, credential, EndLog(generation), RESET_TIMEOUT), LogEnded)
 
 
-def create_registry(node: RegistryNodeConfig, credential: Credential, head: Head) -> None:
-    unwrap_reply(_call_guard(node, credential, CreateRegistry(head), RESET_TIMEOUT), Done)
+def create_registry(node: RegistryNodeConfig, credential: Credential, request: CreateRegistry) -> None:
+    unwrap_reply(_call_guard(node, credential, request, RESET_TIMEOUT), Done)
 
 
 def get_receiver_report(

@@ -4,7 +4,8 @@ The command chooses a *generation* above that of every earlier registry, and the
 
 1. Each launch guard that answers stops etcd, dumps its log, keeps the log under another name, and stores the
    generation.
-2. One of them creates a log that holds only the new head. The others join it as learners.
+2. One of them creates a log that holds only the new head, and the receivers of this command's cluster file. The
+   others join it as learners.
 
 A guard that learns of a higher generation from another one takes step 1 by itself. So a node that was down joins with
 an empty log, and a reset that was interrupted after its first guard leaves no part of the old registry running. Nothing
@@ -20,10 +21,11 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from wedgeline.cluster import probes
-from wedgeline.cluster.guard_messages import GuardReport, LogEnded
+from wedgeline.cluster.guard_messages import CreateRegistry, GuardReport, LogEnded
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.protocol.data import ReceiverReport
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.registry.election import create_reset_head
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 
@@ -51,7 +53,8 @@ def reset_registry(config: ClusterConfig) -> str:
             replies = list(executor.map(lambda node: probes.end_log(node, credential, generation), nodes))
         earlier_ids = _list_earlier_registry_ids(receiver_reports.values(), replies)
         head = create_reset_head(secrets.token_hex(16), generation, earlier_ids)
-        probes.create_registry(nodes[0], credential, head)
+        receivers = [ReceiverInfo(each.name, each.host, each.port, each.domain) for each in config.receivers]
+        probes.create_registry(nodes[0], credential, CreateRegistry(head, receivers))
     except PreconditionError:
         raise
     except CONNECTION_ERRORS as error:

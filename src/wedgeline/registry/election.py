@@ -11,8 +11,9 @@ import msgspec
 import xxhash
 
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.registry.digest import DIGEST_MODULUS, hash_record
-from wedgeline.registry.schema import RESET_HINT, EpochRecord, Head, decode_stored, encode_stored
+from wedgeline.registry.schema import RESET_HINT, EpochRecord, Head, MembershipRecord, decode_stored, encode_stored
 from wedgeline.registry.store import Transaction
 
 POLL_INTERVAL = 0.1
@@ -47,6 +48,18 @@ def create_reset_head(writer_id: str, generation: int, earlier_registry_ids: Seq
     """Return the head of the empty registry that a reset starts. `writer_id` is random, and determines its id."""
     head = create_first_head(None, 1, writer_id, None)
     return msgspec.structs.replace(head, generation=generation, earlier_registry_ids=list(earlier_registry_ids))
+
+
+def create_reset(head: Head, receivers: Sequence[ReceiverInfo]) -> Transaction:
+    """Return the first transaction of the registry with the reset `head`.
+
+    It stores `receivers`, because a coordinator knows only those that its cluster file had when it started, and one
+    that is down may hold the only copies of earlier records.
+    """
+    record = MembershipRecord(1, [(info, None) for info in receivers])
+    value = encode_stored(record)
+    head = msgspec.structs.replace(head, digest=hash_record(record.key, value))
+    return Transaction(None, encode_stored(head), {record.key: value})
 
 
 def describe_rollback(witness: str, position: Position) -> str:
