@@ -17,7 +17,7 @@ from wedgeline.protocol.status import ClusterStatus, ReceiverStatus
 from wedgeline.units import format_size
 
 POLL_INTERVAL = 0.2
-DRAIN_STALL_TIMEOUT = 5.0  # How long a drain may be unable to end before the command stops waiting for it.
+DRAIN_STALL_TIMEOUT = 5.0  # The command stops waiting for a drain that has been unable to end for this long.
 
 
 def verify_run(

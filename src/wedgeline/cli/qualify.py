@@ -90,7 +90,7 @@ def run_qualification(
                 record_local_history(settings, directory, observer)
             else:
                 record_history(settings, cluster, directory, observer, f"{DEFAULT_NAME}-{time.time_ns() // 10**6}")
-    except KeyboardInterrupt:  # Also the signal of `timeout` or of a batch scheduler.
+    except KeyboardInterrupt:  # The signal of `timeout` or of a batch scheduler also raises this.
         with contextlib.suppress(ConfigurationError):  # Nothing was recorded yet.
             report_history(directory, 0, json)
         raise
