@@ -42,7 +42,7 @@ class ArchiveAccess:
     def __init__(self, directory: Path | None = None) -> None:
         self._directory = directory and control.HostPath(socket.gethostname(), os.fsencode(directory))
         self._lock = threading.Lock()
-        self._failed_probes: dict[int, MountProbe] = {}  # By run id.
+        self._failed_probes: dict[int, MountProbe] = {}  # The probes are keyed by run id.
 
     def add_local_paths(self, grant: control.Grant) -> None:
         for source in (grant.archived, grant.archived_attachments, grant.archive_offer):

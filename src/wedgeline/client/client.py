@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 
 DEFAULT_LEASE_DURATION = 10.0
 DEFAULT_WEDGE_SIZE = 100
-CLAIM_GRACE_SECONDS = 10.0  # How long past its timeout a claim waits for an answer, so that it outlasts a takeover.
+CLAIM_GRACE_SECONDS = 10.0  # A claim waits this long past its timeout for an answer, so that it outlasts a takeover.
 
 
 def connect(cluster_file: str | os.PathLike[str] | None = None, timeout: float = DEFAULT_TIMEOUT) -> "Client":
@@ -70,11 +70,13 @@ class Client:
             )
         self.registry = RegistryClient(config.registry_nodes, credential, registry_id, config_path=config.get_path())
         self.records = RecordClient(credential, self.registry.get_membership, self.registry.check_membership)
-        self.last_refusal: control.NoWork | None = None  # Why the latest `claim_wedge` returned None.
+        self.last_refusal: control.NoWork | None = None  # This reply says why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)
-        self._cancellations = weakref.WeakValueDictionary[str, threading.Event]()  # Of the waiting claims, by key.
+        # This maps the request key of each waiting claim to the event that cancels it.
+        self._cancellations = weakref.WeakValueDictionary[str, threading.Event]()
         # Both hold for the grants of one registry epoch, because a takeover can rename a run whose record was damaged.
-        self._first_run_info: tuple[int, control.RunInfo] | None = None  # From the first grant, with its epoch.
+        # This holds the epoch and the run info of the latest grant that carried a run info.
+        self._first_run_info: tuple[int, control.RunInfo] | None = None
         self._get_run_info = functools.lru_cache(256)(lambda run_id, _epoch: self._fetch_run_info(run_id))
 
     def __enter__(self) -> Self:

@@ -31,7 +31,7 @@ BINARY_TYPES = (bytes, bytearray, memoryview)
 
 
 class StageRequest(NamedTuple):
-    name: str  # Without the prefix `PARENT.`.
+    name: str  # The name omits the prefix `PARENT.`.
     request: control.CreateRun
     attachments: Mapping[str, Payload]
 

@@ -31,7 +31,7 @@ class GroupCollector:
     def __init__(self, key: str, grant: Grant) -> None:
         self._key = key
         self._grant = grant
-        self._names: dict[int, str] = {}  # By frame number.
+        self._names: dict[int, str] = {}  # This maps a frame number to the name of its group.
 
     def add_frame(self, frame: "Frame") -> None:
         if frame.number not in self._names:

@@ -133,7 +133,7 @@ class Lease:
         self.frame_numbers = get_frame_numbers(grant)
         self.excluded_frames = decode_frame_numbers(grant.excluded_frames)
         self.read_timer = ReadTimer()
-        self.code_digests: dict[str, bytes] = {}  # Set by a worker; see `control.CommitResult`.
+        self.code_digests: dict[str, bytes] = {}  # A worker sets the digests. See `control.CommitResult`.
         self._collector = GroupCollector(run_info.group_by, grant) if run_info.group_by else None
         self._commit_lock = threading.Lock()
         self._pointer: ObjectPointer | None = None

@@ -62,12 +62,14 @@ class Result(msgspec.Struct, frozen=True):
     token: int
     worker_id: str
     payload: bytes
-    cursor: int  # Commit order within the run, from 1.
+    cursor: int  # The cursor numbers the results of a run in commit order, from 1.
     counters: dict[str, int]
-    hit_frames: list[int] | None = None  # Sorted. None if the processor marked no frames.
-    excluded_frames: list[int] = []  # Sorted. The frames of the wedge that the processor did not get.
+    # The hit frames are sorted. The value is None if the processor marked no frames.
+    hit_frames: list[int] | None = None
+    excluded_frames: list[int] = []  # The processor did not get these frames of the wedge. They are sorted.
     is_complete: bool = False  # It accounts for every other frame. If not, no frame counts as a non-hit.
-    groups: dict[str, list[int]] = {}  # Sorted frame numbers, by group name. Empty without `group_by`.
+    # This maps a group name to its sorted frame numbers. It is empty unless the run has `group_by`.
+    groups: dict[str, list[int]] = {}
 
 
 class RunReader:

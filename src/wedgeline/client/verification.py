@@ -31,14 +31,15 @@ class VerificationReport(msgspec.Struct, kw_only=True):
 
     is_valid: bool  # Every frame and object has a valid copy in two failure domains.
     frame_count: int
-    released_frame_count: int  # Verified in the archive, where one copy is enough.
+    released_frame_count: int  # These frames were verified in the archive, where one copy is enough.
     archive_problems: str
     object_count: int
     read_bytes: int
-    corrupt_copy_count: int  # Found now. The receivers have dropped them, and repair replaces them.
+    # This verification has found these copies corrupt. The receivers have dropped them, and repair replaces them.
+    corrupt_copy_count: int
     under_replicated_frames: list[tuple[int, int]]
     lost_frames: list[tuple[int, int]]
-    lost_metadata_frames: list[tuple[int, int]]  # Discarded frames whose metadata no archive file holds.
+    lost_metadata_frames: list[tuple[int, int]]  # No archive file holds the metadata of these discarded frames.
     under_replicated_object_count: int
     lost_object_count: int
     unreachable_receivers: dict[str, str]
