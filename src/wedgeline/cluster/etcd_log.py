@@ -28,7 +28,7 @@ _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = 
 _CONFIGURATION_ENTRY = 1
 _ADD_VOTER, _REMOVE_MEMBER, _UPDATE_MEMBER, _ADD_LEARNER = range(4)
 _WORD_SIZE = 8
-_UNDECIDED_VERSION = (3, 0, 0)  # What a new cluster records until its leader has reached every member.
+_UNDECIDED_VERSION = (3, 0, 0)  # A new cluster records this version until its leader has reached every member.
 # The start of an entry that sets the cluster version. Up to etcd 3.5 it is a `Request` with the fields id, method, path
 # and value. From 3.6 on it is an `InternalRaftRequest` with a header (field 100) and the version (field 1300).
 _VERSION_ENTRY = re.compile(
@@ -69,7 +69,7 @@ class _Frame(NamedTuple):
 
 class _Transaction(NamedTuple):
     entry_index: int
-    expected_head: bytes  # Empty for the transaction that creates a registry.
+    expected_head: bytes  # The expected head is empty for the transaction that creates a registry.
     new_head: bytes
 
 
@@ -172,7 +172,8 @@ def _find_last_heads(transactions: Iterable[_Transaction]) -> tuple[Head | None,
     another registry, whose coordinators use the same addresses. But each successful one expects the head that the
     previous one wrote, so they form one chain. A coordinator stops at its first refusal, so that chain is the longest.
     """
-    chains: dict[bytes, tuple[int, _Transaction]] = {}  # The length and the last transaction, by the head at the end.
+    # This maps the head at the end of a chain to the length and the last transaction of that chain.
+    chains: dict[bytes, tuple[int, _Transaction]] = {}
     for transaction in transactions:
         length, _ = chains.pop(transaction.expected_head, (0, None))
         if length >= chains.get(transaction.new_head, (0, None))[0]:  # A late duplicate must not shorten it.
@@ -197,7 +198,7 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
-    versions: dict[int, Version] = {}  # By the index of the entry that sets it.
+    versions: dict[int, Version] = {}  # Each version is keyed by the index of the entry that sets it.
     for record, _, _ in _iter_frames(etcd_directory):
         if record.type == _ENTRY_RECORD:
             entry = _Entry.FromString(record.data)

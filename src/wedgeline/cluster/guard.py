@@ -92,13 +92,13 @@ logger = logging.getLogger(__name__)
 
 MIN_POLL_INTERVAL = 0.05
 MAX_POLL_INTERVAL = 1.0
-RELAUNCH_DELAY = 0.2  # For each consecutive failure.
+RELAUNCH_DELAY = 0.2  # Each consecutive failure adds this much to the delay before the next launch.
 MAX_RELAUNCH_DELAY = 5.0
 STATUS_TIMEOUT = 0.5
 VERIFICATION_INTERVAL = 60.0
 VERIFICATION_TIME_SHARE = 0.02
 VERIFICATION_RETRY_DELAY = 2.0
-WATCH_INTERVAL = 1.0  # Between two checks for a halt and for a later reset.
+WATCH_INTERVAL = 1.0  # The guard checks for a halt and for a later reset at this interval.
 _MAX_REQUEST_SIZE = 1 << 16
 
 
@@ -118,15 +118,17 @@ class LaunchGuard:
         self._process: subprocess.Popen[bytes] | None = None
         self._has_served = self._needs_operator = self._has_new_registry = False
         self._is_stopping_etcd = False  # This guard has killed it.
-        self._reset_request_count = 0  # Of those that are being served.
+        self._reset_request_count = 0  # This counts the reset requests that are being served.
         self._lost_urls: list[str] = []
         self._files = NodeFiles(config, self._node)
-        self._generation = 0  # As stored at the last attempt to launch etcd.
+        self._generation = 0  # This generation was stored at the last attempt to launch etcd.
         self._corruption: str | None = None
-        self.address_confirmed = asyncio.Event()  # Until then, another host may turn out to have this name.
+        # Until this event is set, another host may turn out to have this name.
+        self.address_confirmed = asyncio.Event()
         self._wait_reason: str | None = None
         self._failure_count = 0
-        self._binary_change_time: int | None = None  # Of the executable that passed the trial for the next launch.
+        # This is the change time of the executable that passed the trial for the next launch.
+        self._binary_change_time: int | None = None
         self._launch_lock = asyncio.Lock()  # Held by whatever may start etcd or change its directory.
         self._reset_requested = asyncio.Event()
         if problem := describe_missing_disk(find_existing_ancestor(self._node.data_directory)):

@@ -22,7 +22,7 @@ class GuardReport(Message, frozen=True, kw_only=True):
     version: str
     state: MemberState
     etcd_pid: int | None
-    etcd_version: str | None  # None unless etcd answered just now.
+    etcd_version: str | None  # The version is None unless etcd answered just now.
     has_served: bool  # This etcd process has answered a client.
     is_voter: bool  # etcd answered just now as a voter that knows a leader.
     is_leader: bool
@@ -30,8 +30,8 @@ class GuardReport(Message, frozen=True, kw_only=True):
     needs_operator: bool
     free_bytes: int
     is_resetting: bool = False  # The node then counts as absent, so that no other guard builds on its old log.
-    corruption: str | None = None  # What the last check of its records has found.
-    peer_urls: dict[str, str] = {}  # Of its cluster file, by node name.
+    corruption: str | None = None  # The last check of the member's records has found this corruption, if any.
+    peer_urls: dict[str, str] = {}  # This maps each node name in the guard's cluster file to its peer URL.
 
 
 class GetGuardSummary(Message, frozen=True):
@@ -40,7 +40,7 @@ class GetGuardSummary(Message, frozen=True):
 
 class GuardSummary(Message, frozen=True):
     corruption: str | None
-    generation: int  # As in `MemberState`.
+    generation: int  # This is the generation of the latest reset that the node knows of.
 
 
 class DeclareLost(Message, frozen=True):
@@ -66,7 +66,7 @@ class SavedDump(msgspec.Struct, frozen=True):
 
 class LogEnded(Message, frozen=True):
     dumps: list[SavedDump]  # All that the node has, also from earlier resets.
-    problem: str | None  # Why its log has no dump, or a corrupt one.
+    problem: str | None  # The problem says why the log has no dump, or a corrupt one.
 
 
 class CreateRegistry(Message, frozen=True):

@@ -39,11 +39,12 @@ INCOMPLETE_RESET_REASON = (
 
 class LogSummary(msgspec.Struct, frozen=True):
     member_id: int
-    position: tuple[int, int]  # Term and index of the last entry. Raft compares logs in this order.
+    # The position is the term and the index of the last entry. Raft compares logs in this order.
+    position: tuple[int, int]
     # Member ids by peer URL: the committed voters, then the voters after each change that may have been committed.
     configurations: list[dict[str, int]]
     cluster_version: tuple[int, ...] = ()  # The version of etcd that the data is committed to. Empty in a new log.
-    head: Head | None = None  # The last that it shows as confirmed.
+    head: Head | None = None  # This is the last head that the log shows as confirmed.
     newest_head: Head | None = None  # The head after its last entry. None if it has no transaction.
 
     @property
@@ -55,11 +56,12 @@ class MemberState(msgspec.Struct, frozen=True):
     log: LogSummary | None = None
     is_running: bool = False
     has_bootstrap_marker: bool = False
-    failure_count: int = 0  # Consecutive launches in which etcd exited before it served.
+    failure_count: int = 0  # This counts the consecutive launches in which etcd exited before it served.
     has_used_bootstrap: bool = False
     has_new_registry: bool = False  # This guard process has just created the log, for a reset.
-    generation: int = 0  # Of the latest reset that the node knows of.
-    etcd_version: tuple[int, ...] = ()  # Of the etcd that last served on the node. Empty if that is unknown.
+    generation: int = 0  # This is the generation of the latest reset that the node knows of.
+    # This version of etcd last served on the node. The tuple is empty if that is unknown.
+    etcd_version: tuple[int, ...] = ()
 
     @property
     def log_generation(self) -> int:
@@ -74,7 +76,7 @@ class MemberState(msgspec.Struct, frozen=True):
 class Action(enum.Enum):
     BOOTSTRAP = enum.auto()
     START_FROM_DISK = enum.auto()
-    START_EMPTY = enum.auto()  # Keeps the member id, and receives the log from the leader.
+    START_EMPTY = enum.auto()  # The member keeps its id, and receives the log from the leader.
     WAIT_FOR_ELECTION = enum.auto()
     WAIT_FOR_OPERATOR = enum.auto()
 
@@ -82,7 +84,7 @@ class Action(enum.Enum):
 class Decision(msgspec.Struct, frozen=True):
     action: Action
     reason: str
-    peer_urls: list[str] = []  # For `START_EMPTY`: the running voters, in the order in which etcd asks them.
+    peer_urls: list[str] = []  # For `START_EMPTY`, these are the running voters, in the order in which etcd asks them.
 
 
 def _select_logs(states: Mapping[str, MemberState]) -> dict[str, LogSummary]:

@@ -46,7 +46,8 @@ NodeRole = Literal["etcd", "coordinator", "receiver", "worker"]
 class NodeStatus(msgspec.Struct, frozen=True):
     name: str
     role: NodeRole
-    pid: int | None  # None if the node is down. For etcd: the launch guard's pid while the guard withholds etcd.
+    # The pid is None if the node is down. An etcd node has the pid of its launch guard while the guard withholds etcd.
+    pid: int | None
     data_directory: Path  # Coordinators and workers store nothing in theirs.
     is_leader: bool  # The active coordinator, or the leader of etcd.
 
