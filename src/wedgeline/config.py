@@ -36,7 +36,7 @@ class Seconds(float):
 
 class Role(enum.IntEnum):
     ADMIN = 1
-    WORKER = 2  # May read, claim and commit. May not write frames, or create, finish or delete runs.
+    WORKER = 2  # A worker may read, claim and commit. It may not write frames, or create, finish or delete runs.
 
 
 class Credential(msgspec.Struct, frozen=True):
@@ -62,7 +62,7 @@ class NodeConfig(_Section, frozen=True, kw_only=True):
     name: str
     host: str
     port: Port
-    listen_host: str | None = None  # Default: `host`.
+    listen_host: str | None = None  # The default is `host`.
     metrics_port: Port | None = None
 
     def __post_init__(self) -> None:
@@ -88,11 +88,12 @@ class RegistryNodeConfig(NodeConfig, frozen=True, kw_only=True):
 
 class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
     data_directories: Annotated[list[Path], msgspec.Meta(min_length=1)]
-    failure_domain: str | None = None  # Default: the machine, under the name of one of its receivers' `host`.
-    buffer_pool: ByteCount | None = None  # Default: a share of the host's memory.
-    result_reserve: ByteCount = ByteCount(1 << 30)  # Free space in each directory that frames may not use.
-    capacity: ByteCount | None = None  # Limit on the bytes stored in each directory. Default: the file system's.
-    scrub_rate: ByteCount = ByteCount(50_000_000)  # Bytes per second; 0 disables the background scrub.
+    failure_domain: str | None = None  # The default is the machine, under the `host` of one of its receivers.
+    buffer_pool: ByteCount | None = None  # The default is a share of the host's memory.
+    result_reserve: ByteCount = ByteCount(1 << 30)  # Frames may not use this much of the free space in each directory.
+    # This limits the bytes stored in each directory. The default is the capacity of the file system.
+    capacity: ByteCount | None = None
+    scrub_rate: ByteCount = ByteCount(50_000_000)  # The rate is in bytes per second. 0 disables the background scrub.
 
     @property
     def domain(self) -> str:
@@ -101,14 +102,15 @@ class ReceiverConfig(NodeConfig, frozen=True, kw_only=True):
 
 class EtcdConfig(_Section, frozen=True, kw_only=True):
     binary: Path | None = None
-    quota: ByteCount = ByteCount(8 << 30)  # Limit on the size of each member's database.
-    tls_directory: Path | None = None  # Holds ca.pem, member.pem and member.key. Absent from the worker's file.
+    quota: ByteCount = ByteCount(8 << 30)  # The quota limits the size of each member's database.
+    # The directory holds ca.pem, member.pem and member.key. The worker's cluster file omits it.
+    tls_directory: Path | None = None
 
 
 class ClusterConfig(_Section, frozen=True, kw_only=True):
     credential_file: Path
-    repair_delay: Seconds = Seconds(10)  # How long a receiver is down before its copies are made again.
-    pack_delay: Seconds = Seconds(60)  # How long a run is idle before its tail is packed.
+    repair_delay: Seconds = Seconds(10)  # A receiver is down for this long before its copies are made again.
+    pack_delay: Seconds = Seconds(60)  # A run is idle for this long before its tail is packed.
     etcd: EtcdConfig = EtcdConfig()
     registry_nodes: Annotated[list[RegistryNodeConfig], msgspec.Meta(min_length=1)] = msgspec.field(name="registry")
     receivers: list[ReceiverConfig] = msgspec.field(name="receiver", default_factory=list)
