@@ -35,7 +35,7 @@ class _MergeProcess:
     def __init__(self, command: list[str], run: RunStatus, previous_view: MergeView | None) -> None:
         self.view = previous_view or MergeView(f"Starting the merge of {run.name}")
         self.view_time = time.monotonic()
-        self._lock = threading.Lock()  # Guards the next two fields.
+        self._lock = threading.Lock()  # The lock guards the next two fields.
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopped = False
         self._final_result_count: int | None = None
@@ -93,7 +93,8 @@ class MergeService:
         if d_min is not None:
             self._command.append(f"--d-min={d_min}")
         self._lock = threading.Lock()
-        self._merges: dict[tuple[str, float], _MergeProcess] = {}  # By the name and creation time of the run.
+        # The merges are keyed by the name and the creation time of the run.
+        self._merges: dict[tuple[str, float], _MergeProcess] = {}
 
     def get_view(self, run: RunStatus) -> MergeView:
         key = (run.name, run.creation_time)

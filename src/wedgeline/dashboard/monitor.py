@@ -37,18 +37,18 @@ logger = logging.getLogger(__name__)
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     is_stale: bool
-    age_seconds: float | None  # None before the registry's first answer.
-    error: str | None  # Why the latest poll failed.
+    age_seconds: float | None  # The age is None before the registry's first answer.
+    error: str | None  # The error says why the latest poll failed.
     cluster: views.ClusterView | None
     run: views.RunView | None
-    run_error: str | None  # Why `run` is None although a run was named.
+    run_error: str | None  # This error says why `run` is None although a run was named.
     has_preview: bool = False
 
 
 class PolledRun(msgspec.Struct, frozen=True):
     status: RunStatus | None = None
     view: views.RunView | None = None
-    error: str | None = None  # Why the run cannot be shown.
+    error: str | None = None  # The error says why the run cannot be shown.
 
 
 class StatusMonitor:
@@ -57,14 +57,15 @@ class StatusMonitor:
     def __init__(self, client: Client, timeout: float) -> None:
         self._client = client
         self._timeout = timeout
-        self._updated = threading.Condition()  # Guards the next six fields.
+        self._updated = threading.Condition()  # The condition guards the next six fields.
         self._view_times: dict[str, float] = {}
         self._cluster: ClusterStatus | None = None
         self._runs: dict[str, PolledRun] = {}
         self._current_run_name: str | None = None
         self._update_time: float | None = None
         self._error: str | None = None
-        self._samples: dict[tuple[str, float], deque[views.Sample]] = {}  # By name and creation time.
+        # The samples are keyed by the name and the creation time of the run.
+        self._samples: dict[tuple[str, float], deque[views.Sample]] = {}
         # The update time is part of the key, so that an entry is used until the next poll.
         self._call_cached = functools.lru_cache(256)(lambda _update_time, fetch, *arguments: fetch(*arguments))
         self._closed = threading.Event()

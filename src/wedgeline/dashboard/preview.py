@@ -24,7 +24,7 @@ from wedgeline.protocol.records import decode_bitmap, pack_rows, unpack_rows
 
 REFRESH_INTERVAL = 2.0
 MAX_RUN_COUNT = 8
-MAX_PNG_COUNT = 4  # For each run. A page can still request the images of the previous refresh.
+MAX_PNG_COUNT = 4  # Each run keeps this many images, so that a page can still request those of the previous refresh.
 MAX_SEARCHED_RESULT_COUNT = 2000
 SEARCHED_FRAME_COUNTS = (256, 8192, 100_000)  # The last frames of a run can be in flight, or gaps.
 
@@ -32,7 +32,8 @@ SEARCHED_FRAME_COUNTS = (256, 8192, 100_000)  # The last frames of a run can be 
 class PreviewImage(msgspec.Struct, frozen=True):
     caption: str
     frame_number: int | None = None
-    image_id: str | None = None  # For `get_png`. None if there is no image, and `caption` says why.
+    # `get_png` takes this id. It is None if there is no image, and `caption` then says why.
+    image_id: str | None = None
 
 
 class Preview(msgspec.Struct, frozen=True):

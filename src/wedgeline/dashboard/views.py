@@ -21,7 +21,8 @@ class Sample(msgspec.Struct, frozen=True):
     """One point of the trend charts."""
 
     sample_time: float
-    values: dict[str, float | None]  # By the key of the indicator. None while a figure is unknown.
+    # The values are keyed by the key of their indicator. A value is None while it is unknown.
+    values: dict[str, float | None]
 
 
 class Fault(msgspec.Struct, frozen=True):
@@ -82,7 +83,7 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     samples: list[Sample]
     parent: str | None
     stages: list[str]
-    groups: GroupTable | None  # None without `group_by`.
+    groups: GroupTable | None  # The table is None unless the run has `group_by`.
     merged_run: str | None  # The run itself or else its first stage that has indexed a frame.
 
 
