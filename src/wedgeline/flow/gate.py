@@ -4,7 +4,8 @@ import math
 
 from wedgeline.backoff import compute_backoff
 
-TRIAL_SAMPLE_COUNT = 10  # For each third of a trial. The first third is the time in which closing takes effect.
+# Each third of a trial has this many samples. The first third is the time in which closing takes effect.
+TRIAL_SAMPLE_COUNT = 10
 INITIAL_BASELINE_LIFETIME = 15.0
 MAXIMUM_BASELINE_LIFETIME = 120.0
 FULL_OCCUPANCY = 0.9

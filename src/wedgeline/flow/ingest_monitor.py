@@ -30,12 +30,14 @@ MAXIMUM_BUFFER_SECONDS = 1.0  # A larger buffer must not become latency.
 
 class IngestMonitor:
     def __init__(self) -> None:
-        self.spare_pressure = 0.0  # For operations beyond the reservations.
-        self.overflow_pressure = 0.0  # For all operations. Only a sender that refuses frames raises it.
-        # Those two for repair. Once a trial has shown that yielding does not help, a second copy comes first.
+        self.spare_pressure = 0.0  # This pressure applies to operations beyond the reservations.
+        # This pressure applies to all operations. Only a sender that refuses frames raises it.
+        self.overflow_pressure = 0.0
+        # The next two replace those pressures for repair. Once a trial has shown that yielding does not help, a second
+        # copy comes first.
         self.repair_pressure = self.repair_overflow_pressure = 0.0
-        self.queue_share = 0.0  # How much of a sender's buffer, or of `MAXIMUM_BUFFER_SECONDS`, is in use.
-        self.loads: list[SenderLoad] = []  # Of the current interval.
+        self.queue_share = 0.0  # This share of a sender's buffer, or of `MAXIMUM_BUFFER_SECONDS`, is in use.
+        self.loads: list[SenderLoad] = []  # Senders have reported these loads in the current interval.
         self.standing_load = SenderLoad()
         self._spare_gate, self._reservation_gate, self._overload = DelayGate(), DelayGate(), OverloadDetector()
         self._overflow_gate = DelayGate()

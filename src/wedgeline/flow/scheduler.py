@@ -65,8 +65,8 @@ RESERVED_SHARES = {
 }
 RESERVATION_GAIN = 3.0  # The queue then settles in about 0.7 s, which is twice the lag of a sender's report.
 HISTORY_SECONDS = 2.0  # The time constant with which served bytes and ingest bytes decay.
-BURST_SECONDS = 0.03  # Of unused reservation that a class keeps.
-MAX_RUNNING_COUNT = 32  # For each class and set of resources. Bounds the threads.
+BURST_SECONDS = 0.03  # A class keeps at most this many seconds of unused reservation.
+MAX_RUNNING_COUNT = 32  # This limit applies to each class and set of resources. It bounds the number of threads.
 
 _QueueKey = tuple[TrafficClass, tuple[Resource, ...]]
 
@@ -78,7 +78,7 @@ class Operation:
     size: int
     priority: int = 0  # Lower values start first within a class.
     is_cancelled: bool = False
-    reservation: Reservation | None = None  # The one that it was charged to.
+    reservation: Reservation | None = None  # The operation was charged to this reservation, if any.
     has_slot: bool = field(default=False, kw_only=True)
 
     @property
@@ -97,10 +97,12 @@ class Scheduler(Generic[_Operation]):
         self.free_disk_bytes = math.inf
         self.has_pending_writes = False
         self.waiting_count = 0
-        self._queues: dict[_QueueKey, list[tuple[int, int, _Operation]]] = {}  # Heaps, none of them empty.
+        # Each queue is a heap, and none is empty.
+        self._queues: dict[_QueueKey, list[tuple[int, int, _Operation]]] = {}
         self._sequences = itertools.count()
         self._running_counts: Counter[_QueueKey] = Counter()
-        self._served_bytes: defaultdict[tuple[_QueueKey, bool], float] = defaultdict(float)  # True if reserved.
+        # The second part of a key is True for bytes that were charged to a reservation.
+        self._served_bytes: defaultdict[tuple[_QueueKey, bool], float] = defaultdict(float)
         self._balances = dict.fromkeys(Reservation, 0.0)
         self._ingest_bytes = 0.0
         self._interval_end_time = -math.inf

@@ -14,7 +14,7 @@ class Window:
         self._queue_target = queue_target
         self.size = float(INITIAL_SIZE)
         self.used_bytes = 0
-        # Of the current interval:
+        # `queue_delay` and `is_limiting` describe the current interval.
         self.queue_delay = math.inf  # The lowest sample, which a burst does not raise (RFC 8289).
         self.is_limiting = False
 
