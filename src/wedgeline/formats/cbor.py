@@ -15,7 +15,7 @@ MAX_DEPTH = 64
 MAX_ITEM_COUNT = 1 << 18
 UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE = range(8)
 _BREAK = 0xFF
-_FLOAT_FORMATS = {3: ">e", 5: ">f", 9: ">d"}  # By encoded size.
+_FLOAT_FORMATS = {3: ">e", 5: ">f", 9: ">d"}  # The formats are keyed by the encoded size of the float.
 _MAP_HEAD = struct.Struct(">BI")  # With the additional information 26, the entry count has four bytes.
 _BOOLEANS = {20: False, 21: True}
 
@@ -72,7 +72,8 @@ def _skip_item(view: memoryview, offset: int) -> int:
 class _Reader:
     def __init__(self, view: memoryview, user_key: str | None) -> None:
         self.user_key = user_key
-        self.user_depth: int | None = None  # Of the value of `user_key`, while that is being read.
+        # This is the nesting depth of the value of `user_key`, while that value is being read.
+        self.user_depth: int | None = None
         self.view = view
         self.offset = 0
         self.item_count = 0

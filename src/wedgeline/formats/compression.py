@@ -23,8 +23,9 @@ if TYPE_CHECKING:
 Compression: TypeAlias = Literal["bslz4", "bszstd", "lz4"]
 
 CHUNK_HEADER = struct.Struct(">QI")  # Uncompressed size and block size, in bytes.
-BLOCK_SIZE = 64 << 10  # Bytes. A repeated image must give the same chunk, so this value cannot change.
-DEFAULT_BLOCK_SIZE = 8192  # Bytes. Bitshuffle's, for elements of 1 to 8 bytes, if the header has the block size 0.
+BLOCK_SIZE = 64 << 10  # The size is in bytes. A repeated image must give the same chunk, so this value cannot change.
+# Bitshuffle uses blocks of this many bytes, for elements of 1 to 8 bytes, if the header has the block size 0.
+DEFAULT_BLOCK_SIZE = 8192
 MAX_BLOCK_SIZE = 2**31 - 1
 _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
 

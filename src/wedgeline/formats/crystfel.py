@@ -35,7 +35,7 @@ class InvalidStreamError(WedgelineError):
 
 @dataclass(frozen=True)
 class Chunk:
-    text: bytes  # With both markers.
+    text: bytes  # The text includes the begin marker and the end marker.
     file_name: bytes
     event: bytes
 

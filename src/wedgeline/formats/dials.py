@@ -15,7 +15,8 @@ import msgspec
 from wedgeline.errors import WedgelineError
 
 INTEGRATED_SUFFIX = "integrated.expt"
-# By the last event of an image, the counters that it adds to. After any other event, the image was not examined.
+# This maps the last event of an image to the counters that the image adds to. After any other event, the image was not
+# examined.
 OUTCOME_COUNTERS = {
     "not_enough_spots": (),
     "too_many_spots": (),

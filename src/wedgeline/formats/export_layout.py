@@ -94,7 +94,7 @@ class StoredIdentity(msgspec.Struct, frozen=True):
 
     run_id: int
     creation_time: float
-    format_version: int | None = None  # None in a directory that needs `wedgeline migrate`.
+    format_version: int | None = None  # The version is None in a directory that needs `wedgeline migrate`.
 
 
 @dataclass(frozen=True)

@@ -21,11 +21,12 @@ if TYPE_CHECKING:
 METADATA_PATH = "/entry/metadata"
 PRESENCE_PATH = "/entry/frames/has_metadata"
 MAX_COLUMN_COUNT = 256
-MAX_VALUE_LENGTH = 1024  # Characters of a value as text. The writer of a master file holds every value in memory.
+# A value has at most this many characters as text, because the writer of a master file holds every value in memory.
+MAX_VALUE_LENGTH = 1024
 MAX_KEY_LENGTH = 200
 ROWS_PER_CHUNK = 4096
 ROWS_PER_WRITE = 1 << 20
-_FILL_VALUES = {"u": 0, "i": 0, "f": np.nan, "O": ""}  # By kind of data type.
+_FILL_VALUES = {"u": 0, "i": 0, "f": np.nan, "O": ""}  # The fill values are keyed by the kind of the data type.
 
 
 class Column(NamedTuple):

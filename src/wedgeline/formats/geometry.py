@@ -17,7 +17,9 @@ Finite: TypeAlias = Annotated[float, msgspec.Meta(ge=-1e39, le=1e39)]  # The bou
 Positive: TypeAlias = Annotated[float, msgspec.Meta(gt=0, le=1e39)]
 Unsigned: TypeAlias = Annotated[int, msgspec.Meta(ge=0)]
 Vector: TypeAlias = tuple[Finite, Finite, Finite]
-AXIS_TOLERANCE = 1e-3  # Of the length of an axis, and of the cosine between two. Geometry files have rounded values.
+# The tolerance applies to the length of an axis, and to the cosine between two axes. Geometry files have rounded
+# values.
+AXIS_TOLERANCE = 1e-3
 
 
 class Module(msgspec.Struct, frozen=True):

@@ -12,7 +12,8 @@ from typing import NamedTuple
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.stream_v2 import StartMessage
 
-DETECTOR_AXIS_NAMES = ("two_theta", "2theta")  # Of `goniometer`. Its other axes rotate the sample.
+# These axes of `goniometer` move the detector. Its other axes rotate the sample.
+DETECTOR_AXIS_NAMES = ("two_theta", "2theta")
 MAX_TRANSLATION_ERROR = 1e-3  # Meters.
 
 

@@ -21,7 +21,8 @@ for _filter_name in ("bshuf", "lz4"):
 
 __all__ = ["h5py", "hdf5plugin"]
 
-TILE_SIZE = 128  # Pixels a side. Smaller chunks cost more in HDF5 calls than they save in decompression.
+# A tile has this many pixels a side. Smaller chunks cost more in HDF5 calls than they save in decompression.
+TILE_SIZE = 128
 # In the file format of HDF5 1.10, the superblock, the object headers and the chunk indexes have checksums. In the
 # default format, a flipped bit in a data type, a filter mask or a chunk address gives wrong pixels without an error.
 LIBRARY_VERSIONS = ("v110", "v110")

@@ -30,19 +30,19 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     generation: int = 0
     data_name: str = ""  # The run after which the wedge files are named. `RunDirectory` sets this and the next.
     file_wedge_size: int = 0  # The number of frames in a wedge file.
-    frame_count: int = 0  # For an open run, one more than the highest known frame number.
+    frame_count: int = 0  # For an open run, the count is one more than the highest known frame number.
     is_finished: bool = False
     finish_reason: str | None = None
     is_frame_count_uncertain: bool = False  # Frames from `frame_count` on may have been sent.
-    gaps: list[Gap] = []  # Frames that were never saved.
-    lost_frames: list[Gap] = []  # Saved frames that the cluster could not supply.
-    earlier_frames: list[Gap] = []  # Frames that were released into an earlier archive, which `reason` names.
+    gaps: list[Gap] = []  # These frames were never saved.
+    lost_frames: list[Gap] = []  # These frames were saved, but the cluster could not supply them.
+    earlier_frames: list[Gap] = []  # These frames were released into an earlier archive, which `reason` names.
     excluded_frames: list[Gap] = []
-    late_frames: list[tuple[int, int]] = []  # Saved frames that are excluded only because they arrived after a result.
+    late_frames: list[tuple[int, int]] = []  # These saved frames are excluded only because they arrived after a result.
     discarded_frames: list[tuple[int, int]] = []
     accepted_wedges: list[tuple[int, int]] = []  # The wedges that are known to have an accepted result.
-    earlier_wedges: list[tuple[int, int]] = []  # Those whose result was released into an earlier archive.
-    pause_reason: str | None = None  # Why a person must check the run before it is processed.
+    earlier_wedges: list[tuple[int, int]] = []  # The results of these wedges were released into an earlier archive.
+    pause_reason: str | None = None  # The reason says why an operator must check the run before it is processed.
     # Frames of which `export cluster` has seen several versions. A version in the wedge files is not to be used.
     conflicting_frames: list[tuple[int, int]] = []
     # Frames whose version in the wedge files is known to be the saved one. None, which means all, until the first

@@ -21,17 +21,20 @@ class FrameLists:
 
     frame_count: int = 0
     exported_frames: BitMap = field(default_factory=BitMap)
-    excluded_frames: dict[str, BitMap] = field(default_factory=dict)  # By reason.
+    excluded_frames: dict[str, BitMap] = field(default_factory=dict)  # The excluded frames are keyed by reason.
     generation: int | None = None
     data_name: str | None = None  # The run after which the wedge files are named.
     has_start_message: bool = False
-    unexported_frames: BitMap = field(default_factory=BitMap)  # Saved, but in no file of the directory.
+    # These frames are saved, but are in no file of the directory.
+    unexported_frames: BitMap = field(default_factory=BitMap)
     is_finished: bool = False
     expected_frame_count: int = 0  # 0 if the run has none.
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
-    wedge_checksums: dict[int, int] = field(default_factory=dict)  # By wedge index.
-    source_checksum: int | None = None  # Of the manifest and the wedge files from which it was derived.
+    # This maps a wedge index to the checksum of the sorted rows of that wedge.
+    wedge_checksums: dict[int, int] = field(default_factory=dict)
+    # This checksum covers the manifest and the wedge files from which the master file was derived.
+    source_checksum: int | None = None
 
     def has_wedge_rows(self, wedge_index: int, rows: set[Row]) -> bool:
         """Return whether `rows` are exactly those that the wedge's file had when the master file was written."""

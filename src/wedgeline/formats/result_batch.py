@@ -20,7 +20,7 @@ FOOTER = struct.Struct("<Q8s")  # The size of the index in bytes, and `MAGIC`.
 
 
 class _BatchIndex(msgspec.Struct, frozen=True):
-    creation_time: float  # Of the run. It tells the run from another one of the same name.
+    creation_time: float  # The creation time of the run distinguishes it from another run of the same name.
     results: list[ExportedResult]
 
 
@@ -70,7 +70,8 @@ class ResultBatches:
     """The union of the batches at `paths`, for the run that was created at `creation_time`."""
 
     def __init__(self, paths: Iterable[Path], creation_time: float) -> None:
-        self._copies: defaultdict[int, list[tuple[Path, ExportedResult]]] = defaultdict(list)  # By wedge index.
+        # The copies are keyed by wedge index.
+        self._copies: defaultdict[int, list[tuple[Path, ExportedResult]]] = defaultdict(list)
         for path in paths:
             for entry in _read_entries(path, creation_time):
                 self._copies[entry.wedge_index].append((path, entry))

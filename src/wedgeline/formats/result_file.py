@@ -13,7 +13,7 @@ from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum,
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
-SUPERSEDED_INFIX = ".superseded-"  # In the name of a replaced file that may hold other results.
+SUPERSEDED_INFIX = ".superseded-"  # This infix marks the name of a replaced file that may hold other results.
 ResultFormat = Literal["raw", "crystfel", "dials"]
 
 
@@ -26,7 +26,7 @@ class ExportedResult(msgspec.Struct, frozen=True):
     token: int
     worker_id: str
     counters: dict[str, int]
-    checksum: str | None = None  # None until the entry is part of a file.
+    checksum: str | None = None  # The checksum is None until the entry is part of a file.
     hit_frames: list[int] | None = None
     excluded_frames: list[int] = []
     is_complete: bool = False  # The result accounts for every frame, so the others are no hits.
@@ -37,17 +37,18 @@ class ResultIndex(msgspec.Struct, kw_only=True):
 
     run_name: str
     creation_time: float | None = None
-    generation: int | None = None  # Set in the archive.
+    generation: int | None = None  # The generation is set only in the archive.
     is_finished: bool = False
     wedge_count: int = 0
-    missing_wedges: list[tuple[int, int]] = []  # Without an accepted result.
+    missing_wedges: list[tuple[int, int]] = []  # These wedges have no accepted result.
     lost_wedges: list[tuple[int, int]] = []  # Their accepted result is on no reachable receiver, nor in the file.
-    earlier_wedges: list[tuple[int, int]] = []  # In the archive: their results stay in an earlier archive.
+    # In the archive, this lists the wedges whose results stay in an earlier archive.
+    earlier_wedges: list[tuple[int, int]] = []
     gaps: list[Gap] = []
     excluded_frames: list[Gap] = []  # No result covers them.
     size: int = 0
-    chunk_count: int | None = None  # Set for a CrystFEL stream.
-    group: str | None = None  # Set if the file has only one group's part of each result.
+    chunk_count: int | None = None  # The chunk count is set only for a CrystFEL stream.
+    group: str | None = None  # The group is set if the file has only that group's part of each result.
     results: list[ExportedResult] = []
 
     @property

@@ -49,7 +49,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     expected_frame_count: int | None = None
     on_gap: GapPolicy = "wait"
     group_by: str | None = None
-    original_run: OriginalRun | None = None  # None if this run stored the frames.
+    original_run: OriginalRun | None = None  # The original run is None if this run stored the frames.
     source_run_id: int | None = None  # The run that this run reprocesses.
     parent_run_id: int | None = None  # The run of which this run is a stage.
     stage_names: list[str] = []

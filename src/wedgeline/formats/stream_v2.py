@@ -52,7 +52,7 @@ class StartMessage(msgspec.Struct, frozen=True, eq=False):
     series: SeriesKey
     fields: dict[str, Any]
     unusable_fields: dict[str, str]  # The optional fields below whose values were refused, with the reason.
-    pixel_mask: dict[str, PixelData]  # By channel. A nonzero pixel is masked.
+    pixel_mask: dict[str, PixelData]  # The masks are keyed by channel. A nonzero pixel is masked.
     flatfield: dict[str, PixelData]
     threshold_energy: dict[str, float]  # eV.
     arm_date: Annotated[datetime, msgspec.Meta(tz=True)] | None = None

@@ -113,7 +113,7 @@ class WedgeContents:
     index: "NDArray[Any]"
     metadata: MetadataTable = field(default_factory=MetadataTable)
     origin: FileOrigin | None = None  # None in a scratch file, and if the migrated directory named no cluster.
-    stubs: Mapping[int, FrameStub] = field(default_factory=dict)  # By frame number.
+    stubs: Mapping[int, FrameStub] = field(default_factory=dict)  # The stubs are keyed by frame number.
     has_start_message: bool = False
 
     @property
@@ -137,7 +137,7 @@ class WedgeContents:
 class _ParsedFrame(NamedTuple):
     number: int
     payload: bytes
-    image: ImageMessage | None  # None unless the frame is an image message.
+    image: ImageMessage | None  # The image is None unless the frame is an image message.
     channels: list[Channel]  # Empty unless every channel can be decoded.
 
 
