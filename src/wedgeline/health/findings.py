@@ -22,18 +22,20 @@ logger = logging.getLogger(__name__)
 class StorageStatus:
     """What the receivers and etcd can still store."""
 
-    down_receivers: list[str]  # Excludes those that may only be reconnecting.
+    down_receivers: list[str]  # The list excludes receivers that may only be reconnecting.
     is_confirmed: bool  # No receiver is reconnecting, so the next two fields and the counts of copies are reliable.
-    writable_domain_count: int  # Failure domains that accept frames, or that would if they had space.
+    writable_domain_count: int  # This counts the failure domains that accept frames, or that would if they had space.
     free_frame_bytes: int
     is_registry_full: bool
-    used_bytes: int  # Of the writable receivers, both copies included.
-    ingest_bytes_per_second: float  # This and the next are of all runs, and are 0 while rates are unreliable.
+    used_bytes: int  # The writable receivers use this many bytes, both copies included.
+    ingest_bytes_per_second: float  # Both ingest rates are sums over all runs, and are 0 while rates are unreliable.
     ingest_frames_per_second: float
-    expected_bytes: float | None  # What the runs with a sender have yet to send. None if one has not announced it.
+    # The runs with a sender have yet to send this many bytes. The value is None if that is unknown for one of them.
+    expected_bytes: float | None
     archive: ArchiveStatus | None
-    fill_bytes_per_second: float | None = None  # Ingest less releases. None until it is measured.
-    unaccepted_disk_receivers: Sequence[str] = ()  # Those that take no writes until `receiver accept-disks`.
+    # This is the ingest rate less the release rate. It is None until it is measured.
+    fill_bytes_per_second: float | None = None
+    unaccepted_disk_receivers: Sequence[str] = ()  # These receivers take no writes until `receiver accept-disks`.
     absent_disk_receivers: Sequence[str] = ()  # They are up, but a known disk is unmounted or has failed.
     unreadable_segment_receivers: Sequence[str] = ()  # Read errors hide records from their inventories.
     hung_disk_receivers: Sequence[str] = ()  # Their copies do not count as replicas.

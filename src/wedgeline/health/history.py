@@ -19,21 +19,21 @@ OVERLOAD_FACTOR = 1.06  # A smaller overload is within the error of the estimate
 class Sample(NamedTuple):
     sample_time: float
     frame_extent: int
-    sender_extent: int  # As `frame_extent`, for the frames that open senders have accepted.
+    sender_extent: int  # This extent covers the frames that open senders have accepted, saved or not.
     saved_frame_count: int
     ready_wedge_count: int
     failing_wedge_count: int
     completed_wedge_count: int
     completed_frame_count: int
     counters: dict[str, int]
-    holder_count: int  # Workers that hold a lease of this run.
-    busy_worker_count: int  # Workers that hold a lease of any run with its processor.
+    holder_count: int  # This counts the workers that hold a lease of this run.
+    busy_worker_count: int  # This counts the workers that hold a lease of any run with this run's processor.
     leased_wedge_count: int
     open_lease_seconds: float  # The sum of the ages of the open leases.
-    lease_seconds: float  # This and the next are sums over the results.
+    lease_seconds: float  # `lease_seconds` and `read_seconds` are sums over the results.
     read_seconds: float
     mean_wedge_seconds: float | None
-    wedge_rate: float  # Of arrival.
+    wedge_rate: float  # This many wedges arrive in a second.
 
     @property
     def trend_margin(self) -> float:
@@ -46,11 +46,11 @@ class RunHistory:
         """The results that a new run has at its first `sample` count as recent."""
         self._samples = deque([sample], maxlen=SAMPLE_COUNT)
         baseline = sample._replace(counters={}, completed_frame_count=0) if is_new_run else sample
-        self._result_samples = deque([baseline])  # Those that had new results, over the last `RECENT_SECONDS`.
-        self.frame_time = sample.sample_time  # Of the last sample with new frames.
+        self._result_samples = deque([baseline])  # These samples had new results, and cover the last `RECENT_SECONDS`.
+        self.frame_time = sample.sample_time  # This is the time of the last sample with new frames.
         self.trend = Trend.STEADY
-        self.insufficient_worker_count = 0  # The busy workers when the queue last reached a peak.
-        self.wedge_cost: float | None = None  # Worker-seconds for one wedge.
+        self.insufficient_worker_count = 0  # This many workers were busy when the queue last reached a peak.
+        self.wedge_cost: float | None = None  # One wedge costs this many worker-seconds.
         self.is_cost_measured = False
         self._is_overloaded = False
         self._trend_time = sample.sample_time

@@ -6,7 +6,7 @@ from wedgeline.health.findings import StorageStatus
 from wedgeline.protocol.status import Finding, Health, RunStatus
 from wedgeline.units import format_count
 
-NO_HIT_WEDGE_COUNT = 10  # Results without any hit, from which a run that is not drained gets a warning.
+NO_HIT_WEDGE_COUNT = 10  # A run that is not drained gets a warning once it has this many results and no hit.
 
 
 def check_archive_access(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:

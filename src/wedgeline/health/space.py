@@ -25,14 +25,15 @@ CRITICAL_SECONDS = 60.0
 LOW_SPACE_SHARE = 0.05
 MIN_SAMPLE_COUNT = 6
 SHORT_BACKLOG_SAMPLE_COUNT = 12
-LONG_BACKLOG_SAMPLE_COUNT = 60  # For wedges that arrive too seldom to raise the backlog twice in the short period.
-BACKLOG_MARGIN_SECONDS = 1.0  # Of ingest.
+# The long period covers wedges that arrive too seldom to raise the backlog twice in the short period.
+LONG_BACKLOG_SAMPLE_COUNT = 60
+BACKLOG_MARGIN_SECONDS = 1.0  # The margin of the backlog is the frames of this many seconds of ingest.
 # Space returns a segment at a time, some seconds after the release. A fall therefore counts only once releases have
 # been due for `MIN_DUE_SAMPLE_COUNT` samples, or have let the free space drop to `DEPLETED_SHARE` of what it was.
 MIN_DUE_SAMPLE_COUNT = 30
 MAX_DUE_SAMPLE_COUNT = 60
 DEPLETED_SHARE = 0.6
-NEGLIGIBLE_RATE_SHARE = 0.03  # Of the ingest rate.
+NEGLIGIBLE_RATE_SHARE = 0.03  # A rate below this share of the ingest rate is negligible.
 
 
 class Sample(NamedTuple):
