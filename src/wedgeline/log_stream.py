@@ -36,9 +36,9 @@ class LogStream(io.TextIOBase):
         self._describe_loss = describe_loss
         self._write_timeout = write_timeout
         self._condition = threading.Condition()  # Its lock is reentrant, so a signal handler may log.
-        self._queue: deque[bytes] = deque()  # Includes the item that is being written.
+        self._queue: deque[bytes] = deque()  # The queue includes the item that is being written.
         self._accepted_bytes = self._finished_bytes = self._dropped_bytes = 0
-        self._progress_time = 0.0  # When the current write began.
+        self._progress_time = 0.0  # The current write began at this time.
         self._is_lagging = False
         self._wait_resume_time = 0.0
         self._is_at_line_start = True
