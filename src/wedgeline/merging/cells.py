@@ -13,7 +13,7 @@ from wedgeline.merging.statistics import CellDistribution
 
 CELL_SCALE = 10_000  # Cells are summed as integers in units of 1 / CELL_SCALE, which is exact in any order.
 BIN_WIDTH = 0.1
-_FIRST_AXES, _SECOND_AXES = [1, 0, 0], [2, 2, 1]  # Those that enclose alpha, beta and gamma.
+_FIRST_AXES, _SECOND_AXES = [1, 0, 0], [2, 2, 1]  # These pairs of axes enclose alpha, beta and gamma.
 
 
 class CellMismatchError(WedgelineError):

@@ -17,10 +17,12 @@ class InvalidResultError(WedgelineError):
 
 @dataclass(frozen=True)
 class Crystal:
-    frame_number: int | None  # None if the result does not give it.
-    cell: list[float]  # In angstroms and degrees.
-    centering: str | None  # As in a Hall symbol: "R" is a rhombohedral lattice on hexagonal axes.
-    lattice_type: str | None = None  # This and the next are as the indexer declares them, such as "monoclinic" and "b".
+    frame_number: int | None  # The frame number is None if the result does not give it.
+    cell: list[float]  # The lengths are in angstroms, and the angles in degrees.
+    # The centering is the letter of a Hall symbol: "R" is a rhombohedral lattice on hexagonal axes.
+    centering: str | None
+    # `lattice_type` and `unique_axis` are as the indexer declares them, such as "monoclinic" and "b".
+    lattice_type: str | None = None
     unique_axis: str | None = None
 
 
@@ -28,7 +30,7 @@ class Crystal:
 class Observations:
     """Each array has one column for each observation."""
 
-    crystal_indexes: Integers  # Into the list of the result's crystals.
+    crystal_indexes: Integers  # The indexes refer to the list of the result's crystals.
     miller_indexes: Floats  # The three rows are h, k and l. Matrix products are faster with floats.
     intensities: Floats
 

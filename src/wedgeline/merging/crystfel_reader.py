@@ -26,7 +26,8 @@ _HALL_CENTERINGS = {"H": "R", "R": "P"}
 _COLUMN_NAMES = [b"h", b"k", b"l", b"I"]
 
 _PREFIX_WIDTH = 26
-_INTEGER_PARTS = (slice(0, 4), slice(5, 9), slice(10, 14), slice(15, 22))  # Of h, k, l and the intensity.
+# These columns hold h, k, l and the integer part of the intensity.
+_INTEGER_PARTS = (slice(0, 4), slice(5, 9), slice(10, 14), slice(15, 22))
 _SPACE_COLUMNS = [4, 9, 14, 25]
 _POINT_COLUMN = 22
 _FRACTION = slice(23, 25)
@@ -59,7 +60,7 @@ def _find_tables(payload: bytes, line_starts: Integers) -> list[range]:
     tables, first_line = [], None
     for line, offset in zip(candidates.tolist(), line_starts[candidates].tolist(), strict=True):
         if first_line is None and payload.startswith(_BEGIN_REFLECTIONS, offset):
-            first_line = line + 2  # After the column names.
+            first_line = line + 2  # The table starts after the line of column names.
         elif first_line is not None and payload.startswith(_END_REFLECTIONS, offset):
             column_names = payload[line_starts[first_line - 1] : line_starts[min(first_line, line)]]
             if column_names.split()[:4] != _COLUMN_NAMES:

@@ -40,7 +40,8 @@ class _DuplicateDetector:
 
     def __init__(self, runs: list[Run]) -> None:
         self._undecided_runs = {run.name: {other.name: other for other in runs if other is not run} for run in runs}
-        self._common_checksums: dict[frozenset[str], set[tuple[int, int]]] = {}  # By pair of run names.
+        # The checksums are keyed by a pair of run names.
+        self._common_checksums: dict[frozenset[str], set[tuple[int, int]]] = {}
 
     def validate_wedge(self, run: Run, wedge_index: int) -> None:
         first_frame = max(0, wedge_index * run.wedge_size - COMPARISON_MARGIN)
@@ -86,11 +87,11 @@ class _RunCursor:
         self._detector = detector
         self._awaits_receivers = awaits_receivers
         self._client = client
-        self._cursor = 0  # Of the last result that was listed.
-        self._pending_entries: dict[int, AcceptedResult] = {}  # By wedge index.
+        self._cursor = 0  # This is the cursor of the last result that was listed.
+        self._pending_entries: dict[int, AcceptedResult] = {}  # The entries are keyed by wedge index.
         self._read_wedges = BitMap()
         self._is_drained = False
-        self._completed_wedge_count = 0  # At the last complete poll.
+        self._completed_wedge_count = 0  # The run had this many completed wedges at the last complete poll.
         self._lost_wedges: list[int] = []
 
     def get_progress(self) -> RunProgress:
@@ -99,7 +100,8 @@ class _RunCursor:
     def iter_new_results(self) -> Iterator[Result]:
         """A drained run gets further results if its gaps are filled or excluded."""
         try:
-            status = self.run.get_status(0)  # Before the listing, which is therefore complete if the run is drained.
+            # The status is read before the listing, which is therefore complete if the run is drained.
+            status = self.run.get_status(0)
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
             if not self._is_drained:
                 self._list_new_entries()

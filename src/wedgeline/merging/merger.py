@@ -82,7 +82,7 @@ class Merger:
         self._index = ReflectionIndex()
         self._runs: defaultdict[str, _RunState] = defaultdict(_RunState)
         self._total = _GroupSums()
-        self._empty_crystal_count = 0  # Merged crystals that have no observation.
+        self._empty_crystal_count = 0  # This counts the merged crystals that have no observation.
         self._groups: defaultdict[str, _GroupSums] = defaultdict(_GroupSums)
 
     @property

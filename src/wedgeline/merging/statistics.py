@@ -11,7 +11,7 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
     possible_count: int = 0
     completeness: float = 0.0  # `unique_count / possible_count`.
     multiplicity: float = 0.0  # `observation_count / unique_count`.
-    cc_half: float | None = None  # None until enough reflections have an observation in both half-sets.
+    cc_half: float | None = None  # The value is None until enough reflections have an observation in both half-sets.
 
 
 class Shell(Figures, frozen=True, kw_only=True):
@@ -30,8 +30,8 @@ class CellDistribution(msgspec.Struct, frozen=True):
 
 class GroupStatistics(Figures, frozen=True, kw_only=True):
     crystal_count: int = 0
-    cell: CellDistribution | None = None  # None without a crystal.
-    shells: list[Shell] = []  # From low to high resolution. All groups have the same limits.
+    cell: CellDistribution | None = None  # The distribution is None if the group has no crystal.
+    shells: list[Shell] = []  # The shells go from low to high resolution. All groups have the same limits.
 
 
 class HistoryFigures(msgspec.Struct, frozen=True):
@@ -47,7 +47,7 @@ class HistoryPoint(msgspec.Struct, frozen=True):
 
 
 class RunProgress(msgspec.Struct, frozen=True):
-    result_count: int  # Merged so far.
+    result_count: int  # This many results have been merged so far.
     is_drained: bool  # Each readable result is merged, and only filling or excluding a gap adds another.
     lost_wedges: list[int]  # Their accepted results cannot be read, so the figures lack them.
 
@@ -57,10 +57,12 @@ class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):
     total: GroupStatistics
     groups: dict[str, GroupStatistics]  # A crystal whose frame has no group is only in `total`.
     rejected_crystal_count: int  # Not merged, because their cells do not fit the space group.
-    ambiguity_operators: list[str]  # Such as "k,h,-l". Empty unless the indexing is ambiguous.
+    # An operator is a text such as "k,h,-l". The list is empty unless the indexing is ambiguous.
+    ambiguity_operators: list[str]
     warnings: list[str]
-    runs: dict[str, RunProgress] = {}  # Set by `follow_runs`.
-    history: list[HistoryPoint] = []  # Set by `follow_runs` with `follow`. The last point has the current figures.
+    runs: dict[str, RunProgress] = {}  # `follow_runs` sets this field.
+    # `follow_runs` sets the history if it has `follow`. The last point has the current figures.
+    history: list[HistoryPoint] = []
 
 
 def create_history_point(statistics: MergeStatistics) -> HistoryPoint:

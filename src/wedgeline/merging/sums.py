@@ -15,8 +15,8 @@ class ReflectionIndex:
     """Gives each key a row when it is first seen."""
 
     def __init__(self) -> None:
-        self.keys: Integers = np.empty(0, np.int64)  # Sorted.
-        self.rows: Integers = np.empty(0, np.int64)  # Of each of `keys`.
+        self.keys: Integers = np.empty(0, np.int64)  # The keys are sorted.
+        self.rows: Integers = np.empty(0, np.int64)  # Entry i is the row of `keys[i]`.
 
     def assign_rows(self, keys: Integers) -> Integers:
         distinct_keys, inverse = np.unique(keys, return_inverse=True)
