@@ -15,7 +15,7 @@ from wedgeline.qualification.ordering import Observation, iter_regressions
 from wedgeline.qualification.run_checker import RunChecker
 from wedgeline.qualification.scenario import Behavior
 
-MAX_VIOLATION_COUNT = 100  # Kept for each verdict.
+MAX_VIOLATION_COUNT = 100  # Each verdict keeps at most this many violations.
 
 
 class Counts(msgspec.Struct):
@@ -36,13 +36,13 @@ class Counts(msgspec.Struct):
     archived_frame_count: int = 0  # Read from the archive's files after their run was deleted.
     released_frame_count: int = 0
     discarded_frame_count: int = 0
-    lost_frame_count: int = 0  # In double losses, as is the next. The frames were sent again.
+    lost_frame_count: int = 0  # This count and the next cover double losses. The frames were sent again.
     lost_result_count: int = 0
     dropped_copy_count: int = 0
     grant_count: int = 0
     result_count: int = 0
     status_read_count: int = 0
-    accepted_commits: dict[str, int] = {}  # By lease client behavior, or "worker".
+    accepted_commits: dict[str, int] = {}  # The counts are keyed by the behavior of the lease client, or by "worker".
     refused_commits: dict[str, int] = {}
     fenced_worker_count: int = 0
     faults: dict[str, int] = {}

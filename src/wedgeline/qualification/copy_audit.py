@@ -19,10 +19,10 @@ from wedgeline.qualification.context import Context, poll_until_no_error, retry_
 from wedgeline.qualification.evidence import unpack_numbers
 
 METADATA_COPY_COUNT = 5
-TABLE_BYTES_PER_FRAME = 24  # This and the next bound the size of a packed run.
+TABLE_BYTES_PER_FRAME = 24  # These two constants bound the size of a packed run.
 TABLE_BYTES_PER_WEDGE = 256
 PADDING_BYTES_PER_COPY = 8192  # An entry's header and alignment, and the blocks that it shares with dropped records.
-TRAILER_BYTES_PER_RECEIVER = 1 << 20  # For each run.
+TRAILER_BYTES_PER_RECEIVER = 1 << 20  # Each run may use this many trailer bytes on each receiver.
 
 
 def verify_run(context: Context, run: Run) -> VerificationReport:

@@ -38,7 +38,8 @@ class CopyLedger:
         self.is_recorded = bool(start_times)
         syncs = evidence.list_events(history.CopiesSynced)
         sync_times = {write_id: sync.time for sync in syncs for write_id in sync.write_ids}
-        self._copies: dict[int, list[_Copies]] = collections.defaultdict(list)  # By collection id, as is `_drops`.
+        # `_copies` and `_drops` are keyed by collection id.
+        self._copies: dict[int, list[_Copies]] = collections.defaultdict(list)
         for receiver, write in evidence.list_entries(history.CopiesWritten):
             # A receiver syncs its open segments when it starts.
             restart_times = (start_time for start_time in start_times[receiver] if start_time > write.time)

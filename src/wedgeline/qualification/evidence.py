@@ -75,7 +75,7 @@ class EventIndex:
 class RunEvidence(EventIndex):
     name: str = ""
     senders: list[SenderEvidence] = field(default_factory=list)
-    audit: history.Audited | None = None  # The latest.
+    audit: history.Audited | None = None  # This is the latest audit of the run.
     source: "RunEvidence | None" = None  # The run that this one reprocesses.
 
     @property

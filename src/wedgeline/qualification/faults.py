@@ -68,7 +68,7 @@ class FaultInjector:
         self._clients = {node.name: node for node in clients}
         self.servers = self._executor.servers
         self._disk_lock, self._etcd_lock = threading.Lock(), threading.Lock()
-        self.descriptions: list[str] = []  # Of the faults that have started.
+        self.descriptions: list[str] = []  # Each fault that has started has a description.
 
     def list_tasks(self, origin_time: float) -> list[Callable[[], None]]:
         """Return functions to run concurrently. Each returns when its faults are undone."""

@@ -19,13 +19,13 @@ class FinalState:
         # A frame that is discarded and released cannot be read back. Its first send has its true bytes.
         removed_frames = self.released_frames & self.discarded_frames
         self.saved_frames = unpack_bitmap(audit.numbers) | removed_frames
-        self.digests = np.full(created.frame_count, -1, np.int64)  # By frame number.
+        self.digests = np.full(created.frame_count, -1, np.int64)  # The digests are indexed by frame number.
         sends = sends[np.isin(sends["number"], list(removed_frames))]
         sends = sends[np.argsort(sends["send_time"], kind="stable")]
         numbers, first_indexes = np.unique(sends["number"], return_index=True)
         self.digests[numbers] = sends["digest"][first_indexes]
         self.digests[unpack_numbers(audit.numbers)] = unpack_numbers(audit.digests)
-        self.saved_wedges = BitMap()  # Those that must get a result.
+        self.saved_wedges = BitMap()  # These wedges must get a result.
         self.skipped_wedges = BitMap()
         for index in range(math.ceil(created.frame_count / created.wedge_size)):
             if (frames := self.get_included_frames(index)) <= self.saved_frames:

@@ -71,7 +71,7 @@ class RunCreated(Event):
     frame_set_id: int = 0
     may_be_released: bool = False
     source_run: str | None = None  # The run that this one reprocesses.
-    is_stage: bool = False  # Of `source_run`.
+    is_stage: bool = False  # The run is a stage of `source_run`.
 
 
 class RunDeleting(Event):
@@ -83,10 +83,10 @@ class RunDeleted(Event):
     """A deletion without `force` succeeded. The last three fields are what the archive's files then held."""
 
     run: str
-    discarded_frames: bytes  # uint32, as are the next two.
+    discarded_frames: bytes  # This field and the next two are arrays of uint32.
     numbers: bytes
     digests: bytes
-    result_digests: dict[int, int]  # By wedge index.
+    result_digests: dict[int, int]  # The digests are keyed by wedge index.
 
 
 class RunMissing(Event):
@@ -109,7 +109,7 @@ class FramesSent(Event):
 
 class SendsCompleted(Event):
     sender_id: int
-    time: float  # Not before any of the completions.
+    time: float  # This time is not before any of the completions.
     outcome: Outcome
     send_indexes: bytes  # uint32
     latencies: bytes  # float16, from the scheduled emission. NaN for a send that had no schedule.
@@ -127,7 +127,7 @@ class Granted(Event):
     run: str
     wedge_index: int
     token: int
-    start_time: float  # Not after the invocation of the claim.
+    start_time: float  # This time is not after the invocation of the claim.
     end_time: float
 
 
@@ -178,8 +178,8 @@ class StatusRead(Event):
     completed_wedge_count: int
     backlog_wedge_count: int
     worker_count: int
-    gaps: list[tuple[int, int]]  # (start, stop). Only the first few, except in an audit.
-    final_gaps: list[tuple[int, int]] = []  # Those of `gaps` that are not pending.
+    gaps: list[tuple[int, int]]  # Each gap is (start, stop). Only the first few are listed, except in an audit.
+    final_gaps: list[tuple[int, int]] = []  # These are the `gaps` that are not pending.
     concealed_count: int = 0  # If the health is "ok": the lost frames, lost results and frames that block a wedge.
 
 
@@ -246,7 +246,7 @@ class LossObserved(Event):
     run: str
     numbers: bytes  # uint32, as are the others.
     digests: bytes
-    unreadable_frames: bytes  # Saved and not discarded, but not read.
+    unreadable_frames: bytes  # These frames are saved and not discarded, but could not be read.
     copyless_frames: bytes  # `wedgeline verify` found them on no disk.
     listed_frames: bytes  # Status lists them as lost.
 
@@ -261,15 +261,15 @@ class Audited(Event):
     digests: bytes  # uint32
     byte_count: int
     results: list[ResultRecord]
-    revoked_tokens: list[int]  # From the history of each wedge.
+    revoked_tokens: list[int]  # The tokens come from the history of each wedge.
     errors: list[str]
     end_time: float
-    sizes: bytes = b""  # uint32, as are the next three.
+    sizes: bytes = b""  # This field and the next three are arrays of uint32.
     excluded_frames: bytes = b""
-    released_frames: bytes = b""  # Read after the frames, as is the next.
+    released_frames: bytes = b""  # `released_frames` and `discarded_frames` are read after the frames.
     discarded_frames: bytes = b""
     unreadable_wedges: list[int] = []  # Their entries in `results` have the registry's checksum as their digest.
-    lost_result_wedges: list[int] = []  # From status, as is the next.
+    lost_result_wedges: list[int] = []  # `lost_result_wedges` and `is_complete` come from status.
     is_complete: bool = False
     has_read_payloads: bool = True  # Otherwise `digests` and `sizes` are those of the registry.
 
@@ -312,7 +312,7 @@ class ReleaseChanged(Event):
     epoch: int
     time: float
     run_ids: list[int]  # The runs over the frame set at `time`.
-    released_frames: bytes = b""  # uint32, as are the next two.
+    released_frames: bytes = b""  # This field and the next two are arrays of uint32.
     discarded_frames: bytes = b""  # A subset of `released_frames`.
     cancelled_frames: bytes = b""
 

@@ -40,7 +40,8 @@ def _iter_lines(data: bytes) -> Iterator[_LogLine]:
 def iter_worker_events(path: Path) -> Iterator[history.Event]:
     yield history.Opened(path.name.partition(".")[0])
     start_time = 0.0
-    grant_times: dict[str, float] = {}  # By slot. A slot invokes a claim after it has logged its previous grant.
+    # The times are keyed by slot. A slot invokes a claim after it has logged its previous grant.
+    grant_times: dict[str, float] = {}
     for line in _iter_lines(history.read_file(path)):
         key, line_time = (line.run, line.wedge, line.token), line.timestamp.timestamp()
         if line.event == "stopped":

@@ -75,7 +75,8 @@ class ClientNode(Node):
         super().__init__(f"{role}-{index}", context.output_directory)
         self.role, self.index = role, index
         self._context = context
-        self._has_started = self.process.log_path.exists()  # True if an earlier `record` command was killed.
+        # The log exists already if an earlier `record` command was killed.
+        self._has_started = self.process.log_path.exists()
         clear_conditions(context.log_directory, self.name)
 
     def start(self) -> None:

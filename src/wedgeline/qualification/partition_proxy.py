@@ -22,7 +22,7 @@ Connect = Callable[[socket.socket, Any], None]
 class PartitionProxy:
     def __init__(self, is_blocked: Callable[[Address], bool]) -> None:
         self._is_blocked = is_blocked
-        self._connect: Connect = socket.socket.connect  # Before it is replaced.
+        self._connect: Connect = socket.socket.connect  # This keeps the original method, before it is replaced.
 
     def connect_socket(self, connect: Connect, client: socket.socket, address: Any) -> None:
         """Replaces `connect`, which is `socket.socket.connect`."""

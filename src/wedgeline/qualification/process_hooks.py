@@ -94,7 +94,8 @@ class _DiskHooks:
     def __init__(self, watcher: _ConditionWatcher, recorder: history.Recorder) -> None:
         self._watcher = watcher
         self._record = recorder.record
-        self._unsynced_write_ids: dict[int, list[int]] = collections.defaultdict(list)  # By inode.
+        # The write ids are keyed by inode.
+        self._unsynced_write_ids: dict[int, list[int]] = collections.defaultdict(list)
         self._lock = threading.Lock()
 
     def read_buffers(self, preadv: Callable[..., int], *arguments: Any) -> int:

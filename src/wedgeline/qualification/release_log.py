@@ -29,7 +29,8 @@ class ReleaseLog:
     """Empty unless the history comes from a temporary cluster."""
 
     def __init__(self, evidence: Evidence) -> None:
-        self._changes: dict[int, list[history.ReleaseChanged]] = collections.defaultdict(list)  # By frame set id.
+        # The changes are keyed by frame set id.
+        self._changes: dict[int, list[history.ReleaseChanged]] = collections.defaultdict(list)
         for change in sorted(evidence.list_events(history.ReleaseChanged), key=lambda change: change.time):
             changes = self._changes[change.frame_set_id]
             if not changes or change.epoch >= changes[-1].epoch:  # A superseded coordinator can persist nothing.

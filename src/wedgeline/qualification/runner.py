@@ -24,7 +24,7 @@ from wedgeline.qualification.scenario import Action, Scenario, Target
 DEFAULT_NAME = "qualification"
 PROGRESS_TIMEOUT = 1.0
 RESULT_RESERVE = 64 << 20
-ABORTED_READ_BACK_SECONDS = 60.0  # In addition to the scenario's timeout, which the runs may need to drain.
+ABORTED_READ_BACK_SECONDS = 60.0  # This time adds to the scenario's timeout, which the runs may need to drain.
 
 
 class Role(enum.StrEnum):
@@ -46,7 +46,7 @@ class Observer:
 
 
 class Runner:
-    """Of each role except the driver, this host runs the processes whose index is in `partition`."""
+    """Runs the processes of this host: for each role except the driver, those whose index is in `partition`."""
 
     def __init__(
         self,
@@ -75,7 +75,7 @@ class Runner:
         self._fault_threads: list[threading.Thread] = []
         self._origin_time: float | None = None
         self._failures: list[BaseException] = []
-        self._answer_time = time.monotonic()  # Of the last status.
+        self._answer_time = time.monotonic()  # The last status arrived at this time.
 
     def run(self, observer: Observer) -> str | None:
         """Return None when the driver has finished, or else the first failure, which is also in the history."""

@@ -95,13 +95,13 @@ class ClusterSettings(_Section, frozen=True, kw_only=True):
 
     receiver_count: Annotated[int, Meta(ge=2, le=64)] = 6
     buffer_pool: ByteCount = ByteCount(128 << 20)
-    capacity: ByteCount | None = None  # Of each receiver. Default: the file system's.
+    capacity: ByteCount | None = None  # The capacity applies to each receiver. The default is that of the file system.
     repair_delay: Seconds = Seconds(2)
     pack_delay: Seconds = Seconds(5)
 
 
 class Load(_Section, frozen=True, kw_only=True):
-    frame_count: Annotated[int, Meta(ge=1, le=limits.MAX_FRAME_COUNT)]  # In each run.
+    frame_count: Annotated[int, Meta(ge=1, le=limits.MAX_FRAME_COUNT)]  # Each run has this many frames.
     frame_rate: Annotated[float, Meta(gt=0)]  # Mean frames per second, all senders together.
     frame_size: ByteCount
     max_frame_size: ByteCount | None = None  # If set, sizes are log-uniform from `frame_size` to this.
@@ -137,7 +137,7 @@ class Senders(_Section, frozen=True, kw_only=True):
     buffer_size: ByteCount = ByteCount(512 << 20)
     on_overflow: Literal["block", "refuse"] = "block"
     mix_buffers: bool = False  # Also send lists, mutable buffers and those of `allocate_frame`, at the cost of a copy.
-    skip_fraction: Fraction = 0.0  # Frames that are left out at first, which makes gaps.
+    skip_fraction: Fraction = 0.0  # This fraction of the frames is left out at first, which makes gaps.
     duplicate_fraction: Fraction = 0.0  # Acknowledged frames that are sent again with the same bytes.
     conflict_fraction: Fraction = 0.0  # Acknowledged frames that are sent again with other bytes.
     fill_gaps: Literal["always", "alternate", "never"] = "always"  # Whether gaps are sent at the end of a run.
@@ -158,8 +158,9 @@ class Processing(_Section, frozen=True, kw_only=True):
     lease_duration: Seconds = Seconds(10)
     wedge_time: Seconds = Seconds(0)  # The median time that an attempt sleeps after it has read every frame.
     skew: Annotated[float, Meta(ge=0, le=3)] = 0.0  # Sigma of the log-normal distribution of that time.
-    failure_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.0  # Attempts that raise an exception.
-    hit_fraction: Fraction = 0.0  # Frames that a worker marks as hits. With 0, no frame is marked either way.
+    failure_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.0  # This fraction of the attempts raises an exception.
+    # A worker marks this fraction of the frames as hits. With 0, no frame is marked either way.
+    hit_fraction: Fraction = 0.0
     result_size: ByteCount = ByteCount(4096)
 
     def __post_init__(self) -> None:
@@ -173,13 +174,14 @@ class LeaseClients(_Section, frozen=True, kw_only=True):
     behaviors: Annotated[list[Behavior], Meta(min_length=1)] = msgspec.field(default_factory=lambda: list(Behavior))
     lease_duration: Seconds = Seconds(1)
     pause: Seconds = Seconds(2)
-    interval: Seconds = Seconds(1)  # Between one lease and the next claim.
+    interval: Seconds = Seconds(1)  # A client waits this long between one lease and the next claim.
 
 
 class Readers(_Section, frozen=True, kw_only=True):
     count: PositiveCount = 2
     interval: Seconds = Seconds(0.25)
-    exclusion_fraction: Fraction = 0.0  # Polls of an open run that exclude frames. If set, gaps are excluded too.
+    # This fraction of the polls of an open run excludes frames. If it is set, gaps are excluded too.
+    exclusion_fraction: Fraction = 0.0
 
 
 class Archivers(_Section, frozen=True, kw_only=True):
@@ -197,7 +199,7 @@ class Fault(_Section, frozen=True, kw_only=True):
     target: Target
     node: Count | Literal["any", "leader", "all"] = "any"
     duration: Seconds = Seconds(3)
-    peers: Peers | None = None  # Of a partition. Default: drawn from the seed.
+    peers: Peers | None = None  # The peers apply only to a partition. By default they are drawn from the seed.
 
     def __post_init__(self) -> None:
         _validate_action(self.action, self.target)
@@ -214,7 +216,7 @@ class RandomFaults(_Section, frozen=True, kw_only=True):
 
     target: Target
     actions: list[Action] = []  # Default: every valid one but double-loss.
-    mean_interval: Seconds = Seconds(10)  # From the end of one fault to the start of the next.
+    mean_interval: Seconds = Seconds(10)  # The interval lasts from the end of one fault to the start of the next.
     max_duration: Seconds = Seconds(5)
 
     def __post_init__(self) -> None:
@@ -228,9 +230,9 @@ class RandomFaults(_Section, frozen=True, kw_only=True):
 
 class Checks(_Section, frozen=True, kw_only=True):
     allow_gaps: bool = False
-    read_back: Literal["payloads", "checksums"] = "payloads"  # The latter for runs that are too large for one host.
+    read_back: Literal["payloads", "checksums"] = "payloads"  # "checksums" is for runs that are too large for one host.
     awaits_reports: bool = True  # Whether a data loss also waits until the registry knows each acknowledged frame.
-    timeout: Seconds = Seconds(300)  # For a run to drain, and for repair to restore two copies.
+    timeout: Seconds = Seconds(300)  # A run has this long to drain, and repair has this long to restore two copies.
 
 
 class Scenario(_Section, frozen=True, kw_only=True):

@@ -23,7 +23,7 @@ class Sample(msgspec.Struct):
     frames_per_second: int
     bytes_per_second: int
     latency: Latencies | None
-    saved_frame_count: int  # This and the next three are sums over the runs.
+    saved_frame_count: int  # This field and the next three are sums over the runs.
     completed_wedge_count: int
     watermark: int
     backlog_wedge_count: int

@@ -17,7 +17,7 @@ NEARBY_RATE_FACTOR = 2.0
 MIN_STALL_LAG_GROWTH = 0.5  # No overload explains this at a rate near one that holds.
 RATE_INCREASE = 3.0
 MAX_RATE_DECREASE = 10.0
-MAX_TRIAL_COUNT = 24  # Of the short trials, and of the full ones.
+MAX_TRIAL_COUNT = 24  # The short trials and the full trials each have this limit.
 
 
 def search_rate(

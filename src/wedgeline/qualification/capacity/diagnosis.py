@@ -19,13 +19,14 @@ FREE_THREADED_WAIT_RATIO = 0.25  # Without a GIL, only a shortage of cores limit
 STARVED_WAIT_RATIO = 3.0  # Seconds without a CPU for each second with one.
 WORKER_BUSY_SHARE = 0.5
 
-Samples = Mapping[str, Sequence[ResourceUsage]]  # By node name, at least two each.
+Samples = Mapping[str, Sequence[ResourceUsage]]  # The samples are keyed by node name. Each node has at least two.
 
 
 @dataclass(frozen=True)
 class Consumers:
     worker_slot_count: int
-    worker_busy_share: float  # Of the slots' time, the part that was spent on wedges, but not waiting for frames.
+    # The slots spent this share of their time on wedges, without the time in which they waited for frames.
+    worker_busy_share: float
     archive_slot_count: int
     archive_error: str | None
 

@@ -34,7 +34,8 @@ SPACE_SHARE = 0.5
 MIN_FREE_SHARE = 0.4  # A trial stops below it, if the placement is uneven or something else fills the file system.
 POLL_INTERVAL = 0.1
 RECLAIM_TIMEOUT = 30.0
-MAX_REMAINING_BYTES = 1 << 20  # On a receiver, once the run of a trial is gone.
+# A receiver may use this many bytes more than at the start, once the run of a trial is gone.
+MAX_REMAINING_BYTES = 1 << 20
 ARCHIVE_JOB_TIMEOUT = 120.0
 
 

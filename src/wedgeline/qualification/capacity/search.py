@@ -27,7 +27,7 @@ from wedgeline.worker.settings import MAX_SLOT_COUNT
 DEFAULT_DURATION = 20.0
 MIN_DURATION = 2.0
 MAX_DURATION = 86_400.0
-SHORT_TRIAL_SHARE = 0.3  # Of the full duration.
+SHORT_TRIAL_SHARE = 0.3  # A short trial lasts this share of the full duration.
 FIRST_BYTE_RATE = 1e9
 MAX_FIRST_RATE = 10_000.0
 MAX_TRIAL_FRAME_COUNT = 50_000_000  # Each costs about 40 bytes of memory here.
@@ -41,7 +41,7 @@ class CapacityReport(msgspec.Struct, frozen=True, kw_only=True):
     holds: bool  # Whether the requested rate held, or, in a search, any rate.
     rate: float  # The frames per second that held for the full duration, or 0.
     bytes_per_second: float
-    limit: Limit | None  # None if the requested rate held.
+    limit: Limit | None  # The limit is None if the requested rate held.
     frame_size: int
     buffer_bytes: int
     worker_slot_count: int

@@ -31,7 +31,7 @@ from wedgeline.units import format_count, format_size
 
 MIN_WEDGE_COUNT = 32  # A slow trial has smaller wedges, so that the trend of their backlog can be measured.
 MIN_WEDGE_TIME_COUNT = 5  # A stream lasts this many times `wedge_seconds`, so that it outlasts the idle slots.
-PREPARED_SECONDS = 1.0  # Of the stream, in buffers that are filled before it.
+PREPARED_SECONDS = 1.0  # Buffers for this many seconds of the stream are filled before it starts.
 POLL_INTERVAL = 0.05
 SAMPLE_INTERVAL = 0.25
 MIN_OVERLOAD_SECONDS = 3.0  # A trial with a gap lasts this long, for its samples.
@@ -42,7 +42,7 @@ MIN_DRAIN_TIMEOUT = 10.0
 class Load:
     frame_size: int
     wedge_size: int = 100
-    wedge_seconds: float = 0.0  # For which a worker sleeps on `wedge_size` frames, besides reading them.
+    wedge_seconds: float = 0.0  # A worker sleeps this long on `wedge_size` frames, besides reading them.
     buffer_bytes: int = DEFAULT_BUFFER_BYTES
 
     def __post_init__(self) -> None:

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-BASELINE_INTERVAL = (0.25, 0.5)  # This and the next are fractions of the stream's duration.
+BASELINE_INTERVAL = (0.25, 0.5)  # The bounds of both intervals are fractions of the stream's duration.
 FINAL_INTERVAL = (0.875, 1.0)
 LAG_SAMPLE_COUNT = 4096
 MIN_STALL_SECONDS = 0.5
@@ -54,8 +54,8 @@ class Limit(msgspec.Struct, frozen=True):
 
 class Stall(msgspec.Struct, frozen=True):
     stage: Stage
-    start_time: float  # From the start of the stream.
-    seconds: float  # Until the end of the stream at most.
+    start_time: float  # The time counts from the start of the stream.
+    seconds: float  # The duration counts until the end of the stream at most.
 
     def describe(self) -> str:
         return f"{self.stage} kept up for {self.start_time:.1f} s, and then stalled for {self.seconds:.1f} s"
@@ -70,17 +70,19 @@ class Percentiles(msgspec.Struct, frozen=True):
 class Trial(msgspec.Struct, frozen=True, kw_only=True):
     rate: float  # Offered frames per second.
     holds: bool
-    is_full: bool = True  # False for a short trial of a search.
+    is_full: bool = True  # This is False for a short trial of a search.
     failure: str | None = None
     limit: Limit | None = None
-    stall: Stall | None = None  # Of the first stage that had one. The rate can hold nevertheless.
-    seconds: float = 0.0  # Of the stream. A trial that has failed for certain ends early.
+    stall: Stall | None = None  # This is the stall of the first stage that had one. The rate can hold nevertheless.
+    seconds: float = 0.0  # The stream lasted this long. A trial that has failed for certain ends early.
     wedge_size: int = 0
     gap_frame_count: int = 0
-    processed_share: float = 0.0  # Of the wedges that were due one minimum result delay before the end of the stream.
+    # This share was processed of the wedges that were due one minimum result delay before the end of the stream.
+    processed_share: float = 0.0
     lag_growth: dict[Stage, float] = {}  # The trend of each backlog. 0.1 means that 10% of the stream is queued.
-    acknowledgment_seconds: Percentiles | None = None  # From the scheduled emission.
-    result_delay_seconds: Percentiles | None = None  # From the scheduled emission of a wedge's last frame.
+    acknowledgment_seconds: Percentiles | None = None  # The times count from the scheduled emission of a frame.
+    # The delays count from the scheduled emission of a wedge's last frame.
+    result_delay_seconds: Percentiles | None = None
     achieved_rate: float = 0.0  # Frames per second through the slowest stage.
 
 
