@@ -13,7 +13,8 @@ from wedgeline.protocol.records import Series
 class Admission:
     def __init__(self, name: str) -> None:
         self._name = name
-        self.refusal: str | None = f"{name} is waiting for the registry"  # Why every write is refused.
+        # If it is set, this text says why every write is refused.
+        self.refusal: str | None = f"{name} is waiting for the registry"
         self.membership = Membership(-1, [])
         self._receivers: dict[str, ReceiverInfo] = {}
         self._sessions: tuple[frozenset[int], int] = frozenset(), 0

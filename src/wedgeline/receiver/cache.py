@@ -13,7 +13,8 @@ from wedgeline.transport.buffer_pool import Buffer, BufferPool
 
 MIN_ENTRY_LIMIT = 16_384
 POOL_BYTES_PER_ENTRY = 256 << 10  # A larger pool may cache more entries. Each costs about 500 bytes outside it.
-MAX_PINNED_SHARE = 0.25  # Of the pool. Beyond it, reads go to the disk, so stalled readers cannot stop ingest.
+# Readers may pin this share of the pool. Beyond it, reads go to the disk, so stalled readers cannot stop ingest.
+MAX_PINNED_SHARE = 0.25
 
 
 class Span(NamedTuple):
@@ -29,8 +30,9 @@ class RecentEntries:
 
     def __init__(self, pool: BufferPool) -> None:
         self._pool = pool
-        self._segment_ids: deque[int] = deque()  # One for each entry, oldest first.
-        self._entries: dict[int, list[tuple[int, Buffer]]] = {}  # Segment id to (offset, buffer), by offset.
+        self._segment_ids: deque[int] = deque()  # Each cached entry has one id here, oldest first.
+        # This maps a segment id to pairs of offset and buffer, in the order of the offsets.
+        self._entries: dict[int, list[tuple[int, Buffer]]] = {}
         self._pinned_bytes = 0
         self.has_filled_pool = threading.Event()
         pool.reclaim = self._reclaim_buffer

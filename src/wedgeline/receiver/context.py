@@ -32,7 +32,7 @@ from wedgeline.transport.memory import read_memory_limit
 
 MINIMUM_POOL_SIZE = 16 << 20
 INITIAL_POOL_SIZE = 2 << 30
-HOST_MEMORY_SHARE = 0.25  # For the pools of all receivers of a host.
+HOST_MEMORY_SHARE = 0.25  # The pools of all receivers of a host together get this share of its memory.
 
 
 def compute_pool_sizes(cluster: ClusterConfig, config: ReceiverConfig, memory_limit: int) -> tuple[int, int]:

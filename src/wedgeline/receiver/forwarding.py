@@ -50,7 +50,7 @@ class _PeerStream:
         self._description = f"{context.name} could not forward to {receiver.name}"
         self._callbacks: dict[int, OutcomeCallback] = {}
         self._batch_ids = itertools.count()
-        self.answer_deadline = 0.0  # For the batch that was sent last.
+        self.answer_deadline = 0.0  # The peer must answer the batch that was sent last by this time.
         registry_id = context.admission.membership.registry_id
         self.stream = WriteStream(
             receiver, context.credential, registry_id, True, self._handle_replies, self._handle_disconnect

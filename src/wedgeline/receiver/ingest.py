@@ -141,7 +141,8 @@ class Ingest:
         if (highest_number := max(list_numbers(batch.table))) >= MAX_FRAME_COUNT:
             entry.buffer.release()
             raise ProtocolError(f"frame number {highest_number} is not below {MAX_FRAME_COUNT}")
-        if batch.forward_to is not None:  # Before verification, which the peer repeats anyway.
+        # The batch is forwarded before its verification, which the peer repeats anyway.
+        if batch.forward_to is not None:
             on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
             self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
         on_done = partial(self._answer_batch, stream, batch.batch_id, entry)

@@ -170,13 +170,15 @@ class RegistryLink:
 
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, binding = self._context, self._binding
-        position = self._registry.seen_position  # That of this directive: the connection carries no other call.
+        # This is the position of this directive, because the connection carries no other call.
+        position = self._registry.seen_position
         retired_names = binding.retired_names
         if self._is_retired(directive.membership):
             retired_names = sorted({*retired_names, self._info.name})
         if (directive.known_disks, retired_names) != (binding.known_disks, binding.retired_names):
             binding.known_disks, binding.retired_names = directive.known_disks, retired_names
-            with contextlib.suppress(StorageError):  # Before any write to a new disk. The periodic save is the retry.
+            # The binding is saved before any write to a new disk. The periodic save is the retry.
+            with contextlib.suppress(StorageError):
                 binding.save_position(position)
         elif position.epoch > self._applied_position.epoch or time.monotonic() > self._save_time:
             self._save_time = time.monotonic() + POSITION_SAVE_INTERVAL

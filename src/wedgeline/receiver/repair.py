@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 THREAD_COUNT = 4
 BATCH_BYTES = 2 << 20
 SOURCE_SILENCE_TIMEOUT = 5.0
-SOURCE_QUEUE_TIMEOUT = 20.0  # Below the coordinator's timeout for progress, which blames this receiver.
+SOURCE_QUEUE_TIMEOUT = 20.0  # This timeout is below the coordinator's timeout for progress, which blames this receiver.
 
 
 class Repairer:

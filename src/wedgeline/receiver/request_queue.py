@@ -28,7 +28,7 @@ class RequestQueue:
     def __init__(self, name: str, thread_count: int) -> None:
         self._executor = ThreadPoolExecutor(thread_count, name)
         self._idle_thread_count = thread_count
-        self._waiters: dict[Future[None], None] = {}  # Oldest first.
+        self._waiters: dict[Future[None], None] = {}  # The oldest waiter is first.
 
     @property
     def has_waiters(self) -> bool:

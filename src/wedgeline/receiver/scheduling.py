@@ -34,10 +34,11 @@ _TCP_INFO = struct.Struct("68xI48xQ20xI24xQ")  # tcpi_rtt, tcpi_bytes_acked, tcp
 
 @dataclass(slots=True, eq=False)
 class ScheduledOperation(Operation):
-    tcp_socket: socket.socket | None = None  # Of the reply, if it uses the outbound link.
+    # The reply is sent on this socket, if the operation uses the outbound link.
+    tcp_socket: socket.socket | None = None
     started: Future[None] = field(default_factory=Future)
     held_bytes: dict[Resource, int] = field(default_factory=dict)
-    moved_bytes: int = 0  # Set by its thread.
+    moved_bytes: int = 0  # The thread of the operation sets this count.
     is_running: bool = False
     is_alone_on_disk: bool = False
     is_overdue: bool = False  # Its reply does not count towards the window of the link.
@@ -46,7 +47,8 @@ class ScheduledOperation(Operation):
     # Counts of the bytes that the reader's TCP has acknowledged on this connection.
     acknowledged_bytes: int = 0
     final_bytes: int = 0
-    earlier_limited_seconds: float = 0.0  # For which the connection had waited for its reader's window at the start.
+    # The connection had waited this long for its reader's window when the operation started.
+    earlier_limited_seconds: float = 0.0
 
 
 def _read_tcp_info(operation: ScheduledOperation) -> tuple[int, float | None, float]:

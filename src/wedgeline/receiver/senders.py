@@ -14,8 +14,10 @@ class SenderActivity:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._session_ids: dict[int, None] = {}  # Least recent first.
-        self._entry_overheads: dict[int, tuple[int, int]] = {}  # Likewise.
+        self._session_ids: dict[int, None] = {}  # The least recently heard session is first.
+        # This maps a frame set id to a frame count and the overhead bytes of those frames. The least recently written
+        # frame set is first.
+        self._entry_overheads: dict[int, tuple[int, int]] = {}
 
     def record_message(self, message: data.WriteBatch | data.Heartbeat) -> None:
         if message.load is None:

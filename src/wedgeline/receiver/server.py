@@ -43,7 +43,8 @@ logger = logging.getLogger(__name__)
 
 MESSAGE_STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection, and so its buffer.
 MAINTENANCE_INTERVAL = 0.1
-READER_IDLE_TIMEOUT = 0.25  # How long a reader keeps its thread. A pass through the event loop takes the GIL 15 times.
+# An idle reader keeps its thread for this long, because a pass through the event loop takes the GIL 15 times.
+READER_IDLE_TIMEOUT = 0.25
 MAX_STREAM_COUNT = 1024
 OBJECT_THREAD_COUNT = 32
 
