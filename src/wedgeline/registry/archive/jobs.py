@@ -18,7 +18,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.retention.policy import FilePlan, Retention
 from wedgeline.registry.state import State
 
-INCOMPLETE_RESULT_COUNT = -1  # In the version of a directory whose results file may lack a result.
+INCOMPLETE_RESULT_COUNT = -1  # This count marks the version of a directory whose results file may lack a result.
 
 
 @dataclass
@@ -27,12 +27,12 @@ class Job:
     message: control.WedgeJob | control.RunJob
     start_time: float
     ends_in_release: bool = False
-    is_in_archive: bool = True  # False for an export to any other directory.
+    is_in_archive: bool = True  # This is False for an export to a directory outside the archive.
     is_last_attempt: bool = False  # Its export does not try the wedge again, whatever the file then lacks.
-    plan: FilePlan | None = None  # This and the next two are for a wedge job.
+    plan: FilePlan | None = None  # `plan`, `is_copy` and `has_new_frames` apply to a wedge job.
     is_copy: bool = False  # Its run is not the oldest over the frames.
     has_new_frames: bool = False
-    frame_set_version: int = 0  # This and the next three are for a run job, as they were at its grant.
+    frame_set_version: int = 0  # This field and the next three apply to a run job, and hold the values at its grant.
     version: schema.FileVersion | None = None
     recorded_frames: BitMap = field(default_factory=BitMap)
     recorded_stubs: BitMap = field(default_factory=BitMap)

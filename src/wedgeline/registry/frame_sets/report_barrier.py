@@ -26,7 +26,7 @@ from wedgeline.registry.schema import SessionRecord
 from wedgeline.registry.state import State
 
 RECENT_FRAME_COUNT = 1 << 16
-STATUS_REPORT_TIMEOUT = 1.5  # Seconds since the last whole report of a session, after which status does not wait.
+STATUS_REPORT_TIMEOUT = 1.5  # Status does not wait for a session whose last whole report is older than this.
 
 
 def is_whole_report(request: control.ReportFrames) -> bool:

@@ -36,11 +36,12 @@ from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicK
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
-LAST_DOMAIN_TIMEOUT = 2.0  # How long sealing waits for a last failure domain that seems to be up.
-SECOND_COPY_TIMEOUT = 10.0  # How long it waits for second copies of frames that cannot have been acknowledged.
-REPEAT_COPY_TIMEOUT = 30.0  # How long the restoration of an archived frame waits for its second copy.
+LAST_DOMAIN_TIMEOUT = 2.0  # Sealing waits this long for a last failure domain that seems to be up.
+SECOND_COPY_TIMEOUT = 10.0  # Sealing waits this long for second copies of frames that cannot have been acknowledged.
+REPEAT_COPY_TIMEOUT = 30.0  # The restoration of an archived frame waits this long for its second copy.
 BLOCKED_SEAL_TIMEOUT = 10.0  # After this long, a seal that awaits two failure domains fails calls on discarded frames.
-MAX_DESCRIBED_SERIES_COUNT = 256  # In one directive. The reply is adopted in one step.
+# One directive asks for at most this many series, because the reply is adopted in one step.
+MAX_DESCRIBED_SERIES_COUNT = 256
 COMPARISON_INTERVAL = 30.0  # A conflicting frame is compared again, because its saved row may have been unreadable.
 
 
@@ -48,11 +49,12 @@ class Sealer:
     def __init__(self, state: State, sessions: Sessions) -> None:
         self._state = state
         self._sessions = sessions
-        self.single_copy_frames: Inventory = {}  # To be adopted after repair has copied them.
-        self.single_copy_repeats: Inventory = {}  # To be restored after repair has copied them.
-        self._repeat_deadlines: dict[Series, float] = {}  # Service times at which `REPEAT_COPY_TIMEOUT` expires.
-        self._adoptable_frames: Inventory = {}  # To be adopted when a receiver has described them.
-        self._restorable_frames: Inventory = {}  # To be restored when a receiver has described them.
+        self.single_copy_frames: Inventory = {}  # These frames are adopted after repair has copied them.
+        self.single_copy_repeats: Inventory = {}  # These repeats are restored after repair has copied them.
+        # `REPEAT_COPY_TIMEOUT` expires for each series at this service time.
+        self._repeat_deadlines: dict[Series, float] = {}
+        self._adoptable_frames: Inventory = {}  # These frames are adopted when a receiver has described them.
+        self._restorable_frames: Inventory = {}  # These frames are restored when a receiver has described them.
         self._conflicting_frames: Inventory = {}  # They have the number of a lost frame, but other bytes.
         self._comparison_time = 0.0
 

@@ -20,7 +20,7 @@ class AbsentDisks:
         self._state = state
         self._sessions = sessions
         self._locations = state.locations
-        self._start_position: Position | None = None  # Since which `_may_abandon_disks` has held.
+        self._start_position: Position | None = None  # `_may_abandon_disks` has held since this position.
 
     def abandon_unneeded_disks(self) -> None:
         locations, receivers = self._locations, self._locations.list_absent_receivers()

@@ -24,10 +24,10 @@ from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
 TASK_SIZE = 48_000_000
-MAX_TASK_COUNT = 16  # For one target. It syncs again as soon as a task ends.
+MAX_TASK_COUNT = 16  # One target has at most this many tasks. It syncs again as soon as a task ends.
 SYNC_BYTES = 3 * TASK_SIZE // 2  # No further task in one sync, or the first targets to sync would take all the work.
 UNKNOWN_RECORD_SIZE = 4_000_000
-SERIES_SCAN_BUDGET = 384  # Series that one sync of every receiver examines, together.
+SERIES_SCAN_BUDGET = 384  # One sync of every receiver examines this many series in all.
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 15.0
 PROGRESS_TIMEOUT = 30.0
@@ -45,7 +45,7 @@ class Task:
 @dataclass(slots=True)
 class Progress:
     repaired_bytes: int
-    task_ids: set[int]  # Those that were running at `time`.
+    task_ids: set[int]  # These tasks were running at `time`.
     time: float
 
 
@@ -54,12 +54,14 @@ class CopyPlanner:
         self._state = state
         self._space = space
         self._task_ids = task_ids
-        self.tasks: dict[str, dict[int, Task]] = {}  # By target name, then by task id.
+        self.tasks: dict[str, dict[int, Task]] = {}  # The tasks are keyed by target name, and then by task id.
         self._assigned: Inventory = {}
         self._source_loads: Counter[str] = Counter()
-        self._backoffs: dict[tuple[str, str], tuple[float, int]] = {}  # End time and failures, by source and target.
+        # This maps a source and a target to the end time of their backoff and their failure count.
+        self._backoffs: dict[tuple[str, str], tuple[float, int]] = {}
         self._scan_offsets: Counter[str] = Counter()
-        self._progress: dict[str, Progress] = {}  # The latest, by the name of each target that runs a copy.
+        # This maps the name of each target that runs a copy to its latest progress.
+        self._progress: dict[str, Progress] = {}
         self.byte_rate = RateMeter()
 
     def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> None:

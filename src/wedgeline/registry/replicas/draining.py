@@ -43,8 +43,8 @@ class Drainer:
         self._state = state
         self._locations = state.locations
         self._space = space
-        self._drains: dict[Receiver, Drain] = {}  # By draining receiver.
-        self.unverified: Inventory = {}  # Required records whose copies elsewhere `trimming` has yet to confirm.
+        self._drains: dict[Receiver, Drain] = {}  # Each draining receiver has one entry.
+        self.unverified: Inventory = {}  # `trimming` has yet to confirm the other copies of these required records.
 
     def request_verifications(self) -> None:
         locations = self._locations

@@ -23,7 +23,7 @@ from wedgeline.registry.state import State
 
 SCAN_INTERVAL = 1.0
 TOMBSTONE_SECONDS = 600.0  # The least time for which a tombstone is kept.
-MAX_DECISION_COUNT = 4096  # Objects of one series in one scan.
+MAX_DECISION_COUNT = 4096  # One scan decides on at most this many objects of one series.
 
 
 class OrphanCollector:
@@ -34,7 +34,8 @@ class OrphanCollector:
         self._scan_time = 0.0
         self._tombstone_scan_time = 0.0
         self._scanned_tombstones: set[int] = set()
-        self._reservations: dict[int, tuple[int, float]] = {}  # Attachment count and deadline, by run id.
+        # This maps a run id to its attachment count and the deadline of its reservation.
+        self._reservations: dict[int, tuple[int, float]] = {}
 
     def restore_record(self, record: OrphanRecord) -> None:
         self._state.locations.add_orphans(Series(record.collection_id, record.origin), decode_bitmap(record.numbers))

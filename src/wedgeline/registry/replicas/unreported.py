@@ -26,7 +26,7 @@ class UnreportedFrames:
         self._sessions = sessions
         self._scan_time = 0.0
         self._previous_frames: Inventory = {}
-        self._confirmed_frames: Inventory = {}  # Found by two successive scans.
+        self._confirmed_frames: Inventory = {}  # Two successive scans have found these frames.
         self._suspect_frames: Inventory = {}
         self._loss_time = 0.0
 

@@ -58,7 +58,7 @@ class Deleter:
         self._scheduler = scheduler
         self._guard = guard
         self._discards = discards
-        self._verification_ids: dict[int, int] = {}  # By run id.
+        self._verification_ids: dict[int, int] = {}  # The verification ids are keyed by run id.
         self._verification_counter = itertools.count(1)
 
     def plan_deletion(self, _: PendingCall, request: control.PlanDeletion) -> control.Reply | Topic:

@@ -24,8 +24,8 @@ from wedgeline.registry.state import State
 
 @dataclass(frozen=True)
 class Evidence:
-    verified: BitMap  # Records whose bytes were read back.
-    described: BitMap = field(default_factory=BitMap)  # Frames whose metadata was read back.
+    verified: BitMap  # The bytes of these records were read back.
+    described: BitMap = field(default_factory=BitMap)  # The metadata of these frames was read back.
 
 
 class LastCopyGuard:

@@ -12,9 +12,10 @@ from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer
 from wedgeline.registry.model.packed_parts import WritePart
 from wedgeline.registry.state import State
 
-MAX_WRITE_COUNT = 4  # In progress at once.
+MAX_WRITE_COUNT = 4  # At most this many writes are in progress at once.
 RETRY_DELAY = 1.0
-LOSS_SCAN_INTERVAL = 5.0  # Long enough for the inventories to show a descriptor that was just stored again.
+# The interval is long enough for the inventories to show a descriptor that was just stored again.
+LOSS_SCAN_INTERVAL = 5.0
 
 
 class DescriptorWriter:

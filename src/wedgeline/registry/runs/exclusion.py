@@ -30,7 +30,7 @@ from wedgeline.registry.parking import PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
-REOPEN_TIMEOUT = 3.0  # Seconds after its last report within which a running sender has responded to a seal.
+REOPEN_TIMEOUT = 3.0  # A running sender has responded to a seal within this many seconds after its last report.
 
 
 def find_excludable_gaps(frame_set: FrameSet) -> BitMap:

@@ -15,7 +15,7 @@ from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
 EXCLUSION_REASON = "excluded by number"
-MAX_INITIAL_BITMAP_SIZE = 2 << 20  # Bytes, for 16 million frames. It is stored in one transaction.
+MAX_INITIAL_BITMAP_SIZE = 2 << 20  # This many bytes hold 16 million frames. The bitmap is stored in one transaction.
 
 
 class RunRequests:

@@ -48,12 +48,13 @@ from wedgeline.registry.state import State
 
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 30.0
-MIN_RECONNECTS_PER_SECOND = 400  # What a coordinator accepts on a busy host, beside the calls of those that are back.
+# A coordinator on a busy host accepts this many reconnects, besides the calls of the clients that are back.
+MIN_RECONNECTS_PER_SECOND = 400
 MAX_SUSPECT_COUNT = 20_000
 FIRST_EVENT_COUNT = 4
 MAX_EVENT_COUNT = 24
 MAX_EVENT_DETAIL_LENGTH = 1000
-TABLE_WAIT_SECONDS = 5.0  # How long past its deadline a claim waits for the packed rows of a ready wedge.
+TABLE_WAIT_SECONDS = 5.0  # A claim waits this long past its deadline for the packed rows of a ready wedge.
 GRANT_CREDIT = 1 << 40  # The credit that one grant is worth.
 FINISHED_RUNS = 0  # The key under which the finished runs compete.
 
@@ -65,8 +66,8 @@ class Lease:
     terms: StoredLease
     start_time: float
     deadline: float
-    restart_count: int = 0  # Terms that outages have started since the holder's last request.
-    unreadable_run_ids: tuple[int, ...] = ()  # From the claim. Not persisted.
+    restart_count: int = 0  # Outages have started this many terms since the holder's last request.
+    unreadable_run_ids: tuple[int, ...] = ()  # The ids come from the claim, and are not persisted.
 
 
 def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
@@ -92,12 +93,13 @@ def normalize_hit_frames(lease: Lease, data: bytes) -> bytes:
 class Scheduler:
     def __init__(self, state: State) -> None:
         self._state = state
-        self.leases: dict[int, Lease] = {}  # By token.
+        self.leases: dict[int, Lease] = {}  # The leases are keyed by token.
         self._earliest_deadline = math.inf  # No lease expires before it.
-        self._leases_by_client: dict[str, dict[str, Lease]] = {}  # Then by request key.
-        self._suspect_worker_ids: dict[str, None] = {}  # Oldest first.
-        self._credits: dict[str, dict[int, int]] = {}  # By processor, then by run id.
-        self._yield_deadlines: dict[str | None, float] = {}  # By processor.
+        # The leases are keyed by client id, and then by request key.
+        self._leases_by_client: dict[str, dict[str, Lease]] = {}
+        self._suspect_worker_ids: dict[str, None] = {}  # The oldest suspect is first.
+        self._credits: dict[str, dict[int, int]] = {}  # The credits are keyed by processor, and then by run id.
+        self._yield_deadlines: dict[str | None, float] = {}  # The deadlines are keyed by processor.
         self._is_table_awaited = False  # The present claim has passed over a wedge whose packed rows are being read.
 
     def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
