@@ -12,7 +12,7 @@ from wedgeline.protocol import data
 from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.transport.connection import CONNECT_TIMEOUT, Connection, Endpoint
 
-MAX_IDLE_CONNECTION_COUNT = 4  # For each receiver.
+MAX_IDLE_CONNECTION_COUNT = 4  # The pool keeps at most this many idle connections for each receiver.
 MAX_CONNECT_TIMEOUT = 3.0  # `close` cannot interrupt a handshake, so this bounds the delay at exit.
 
 _Key = tuple[str, str | None]  # A receiver's name, and the registry id that the connection has selected.

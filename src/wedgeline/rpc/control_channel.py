@@ -52,7 +52,7 @@ class OutgoingCall:
         self.request = request
         self.on_reply = on_reply
         self.encoded_request = encode_value(request)
-        self.due_time: float = now + getattr(request, "wait_seconds", 0)  # When a parked request stops waiting.
+        self.due_time: float = now + getattr(request, "wait_seconds", 0)  # A parked request stops waiting at this time.
         self.call_id = UNTRACKED_CALL_ID
         # A `Ping` queues behind a large request on a slow link. Without a longer timeout for each repeat, the route
         # would change for ever before the request arrives.
@@ -78,12 +78,13 @@ Action = OpenConnection | CloseConnection | SendCall | DeliverReply
 class Route:
     connection_id: int
     node_name: str
-    active_name: str  # Differs from `node_name` on a relay.
+    active_name: str  # The active name differs from `node_name` on a relay.
     epoch: int
     receive_time: float
-    confirmation_time: float  # Of the last answer that etcd had confirmed.
+    confirmation_time: float  # The last answer that etcd had confirmed arrived at this time.
     direct_probe_time: float
-    ping_time: float = math.inf  # Of the `Ping` since `receive_time`.
+    # This is the time of the `Ping` that was sent since `receive_time`, or infinity if there is none.
+    ping_time: float = math.inf
 
     @property
     def is_relay(self) -> bool:
@@ -97,12 +98,12 @@ class ControlChannel:
         self, node_names: Sequence[str], client_id: str, registry_id: str | None, seen_position: Position
     ) -> None:
         self.registry_id = registry_id
-        self.membership_version = 0  # In the latest answer.
+        self.membership_version = 0  # The latest answer carried this membership version.
         self.route: Route | None = None
         self.wakeup_time = 0.0
         self._client_id = client_id
         self._is_worker = False
-        self._seen = seen_position, b""  # With its proof.
+        self._seen = seen_position, b""  # The tuple holds the highest position that was seen, and its proof.
         self._calls: dict[int, OutgoingCall] = {}
         self._call_ids = itertools.count(UNTRACKED_CALL_ID + 1)
         self._route_numbers = itertools.count(1)

@@ -26,7 +26,7 @@ MIN_TIMER_DELAY = 0.002  # uvloop's timers have a resolution of 1 ms, and would 
 @dataclass(slots=True)
 class _Connection:
     task: "asyncio.Task[None]"
-    writer: asyncio.StreamWriter | None = None  # None until the handshake has ended.
+    writer: asyncio.StreamWriter | None = None  # The writer is None until the handshake has ended.
     queued_data: list[bytes] = field(default_factory=list)
 
 
@@ -46,7 +46,7 @@ class ControlDriver:
         client_id = secrets.token_hex(16)
         self.channel = ControlChannel(self._selector.node_names, client_id, registry_id, seen_position or Position())
         self._connections: dict[int, _Connection] = {}
-        self._task_group: asyncio.TaskGroup | None = None  # Set while `run_forever` runs.
+        self._task_group: asyncio.TaskGroup | None = None  # The task group is set while `run_forever` runs.
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 

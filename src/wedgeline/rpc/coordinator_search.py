@@ -17,7 +17,7 @@ from wedgeline.transport.connection import describe_error
 PROBE_TIMEOUT = 2.0
 MAX_PROBE_TIMEOUT = 16.0
 RELAY_DELAY = 0.1
-PROBE_PADDING = bytes(10 << 10)  # Larger than a jumbo frame.
+PROBE_PADDING = bytes(10 << 10)  # The padding is larger than a jumbo frame.
 MIN_ROUND_INTERVAL = 0.1
 MAX_ROUND_INTERVAL = 1.0
 ROUND_BACKOFF = 1 / 8  # The interval between two rounds, as a fraction of the duration of the search.
@@ -52,14 +52,16 @@ class CoordinatorSearch:
         self._node_names = node_names
         self._emit_action = emit_action
         self._send_request = send_request
-        self.probes: dict[int, Probe] = {}  # By connection id.
-        self.time_scale = 1.0  # Multiplies the interval between rounds, and the delay of a relay.
+        self.probes: dict[int, Probe] = {}  # The probes are keyed by connection id.
+        # The scale multiplies the interval between rounds, the timeout of a probe, and the delay of a relay.
+        self.time_scale = 1.0
         # A handshake that its client has given up still costs the server, so retries could keep a busy one saturated.
         self.doubles_probe_timeouts = False
-        self._probe_timeouts: dict[tuple[str, bool], float] = {}  # By node name and `is_relay`, until a route is found.
+        # The timeouts are keyed by node name and `is_relay`, and are kept until a route is found.
+        self._probe_timeouts: dict[tuple[str, bool], float] = {}
         # A path that drops large packets answers a small `Ping`. These nodes must prove that theirs does not.
         self.suspect_names: set[str] = set()
-        self.problems: dict[str, str] = {}  # By node name.
+        self.problems: dict[str, str] = {}  # The problems are keyed by node name.
         self._authentication_errors: dict[str, AuthenticationError] = {}
         self._connection_ids = itertools.count()
         self._start_time = self._round_time = math.inf

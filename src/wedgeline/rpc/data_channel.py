@@ -48,7 +48,7 @@ class WriteStream:
         on_disconnect: Callable[[str], None],
         shares_credit: bool = False,
     ) -> None:
-        self.receiver = receiver  # May be replaced: the next connection uses the new address.
+        self.receiver = receiver  # The receiver may be replaced. The next connection then uses the new address.
         self._credential = credential
         self._registry_id = registry_id
         self._is_copy = is_copy

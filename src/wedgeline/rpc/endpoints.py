@@ -22,7 +22,8 @@ class EndpointSelector:
         self.node_names = list(self.endpoints)  # `add_configured_nodes` extends this list in place.
         self._config_path = config_path
         self._configured_endpoints: dict[str, Endpoint] = {}
-        self._attempt_counts = Counter[str]()  # Since the last handshake, by node name.
+        # This maps a node name to the number of attempts since its last handshake.
+        self._attempt_counts = Counter[str]()
         self._reload_thread: threading.Thread | None = None
         self._next_reload_time = 0.0
 
@@ -51,7 +52,8 @@ class EndpointSelector:
         if self._config_path and not is_running and time.monotonic() >= self._next_reload_time:
             self._next_reload_time = time.monotonic() + RELOAD_INTERVAL
             self._reload_thread = threading.Thread(target=self._reload_config, name="wedgeline-config", daemon=True)
-            with contextlib.suppress(RuntimeError):  # At the thread limit, or during the interpreter's shutdown.
+            # The start fails at the thread limit, or during the interpreter's shutdown.
+            with contextlib.suppress(RuntimeError):
                 self._reload_thread.start()
 
     def _reload_config(self) -> None:

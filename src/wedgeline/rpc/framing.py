@@ -19,7 +19,8 @@ READ_SIZE = 1 << 18
 
 _Message = TypeVar("_Message")
 
-_socket_stats: dict[int, os.stat_result] = {}  # By descriptor, which may have been closed and reused since.
+# The entries are keyed by descriptor, which may have been closed and reused since.
+_socket_stats: dict[int, os.stat_result] = {}
 
 
 def _release_inherited_sockets() -> None:

@@ -20,8 +20,8 @@ BLOCK_SIZE = 2 << 20  # No stripe starts in a block with a record that ends beyo
 
 class Block(NamedTuple):
     table: bytes
-    stripe_indexes: list[int]  # One for each row.
-    size: int  # At most MAX_STRIPE_BYTES, unless the block is one record.
+    stripe_indexes: list[int]  # Each row has one stripe index.
+    size: int  # The size is at most MAX_STRIPE_BYTES, unless the block is one record.
 
 
 def split_into_blocks(table: bytes, stripe_size: int | None) -> Iterator[Block]:

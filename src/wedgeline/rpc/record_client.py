@@ -50,7 +50,7 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, descri
 
 PREFETCH_BYTES = 48 << 20
 PREFETCH_REQUEST_COUNT = 6
-READ_SILENCE_TIMEOUT = 1.0  # This and the next double with each pass over the preference list.
+READ_SILENCE_TIMEOUT = 1.0  # `READ_SILENCE_TIMEOUT` and `QUEUE_TIMEOUT` double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
 QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
 OBJECT_HEDGE_DELAY = 0.25

@@ -52,12 +52,13 @@ class RegistryClient:
         self.credential = credential
         self.is_closed = False
         self.reset_event = threading.Event()
-        self.unanswered_request_keys: dict[Hashable, str] = {}  # Left by a caller for the next that asks the same.
+        # A caller leaves the key of an unanswered request here, for the next caller that makes the same request.
+        self.unanswered_request_keys: dict[Hashable, str] = {}
         self._driver = ControlDriver(coordinators, credential, registry_id, seen_position, config_path)
         self._channel = self._driver.channel
         self._membership: Membership | None = None
         self._membership_check: Future[control.Reply] | None = None
-        self._lock = threading.RLock()  # Orders each use of `_loop` before the close.
+        self._lock = threading.RLock()  # The lock orders each use of `_loop` before the close.
         self._loop = uvloop.new_event_loop()
         self._task = self._loop.create_task(self._driver.run_forever())
         self._thread = threading.Thread(target=self._run_loop, name="wedgeline-registry", daemon=True)
@@ -133,7 +134,8 @@ class RegistryClient:
             except UnavailableError:
                 if self._membership is None:
                     raise
-                self._channel.membership_version = self._membership.version  # Until the registry answers again.
+                # The cached membership counts as current until the registry answers again.
+                self._channel.membership_version = self._membership.version
         return self._membership
 
     def check_membership(self) -> None:

@@ -25,8 +25,8 @@ _Reply = TypeVar("_Reply")
 
 
 class RecordListing(NamedTuple):
-    records: RecordArray  # Those of one segment, in file order.
-    problems: list[str]  # Read errors that may hide further records.
+    records: RecordArray  # The records belong to one segment, and are in file order.
+    problems: list[str]  # These read errors may hide further records.
 
 
 class StoredRecordClient:
