@@ -48,7 +48,7 @@ DEFAULT_BUFFER_BYTES = 4 << 30
 DEFAULT_FRAME_TIMEOUT = 600.0  # A frame may be irreplaceable, so by default it outlasts the reboot of a host.
 MAX_GAP_REASON_COUNT = 200
 SHED_TIMEOUT = 2.0  # The thread of a closed sender may have ended.
-INTERRUPTS = (KeyboardInterrupt, SystemExit)  # What the handlers of SIGINT and SIGTERM raise.
+INTERRUPTS = (KeyboardInterrupt, SystemExit)  # The handlers of SIGINT and SIGTERM raise these exceptions.
 
 OverflowPolicy = Literal["block", "refuse"]
 
@@ -69,7 +69,7 @@ class SenderStatus(msgspec.Struct, frozen=True):
     acknowledged_frame_count: int
     failed_frame_count: int
     resent_bytes: int
-    problem: str | None  # Why frames are delayed. None while they flow.
+    problem: str | None  # The problem says why frames are delayed. It is None while they flow.
 
 
 class Sender:
@@ -143,7 +143,7 @@ class Sender:
             return future
         number = self._validate_frame(frame_number, len(frame))
         if is_mutable and type(payload) is memoryview and is_pooled(payload):
-            self._intake.require_open()  # Before the release, so that the caller keeps the frame.
+            self._intake.require_open()  # This check precedes the release, so that the caller keeps the frame.
             del frame  # It would count as another view of the buffer.
             frame = self._driver.loop.pool.take_buffer(payload)
         elif is_mutable:

@@ -12,8 +12,9 @@ from wedgeline.protocol.records import ROW, Payload, compute_checksum
 from wedgeline.sender.futures import BatchOutcome
 from wedgeline.sender.remote import RemotePayload
 
-MAX_BUFFERED_FRAME_COUNT = 1 << 21  # The default buffer, in frames of 2 KiB.
-MIN_PIECEWISE_SIZE = 512 << 10  # Of frames this large, only compressed images share a batch.
+MAX_BUFFERED_FRAME_COUNT = 1 << 21  # The default buffer holds this many frames of 2 KiB.
+# A batch of several frames with a larger mean size holds compressed images, whose checksums are computed in pieces.
+MIN_PIECEWISE_SIZE = 512 << 10
 CHECKSUM_PIECE_SIZE = 63 << 10  # xxhash keeps the GIL for less than 64 KiB.
 
 
@@ -50,9 +51,10 @@ class FrameBatch:
         self.outcome = outcome
         self.numbers: list[int] = []
         self.payloads: list[Payload] = []
-        self.remote_payload: RemotePayload | None = None  # In place of `payloads`, for a batch of one frame.
+        # A remote payload replaces `payloads`, in a batch of one frame.
+        self.remote_payload: RemotePayload | None = None
         self.size = 0
-        self.outcome_indexes: list[int] | None = None  # None unless this is a part of a split batch.
+        self.outcome_indexes: list[int] | None = None  # The indexes are None unless this is a part of a split batch.
         self.sequence = 0  # The order of arrival at the core. The parts of a batch share it, and `arrival_time`.
         self.arrival_time = 0.0
         self.announced_session_id: int | None = None  # The session that has reported its frames as repeats.

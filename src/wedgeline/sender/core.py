@@ -44,7 +44,7 @@ from wedgeline.sender.ledger import PAGE_FRAME_COUNT, FrameLedger
 from wedgeline.sender.remote import PayloadHolder
 from wedgeline.sender.send_queue import SendQueue
 
-KEEPALIVE_INTERVAL = 0.5  # Between reports of an idle session, and between heartbeats.
+KEEPALIVE_INTERVAL = 0.5  # An idle session sends reports at this interval, and heartbeats have the same interval.
 REGISTRY_RETRY_DELAY = 0.5
 IDLE_RETRY_DELAY = 0.2  # A finished run with gaps is not drained until its idle sender has said that it is idle.
 PROBLEM_DELAY = 1.0  # Frames that have waited less than this are merely on their way.
@@ -52,9 +52,9 @@ WARNING_DELAY = 2.0
 WARNING_INTERVAL = 10.0
 EXPIRY_INTERVAL = 0.05
 MIN_OVERLOAD_DELAY = 0.1  # With a shorter queue, a missing frame is no sign of overload.
-OVERLOAD_SECONDS = 20.0  # How long after a missing frame another is expected.
+OVERLOAD_SECONDS = 20.0  # After a missing frame, another one is expected for this long.
 MAX_CHECKSUM_FAILURE_COUNT = 6
-MAX_UNREPORTED_FRAME_COUNT = 1 << 25  # Bounds memory during a registry outage, at 32 bytes a frame.
+MAX_UNREPORTED_FRAME_COUNT = 1 << 25  # This limit bounds memory during a registry outage, at 32 bytes a frame.
 OVERFLOW_MESSAGE = "the sender's buffer is full"
 
 _Key = TypeVar("_Key", bound=Hashable)
@@ -63,7 +63,8 @@ _Key = TypeVar("_Key", bound=Hashable)
 class State(enum.Enum):
     OPEN = enum.auto()
     ENDING = enum.auto()  # The final report, or `CloseSender`, is in flight.
-    NO_SESSION = enum.auto()  # Sealed or ended. After an end, the next session is opened only for a frame.
+    # The session is sealed or has ended. After an end, the next session is opened only for a frame.
+    NO_SESSION = enum.auto()
     OPENING = enum.auto()
     CLOSED = enum.auto()
 
@@ -87,11 +88,11 @@ class _Verdict(enum.Enum):
 class SenderSettings:
     run: control.RunInfo
     partition: Partition
-    request_key: str  # Random. The keys of later sessions derive from it.
+    request_key: str  # The key is random. The keys of later sessions derive from it.
     frame_timeout: float
     is_shedding: bool  # Whether a full buffer refuses frames.
     first_batch_id: int = 0
-    report_interval: float = 0.02  # Between reports, unless one completes a wedge or a flush waits for it.
+    report_interval: float = 0.02  # Reports have this interval, unless one completes a wedge or a flush waits for it.
     failover: FailoverSettings = FailoverSettings()  # noqa: RUF009 - immutable
 
 
@@ -121,23 +122,28 @@ class SenderCore:
         self._actions: list[events.Action] = []
         self._next_batch_id = settings.first_batch_id
         self._sequence = 0
-        self._unresolved: OrderedDict[int, list[FrameBatch]] = OrderedDict()  # By sequence.
+        self._unresolved: OrderedDict[int, list[FrameBatch]] = OrderedDict()  # The batches are keyed by sequence.
         self._suspended: list[FrameBatch] = []
-        self._unchecked: dict[int, list[FrameBatch]] = {}  # By page index.
-        self._unannounced: dict[FrameBatch, int] = {}  # With the change count that the registry must confirm.
-        self._in_flight: dict[int, _SentBatch] = {}  # By batch id.
+        self._unchecked: dict[int, list[FrameBatch]] = {}  # The batches are keyed by page index.
+        # This maps a batch to the change count that the registry must confirm.
+        self._unannounced: dict[FrameBatch, int] = {}
+        self._in_flight: dict[int, _SentBatch] = {}  # The batches are keyed by batch id.
         self._parked: dict[PayloadHolder, list[FrameBatch]] = {}
-        self._active_holders: set[PayloadHolder] = set()  # Those that may owe an answer.
-        self._pending_numbers = BitMap()  # Queued, in flight or parked.
-        self._frame_waiters: deque[tuple[int, events.FlushRequested]] = deque()  # With the last awaited sequence.
-        self._report_waiters: deque[tuple[int, events.FlushRequested]] = deque()  # With the awaited change count.
-        self._request: control.Request | None = None  # Unanswered.
-        self._retry_time: float | None = None  # When to repeat `_request`, which the registry could not serve.
-        self._has_intake_frames = False  # Such as images that are being encoded. The sender is not idle then.
+        self._active_holders: set[PayloadHolder] = set()  # These holders may have an answer outstanding.
+        self._pending_numbers = BitMap()  # These frames are queued, in flight or parked.
+        # Each flush is paired with the last sequence that it awaits.
+        self._frame_waiters: deque[tuple[int, events.FlushRequested]] = deque()
+        # Each flush is paired with the change count that it awaits.
+        self._report_waiters: deque[tuple[int, events.FlushRequested]] = deque()
+        self._request: control.Request | None = None  # This request has no answer yet.
+        # `_request`, which the registry could not serve, is repeated at this time.
+        self._retry_time: float | None = None
+        # The intake holds frames, such as images that are being encoded. The sender is not idle then.
+        self._has_intake_frames = False
         self._is_closing = False
         self._is_reopened = False
         self._is_close_unreported = False  # The last session was sealed or ended when idle, so a close needs a request.
-        self._idle_request_time = math.inf  # When to request a session without having a frame for it.
+        self._idle_request_time = math.inf  # At this time, the core requests a session without having a frame for it.
         self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
         # Senders of other partitions may propose another stripe size. The registry keeps the first.
         self._needs_stripe_size = opened.stripe_size is None and settings.partition.count > 1
@@ -145,7 +151,7 @@ class SenderCore:
         self._report_time = self._acknowledgment_time = self._registry_progress_time = now
         self._next_heartbeat_time = self._next_warning_time = self._next_expiry_time = now
         self._overload_deadline = now
-        self._overflow_frame_count = 0  # How many frames were pending at the last overflow.
+        self._overflow_frame_count = 0  # This many frames were pending at the last overflow.
         self._apply_membership(membership)
 
     def handle_event(self, event: events.Event, now: float) -> list[events.Action]:

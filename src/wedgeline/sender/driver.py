@@ -32,13 +32,13 @@ from wedgeline.transport.poller import Poller
 logger = logging.getLogger(__name__)
 
 FAILOVER_SETTINGS = FailoverSettings()
-BATCH_DELAY = 0.004  # How long a batch of small frames waits for the rest of its stripe while others are in flight.
+BATCH_DELAY = 0.004  # A batch of small frames waits this long for the rest of its stripe while others are in flight.
 TICK_INTERVAL = 0.01
 IDLE_TICK_INTERVAL = 0.1
 MAX_CLOCK_STEP = 0.5  # A longer step means that the process was paused, which must not time frames out.
 MEMBERSHIP_INTERVAL = 0.25
 CONNECT_WAIT = 0.5
-LINGER_SECONDS = 2.0  # How long the thread and the streams outlive the last sender.
+LINGER_SECONDS = 2.0  # The thread and the streams outlive the last sender by this long.
 BATCH_COUNTER_BITS = 32  # The bits of a batch id above these name its sender.
 
 # Frame numbers, payloads, error.
@@ -46,7 +46,8 @@ OutcomeCallback = Callable[[list[int], Sequence[Payload | RemotePayload], Wedgel
 
 _loops: dict[RegistryClient, "SenderLoop"] = {}
 _loops_lock = threading.RLock()
-_sender_ids = itertools.count()  # Shared by all loops, since the answer of a holder can outlast the loop that asked.
+# All loops share the ids, since the answer of a holder can outlast the loop that asked.
+_sender_ids = itertools.count()
 
 
 class SenderDriver:
@@ -206,7 +207,7 @@ class SenderLoop:
         self._drivers: dict[int, SenderDriver] = {}
         self._stopped = threading.Event()
         self._monotonic_time = time.monotonic()
-        self.now = 0.0  # Counts only time in which this process ran.
+        self.now = 0.0  # This clock counts only the time in which this process ran.
         self.call_soon = self._poller.call_soon
         self.pool = FramePool()
         self.streams = StreamSet(registry.credential, self._poller, self._route_event)

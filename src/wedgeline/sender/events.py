@@ -76,7 +76,7 @@ class MembershipChanged(NamedTuple):
 
 
 class Tick(NamedTuple):
-    has_intake_frames: bool = False  # As in `RegistryAnswered`.
+    has_intake_frames: bool = False  # Callers have passed frames that no event has carried yet.
 
 
 class Aborted(NamedTuple):
@@ -112,7 +112,7 @@ class SendBatch(NamedTuple):
 
 class ResolveBatch(NamedTuple):
     batch: FrameBatch
-    error: WedgelineError | None  # None is the acknowledgment.
+    error: WedgelineError | None  # The error is None if the batch is acknowledged.
 
 
 class DeferRepeat(NamedTuple):

@@ -25,7 +25,8 @@ from typing import NamedTuple
 from wedgeline.protocol.placement import ReceiverInfo
 
 COPY_COUNT = 2
-BATCH_OVERHEAD_BYTES = 64 << 10  # Counted against credit, so that credit also bounds the number of batches.
+# Each batch counts this many further bytes against credit, so that credit also bounds the number of batches.
+BATCH_OVERHEAD_BYTES = 64 << 10
 PAUSE_HALF_LIFE = 2.0
 MIN_BACKLOG_AGE = 0.05  # A receiver whose attempts are all younger than this is not behind.
 
@@ -38,7 +39,7 @@ class FailoverSettings:
     slow_attempt_factor: float = 6.0
     failure_backoff: float = 0.25
     retry_budget_bytes: int = 512 << 20
-    retry_budget_share: float = 0.1  # Of acknowledged bytes.
+    retry_budget_share: float = 0.1  # This share of the acknowledged bytes is added to the retry budget.
     retry_budget_bytes_per_second: float = 16e6
     # Off: the sender sends both copies itself. That saves a hop at low rates but doubles the load on the sender's link,
     # which is the scarcest resource. Turn it off only if that link is much faster than the detector.
@@ -57,8 +58,8 @@ class _Batch:
     batch_id: int
     cost: int
     preference_list: Sequence[ReceiverInfo]
-    copies: dict[str, str] = field(default_factory=dict)  # Receiver name to failure domain.
-    attempts: list["_Attempt"] = field(default_factory=list)  # Unanswered and not abandoned.
+    copies: dict[str, str] = field(default_factory=dict)  # This maps a receiver name to its failure domain.
+    attempts: list["_Attempt"] = field(default_factory=list)  # These attempts are neither answered nor abandoned.
     tried_names: set[str] = field(default_factory=set)
     is_queued: bool = False
 
@@ -67,7 +68,7 @@ class _Batch:
 class _Attempt:
     batch: _Batch
     route: "_Route"
-    start_time: float | None  # None for a forwarded copy until the primary has answered for itself.
+    start_time: float | None  # The time is None for a forwarded copy until the primary has answered for itself.
 
 
 @dataclass(slots=True, eq=False)
@@ -77,10 +78,13 @@ class _Peer:
     problem: str | None = "not connected yet"
     outstanding_cost: int = 0
     latency: float = 0.0
-    start_times: dict[_Attempt, float] = field(default_factory=dict)  # Of the copies that it owes, oldest first.
-    forward_times: dict[_Attempt, float] = field(default_factory=dict)  # Of the copies that it is forwarding, likewise.
+    # This maps each unanswered copy on this receiver to its start time, oldest first.
+    start_times: dict[_Attempt, float] = field(default_factory=dict)
+    # This maps each copy that this receiver is forwarding to its start time, oldest first.
+    forward_times: dict[_Attempt, float] = field(default_factory=dict)
     progress_time: float = 0.0
-    longest_pause: float = 0.0  # Between answers while it owed a copy. Decays with `PAUSE_HALF_LIFE`.
+    # This is the longest pause between answers while a copy was outstanding. It decays with `PAUSE_HALF_LIFE`.
+    longest_pause: float = 0.0
 
     def get_backlog_age(self, now: float) -> float:
         return now - next(iter(self.start_times.values()), now)
@@ -96,7 +100,7 @@ class _Peer:
 class _Route:
     via: _Peer
     target: _Peer
-    attempts: dict[int, _Attempt] = field(default_factory=dict)  # Oldest first.
+    attempts: dict[int, _Attempt] = field(default_factory=dict)  # The oldest attempt is first.
     abandoned_ids: set[int] = field(default_factory=set)
     stall_pause: float = 0.0  # The pause at which it stalled.
     backoff_deadline: float = 0.0
@@ -118,7 +122,7 @@ class FailoverPolicy:
         self._peers: dict[str, _Peer] = {}
         self._routes: dict[tuple[str, str], _Route] = {}
         self._batches: dict[int, _Batch] = {}
-        self._queue: deque[_Batch] = deque()  # Batches that need another attempt.
+        self._queue: deque[_Batch] = deque()  # These batches need another attempt.
         self._sends: list[Send] = []
         self._retry_budget = float(settings.retry_budget_bytes)
         self._tick_time: float | None = None

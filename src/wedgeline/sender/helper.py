@@ -72,7 +72,8 @@ class _Helper:
         self._reply_lock = threading.Lock()
         self._memories: dict[int, SharedMemory] = {}
         self._queues: dict[int, queue.SimpleQueue[Transmit | RemoveConnection]] = {}
-        self._latest_loads: dict[int, data.SenderLoad | None] = {}  # By connection id. A batch can wait for long.
+        # The loads are keyed by connection id. They replace the load in a batch, which can have waited for long.
+        self._latest_loads: dict[int, data.SenderLoad | None] = {}
 
     def serve_commands(self) -> None:
         decoder = msgspec.msgpack.Decoder(AddMemory | AddConnection | RemoveConnection | Transmit | Ping)

@@ -53,8 +53,8 @@ class HelperProcess:
         self._ids = itertools.count()
         self._memory_ids: dict[SharedMemory, int] = {}
         self._connection_ids: dict[Connection, int] = {}
-        self._batches: dict[int, FrameBatch] = {}  # Without a checksum yet, by job id.
-        self._removals: dict[int, tuple[Connection, Callable[[], None]]] = {}  # By job id.
+        self._batches: dict[int, FrameBatch] = {}  # These batches have no checksum yet. They are keyed by job id.
+        self._removals: dict[int, tuple[Connection, Callable[[], None]]] = {}  # The removals are keyed by job id.
         own_socket, helper_socket = socket.socketpair()
         own_socket.setblocking(True)  # Whatever default timeout the program has set.
         helper_socket.setblocking(True)

@@ -28,16 +28,16 @@ from wedgeline.sender.pool import mark_immutable
 
 MAX_THREAD_COUNT = 16  # Each compresses about 1.3 GB/s.
 MIN_THREADED_SIZE = 64 << 10  # A smaller image is compressed in less time than a thread switch takes.
-MAX_STRIPED_SIZE = 2 << 20  # Of a payload that shares a stripe with others.
-MAX_IDLE_BYTES = 512 << 20  # In arrays that are kept for the next copies.
-IMAGE_STRIPE_SIZE = 16  # For payloads that would otherwise have a stripe each.
+MAX_STRIPED_SIZE = 2 << 20  # An image message of up to this size shares a stripe with others.
+MAX_IDLE_BYTES = 512 << 20  # The arrays that are kept for the next copies take at most this many bytes.
+IMAGE_STRIPE_SIZE = 16  # This stripe size applies to payloads that would otherwise have a stripe each.
 
 
 @dataclass(slots=True)
 class _Job:
     reservation: Reservation
     header: bytes
-    array: NDArray[Any] | None  # None once it is encoded, or has failed.
+    array: NDArray[Any] | None  # The array is None once the image is encoded, or has failed.
     is_copy: bool
     payload: Payload | None = None
 

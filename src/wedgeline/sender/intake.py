@@ -34,7 +34,8 @@ class Reservation:
         self.usage = usage
         self.outcome = BatchOutcome()
         self.future = FrameFuture(self.outcome, 0)
-        self.caller_thread_id: int | None = None  # Set until that thread has queued the job that produces the payload.
+        # The id is set until that thread has queued the job that produces the payload.
+        self.caller_thread_id: int | None = None
 
 
 class Intake:
@@ -50,9 +51,10 @@ class Intake:
         self.repeat_usage = BufferUsage(max(buffer_bytes, MIN_REPEAT_BUFFER_BYTES))
         self.is_closed = False
         self._frame_extent = 0
-        self._failed_frames = BitMap()  # Those that never entered a batch.
-        self._batches: list[tuple[FrameBatch, int, float]] = []  # With the stripe's end, and the creation time.
-        self._filling: dict[int, FrameBatch] = {}  # Those among `_batches` that take more frames.
+        self._failed_frames = BitMap()  # These failed frames never entered a batch.
+        # Each entry holds a batch, the end of its stripe, and its creation time.
+        self._batches: list[tuple[FrameBatch, int, float]] = []
+        self._filling: dict[int, FrameBatch] = {}  # These members of `_batches` take more frames.
         self._filling_stripe_size = 0
         # The frames that `extend_batch` may add to `_latest_batch` without any other check.
         self._latest_batch: FrameBatch | None = None
@@ -113,7 +115,7 @@ class Intake:
         with self._lock:
             self.require_open()
             self._latest_batch = None
-            self._filling.clear()  # Of two frames with one number, the first must reach the core first.
+            self._filling.clear()  # If two frames have the same number, the first must reach the core first.
             self._frame_extent = max(self._frame_extent, number + 1)
             self.usage.byte_count += payload.size
             self.usage.frame_count += 1
@@ -346,7 +348,8 @@ class Intake:
         if frame_size * stripe_size < MIN_STRIPE_BYTES:
             stripe_size = MAX_STRIPE_SIZE
         if stripe_size != self._filling_stripe_size:
-            # Of two frames with one number the first must reach the core first, so a number has one filling batch.
+            # If two frames have the same number, the first must reach the core first, so a number has one filling
+            # batch.
             self._filling = {}
             self._filling_stripe_size = stripe_size
         key = numbers[0] - numbers[0] % stripe_size + stripe_size

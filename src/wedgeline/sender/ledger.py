@@ -12,11 +12,11 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT, MAX
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ROW, Row, decode_bitmap, pack_rows, unpack_rows
 
-MAX_FAILURE_REASON_COUNT = 16  # In one report.
-MAX_ERROR_REASON_COUNT = 40  # Of the sender's own errors, whose texts vary.
-MAX_GAP_BITMAP_SIZE = 96 << 10  # For one reason in one report.
+MAX_FAILURE_REASON_COUNT = 16  # One report holds at most this many reasons.
+MAX_ERROR_REASON_COUNT = 40  # This limit applies to the reasons of the sender's own errors, whose texts vary.
+MAX_GAP_BITMAP_SIZE = 96 << 10  # This limit applies to the bitmap of one reason in one report.
 PAGE_FRAME_COUNT = 4096
-MAX_PAGE_COUNT = 256  # 16 MiB of rows.
+MAX_PAGE_COUNT = 256  # This many pages hold 16 MiB of rows.
 
 
 class FrameLedger:
@@ -24,7 +24,7 @@ class FrameLedger:
 
     def __init__(self, opened: control.SessionOpened) -> None:
         self.acknowledged_frame_count = 0
-        self.change_count = 0  # Rises with each fact that the registry must learn.
+        self.change_count = 0  # The count rises with each fact that the registry must learn.
         self.reported_change_count = 0
         self.frame_extent = 0
         self._receipt_position = Position()
@@ -32,19 +32,21 @@ class FrameLedger:
         self._failed_frames = BitMap()
         self._error_reasons: set[str] = set()
         self._conflicting_frames = BitMap()
-        self._failed_repeats = BitMap()  # Saved before they failed, but perhaps lost since, or with other bytes.
-        self._gap_frames = BitMap()  # Reported as gaps at any time, by any sender.
+        # These frames were saved before they failed, but perhaps were lost since, or have other bytes.
+        self._failed_repeats = BitMap()
+        self._gap_frames = BitMap()  # Some sender has reported these frames as gaps at some time.
         self._unreported_table = bytearray()
         self._unreported_gaps: defaultdict[str, BitMap] = defaultdict(BitMap)
-        self._in_flight_change_count: int | None = None  # None if the report in flight leaves something out.
+        self._in_flight_change_count: int | None = None  # The count is None if the report in flight omits a change.
         self.start_session(opened)
 
     def start_session(self, opened: control.SessionOpened) -> None:
         self.saved_frames = decode_bitmap(opened.saved_frames)
-        self._earlier_frames = self.saved_frames.copy()  # Saved by other sessions.
+        self._earlier_frames = self.saved_frames.copy()  # Other sessions have saved these frames.
         self.frame_count = opened.frame_count
         self._gap_frames |= decode_bitmap(opened.failed_frames) if opened.failed_frames else BitMap()
-        self._pinned_rows: dict[int, Row] = {}  # Of frames that are not saved.
+        # These rows belong to frames that are not saved, and are keyed by frame number.
+        self._pinned_rows: dict[int, Row] = {}
         self._pinned_numbers = BitMap()
         self._pages: dict[int, bytearray] = {}  # A cache of the rows of saved frames, oldest first.
         missing_frames = self.get_unreported_frames() - self.saved_frames

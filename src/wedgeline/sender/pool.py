@@ -20,10 +20,10 @@ from wedgeline.transport.shared_memory import MIN_SENDFILE_SIZE, SharedMemory, g
 
 ARENA_SIZE = MAX_FRAME_SIZE
 MIN_POOLED_SIZE = MIN_SENDFILE_SIZE
-MAX_IDLE_BYTES = 256 << 20  # In free buffers of other sizes, when the pool must grow.
+MAX_IDLE_BYTES = 256 << 20  # When the pool must grow, free buffers of other sizes keep at most this many bytes.
 SIZE_CLASS_BITS = 2  # Four capacities for each power of two.
 
-_Slot = tuple[SharedMemory, int]  # With its offset.
+_Slot = tuple[SharedMemory, int]  # A slot is a shared memory and an offset in it.
 
 
 class _Allocation:
@@ -57,8 +57,9 @@ class FramePool:
         self._lock = threading.RLock()
         self._arena: SharedMemory | None = None
         self._arena_used_bytes = 0
-        self._resident_slots: defaultdict[int, deque[_Slot]] = defaultdict(deque)  # Free, by capacity.
-        self._empty_slots: defaultdict[int, list[_Slot]] = defaultdict(list)  # Free, and without pages.
+        # These slots are free, and are keyed by capacity.
+        self._resident_slots: defaultdict[int, deque[_Slot]] = defaultdict(deque)
+        self._empty_slots: defaultdict[int, list[_Slot]] = defaultdict(list)  # These slots are free, and have no pages.
 
     def allocate_buffer(self, size: int) -> memoryview:
         """Return `size` writable bytes, with arbitrary contents."""

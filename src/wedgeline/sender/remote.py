@@ -11,7 +11,8 @@ from typing import Protocol
 from wedgeline.protocol import data
 from wedgeline.protocol.placement import Membership
 
-OutcomesCallback = Callable[[str, list[data.CopyOutcome]], None]  # With the name of the connected receiver.
+# The first argument is the name of the connected receiver.
+OutcomesCallback = Callable[[str, list[data.CopyOutcome]], None]
 
 
 class PayloadHolder(Protocol):

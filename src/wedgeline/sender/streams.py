@@ -61,7 +61,7 @@ class _StreamWriter:
         self._launcher = launcher
         self._waiting: deque[_Transmission] = deque()
         self._thread_jobs: deque[None] = deque()  # Only its length matters. Two threads change it.
-        self._helper_connection: Connection | None = None  # Set while the helper may write to it.
+        self._helper_connection: Connection | None = None  # The connection is set while the helper may write to it.
         self._is_reclaiming = False
 
     def add_transmission(self, transmission: _Transmission) -> None:
@@ -112,8 +112,9 @@ class _StreamWriter:
 @dataclass(slots=True)
 class _ReceiverStreams:
     writers: list[_StreamWriter] = field(default_factory=list)
-    connected_indexes: deque[int] = field(default_factory=deque)  # Used in rotation.
-    latest_event: events.RepliesReceived | events.StreamLost | None = None  # Its credit, or why it has none.
+    connected_indexes: deque[int] = field(default_factory=deque)  # The streams are used in rotation.
+    # The event holds the receiver's credit, or says why it has none.
+    latest_event: events.RepliesReceived | events.StreamLost | None = None
 
 
 class StreamSet:
@@ -130,7 +131,8 @@ class StreamSet:
         self._on_event = on_event
         self.helper_launcher = HelperLauncher(poller)
         self._receivers: dict[str, _ReceiverStreams] = {}
-        self.connecting_streams: set[tuple[str, int]] = set()  # Those whose first attempt has not ended.
+        # The first connection attempt of these streams has not ended.
+        self.connecting_streams: set[tuple[str, int]] = set()
 
     def apply_membership(self, membership: Membership) -> None:
         stream_count = min(-(-TOTAL_STREAM_COUNT // max(len(membership.receivers), 1)), MAX_STREAMS_PER_RECEIVER)
