@@ -34,7 +34,7 @@ from wedgeline.storage.directory import DataDirectory, Metadata, describe_proble
 from wedgeline.storage.segment import DROPPED_SUFFIX, QUARANTINED_SUFFIX, SEGMENT_SUFFIX, parse_segment_name
 from wedgeline.storage.writer import handle_write_error
 
-SUBDIRECTORY_PREFIX = "registry-"  # Followed by the id of an earlier registry.
+SUBDIRECTORY_PREFIX = "registry-"  # The id of an earlier registry follows this prefix.
 
 
 def compute_cluster_id(admin_credential: Credential) -> str:

@@ -51,7 +51,7 @@ ChangeCallback = Callable[[Series, BitMap, bool], None]
 class Collection:
     collection_id: int
     is_deleted: bool = False
-    indexes: dict[int, SeriesIndex] = field(default_factory=dict)  # By origin.
+    indexes: dict[int, SeriesIndex] = field(default_factory=dict)  # The indexes are keyed by origin.
     segments: dict[int, Segment] = field(default_factory=dict)
 
     def get_or_create_index(self, origin: int) -> SeriesIndex:
@@ -63,7 +63,7 @@ class Collection:
 class Catalog:
     def __init__(self, on_change: ChangeCallback) -> None:
         self.corrupt_record_count = 0
-        self.deletion_counts: Counter[int] = Counter()  # By collection id.
+        self.deletion_counts: Counter[int] = Counter()  # The counts are keyed by collection id.
         self._on_change = on_change
         self._change_lock = threading.RLock()
         self._lock = threading.Lock()
@@ -71,7 +71,7 @@ class Catalog:
         self._collections: dict[int, Collection] = {}
         self._segments: dict[int, Segment] = {}
         self._segment_ids = itertools.count()
-        self._suspect_series: set[Series] = set()  # Those that may have quarantined records.
+        self._suspect_series: set[Series] = set()  # These series may have quarantined records.
         self._repeats: deque[tuple[float, Series, BitMap]] = deque()  # (time, series, numbers)
         self._syncs: deque[tuple[float, float]] = deque()  # (reply time, request time)
         self._repeat_horizon = math.inf  # Later repeats stay protected. It is infinite without a registry.
@@ -278,7 +278,7 @@ class Catalog:
         with self._lock:
             require_writable(collection, segment.directory)
             self._segments[segment.segment_id] = collection.segments[segment.segment_id] = segment
-            segment.resize(layout.ALIGNMENT)  # For the footer, and the padding of the index.
+            segment.resize(layout.ALIGNMENT)  # This size accounts for the footer, and for the padding of the index.
 
     def resize_segment(self, segment: Segment, file_size: int | None = None, hole_size: int | None = None) -> None:
         with self._lock:

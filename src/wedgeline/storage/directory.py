@@ -24,8 +24,8 @@ from wedgeline.storage.watchdog import DISK_TIMEOUT, DiskExecutor, Watchdog
 logger = logging.getLogger(__name__)
 
 METADATA_NAME = "metadata"
-FILLER_FILE_NAME = "ballast"  # Part of the disk format.
-FILLER_FILE_SIZE = 4 << 20  # Holds the list of dropped records of any one segment, twice over.
+FILLER_FILE_NAME = "ballast"  # This name is part of the disk format.
+FILLER_FILE_SIZE = 4 << 20  # This size holds the list of dropped records of any one segment, twice over.
 _STATVFS_CACHE_SECONDS = 0.1
 _PREALLOCATION_HEADROOM = 8  # Preallocate at most this fraction (1/n) of the free space.
 
@@ -39,11 +39,11 @@ class Metadata(msgspec.Struct, frozen=True):
 
     disk_id: str
     registry_id: str | None = None
-    seen_position: Position = Position()  # That of the latest directive that was stored.
-    known_disks: KnownDisks = KnownDisks()  # As in `ReceiverDirective`.
+    seen_position: Position = Position()  # This is the position of the latest directive that was stored.
+    known_disks: KnownDisks = KnownDisks()  # The known disks come from a `ReceiverDirective`.
     cluster_id: str | None = None  # A digest of the cluster's secret. Versions before 0.4.0 stored none.
-    generation: int = 0  # As in `RegistryIdentity`.
-    earlier_registry_ids: list[str] = []  # Every earlier registry of the cluster that the receiver knows of.
+    generation: int = 0  # This is the generation of the directory's registry, as `RegistryIdentity` states it.
+    earlier_registry_ids: list[str] = []  # These are all earlier registries of the cluster that the receiver knows of.
     # The earlier registry that owns the segments at the top level, until they have been moved to its subdirectory.
     unmoved_registry_id: str | None = None
     retired_names: list[str] = []  # The names under which its receiver was retired, which stay retired after a reset.
@@ -61,11 +61,12 @@ class DataDirectory:
         self.metadata = Metadata(secrets.token_hex(8))
         self.has_intact_metadata = False  # Whether both copies in the file hold `metadata`.
         self.used_bytes = 0
-        self.pending_bytes = 0  # Of appends that were admitted and have not completed.
+        self.pending_bytes = 0  # This counts the bytes of appends that were admitted and have not completed.
         self.read_watchdog = Watchdog()
         self.write_watchdog = Watchdog()
         self.metadata_executor = DiskExecutor(self.write_watchdog)
-        self.segment_executor = DiskExecutor(self.write_watchdog)  # Recovers and deletes segments, and writes lists.
+        # This executor recovers and deletes segments, and writes lists.
+        self.segment_executor = DiskExecutor(self.write_watchdog)
         self._result_reserve = result_reserve
         self._capacity = capacity
         self._space_lock = threading.Lock()

@@ -87,7 +87,7 @@ class SeriesIndex:
     def __init__(self) -> None:
         self.numbers = BitMap()  # The inventory.
         self.quarantined = BitMap()
-        self.claimed = BitMap()  # Numbers of the writes in progress.
+        self.claimed = BitMap()  # The writes in progress have claimed these numbers.
         self._pages: dict[int, bytearray] = {}  # A NumPy view of a page blocks its resizing, so none is returned.
 
     @property

@@ -33,15 +33,15 @@ MAX_SKIPPED_BYTES = 32 << 10  # Records this close in a segment are read with on
 class ScanResult(NamedTuple):
     series: Series
     valid: BitMap
-    corrupt: BitMap  # Quarantined by this step.
+    corrupt: BitMap  # This step has quarantined these records.
     byte_count: int
 
 
 class FileRange(NamedTuple):
     segment_id: int
-    start: int  # Aligned, as is `end`.
+    start: int  # `start` and `end` are aligned.
     end: int
-    indexes: IndexArray  # Of its records in the planned locations.
+    indexes: IndexArray  # These are the indexes of the range's records in the planned locations.
 
 
 class ReadPlan:

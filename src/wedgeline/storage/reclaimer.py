@@ -20,7 +20,8 @@ from wedgeline.storage.layout import ALIGNMENT
 from wedgeline.storage.segment import Segment, delete_segment_files
 from wedgeline.storage.writer import handle_write_error
 
-DELETION_STEP_COUNT = 16  # Segments in one task, which must end well within the disk's timeout.
+# One task deletes at most this many segments, because it must end well within the disk's timeout.
+DELETION_STEP_COUNT = 16
 
 
 class Reclaimer:

@@ -19,9 +19,9 @@ from wedgeline.storage.layout import EntryHeader, Extent
 
 # journal/decisions/segment-store.md has the measurements behind these values.
 SEGMENT_SIZE = 1 << 30
-MIN_SEGMENT_COUNT = 32  # Of a full directory. A small disk gets smaller segments.
-MAX_SEGMENT_ENTRY_COUNT = 8192  # Bounds the reads that recover an open segment.
-MAX_SEGMENT_RECORD_COUNT = 1 << 18  # Bounds the size of an index.
+MIN_SEGMENT_COUNT = 32  # A full directory has at least this many segments, so a small disk gets smaller segments.
+MAX_SEGMENT_ENTRY_COUNT = 8192  # This limit bounds the reads that recover an open segment.
+MAX_SEGMENT_RECORD_COUNT = 1 << 18  # This limit bounds the size of an index.
 MIN_PREALLOCATION = 256 << 10
 MAX_PREALLOCATION = 128 << 20
 
@@ -37,22 +37,23 @@ class Segment:
     directory: DataDirectory
     collection_id: int
     nonce: int = field(default_factory=lambda: secrets.randbits(64))
-    subdirectory_name: str = ""  # Empty unless the segment belongs to an earlier registry.
-    file_size: int = 0  # Without preallocation, and with the trailer that an open segment will get.
+    subdirectory_name: str = ""  # The name is empty unless the segment belongs to an earlier registry.
+    file_size: int = 0  # The size excludes preallocation, and includes the trailer that an open segment will get.
     hole_size: int = 0
-    end_offset: int = 0  # Where the indexed entries end.
+    end_offset: int = 0  # The indexed entries end at this offset.
     header_ranges: "array[int]" = field(default_factory=lambda: array("I"))  # Start and end of each entry's header.
     holes: set[tuple[int, int]] = field(default_factory=set)  # (start, end)
     page_keys: set[tuple[int, int]] = field(default_factory=set)  # The index pages that may refer to this segment.
     # Locations that the index does not refer to, by page key (see duplicates.py). Changed under the catalog's lock.
     duplicates: dict[tuple[int, int], RecordArray] = field(default_factory=dict)
-    unsaved_drops: bytearray = field(default_factory=bytearray)  # Copy keys. Guarded by the lock of the catalog.
+    # These bytes are copy keys. The lock of the catalog guards them.
+    unsaved_drops: bytearray = field(default_factory=bytearray)
     is_open: bool = False
-    is_recovered: bool = True  # False while read errors may hide records of the file from the index.
+    is_recovered: bool = True  # This is False while read errors may hide records of the file from the index.
     is_dirty: bool = False  # The lists or the holes on disk may differ from the catalog.
     has_drops: bool = False
     may_have_quarantined: bool = False
-    relative_path: str = field(init=False)  # From the data directory.
+    relative_path: str = field(init=False)  # The path is relative to the data directory.
     path: Path = field(init=False)
 
     def __post_init__(self) -> None:

@@ -29,12 +29,14 @@ from wedgeline.storage.writer import BufferOwner, DoneCallback, EntryLocation, h
 
 __all__ = ["EntryLocation", "ReadPlan", "ScanResult", "Space", "Store"]
 
-STARTUP_READ_SIZE = 64 << 20  # For resolving duplicates. `retry_unreadable_records` resolves the others.
+# At the start, the store reads at most this many bytes to resolve duplicates. `retry_unreadable_records` resolves the
+# others.
+STARTUP_READ_SIZE = 64 << 20
 
 
 class Space(NamedTuple):
     used_bytes: int
-    free_bytes: int  # For frames: without the result reserve, in writable directories.
+    free_bytes: int  # Frames may use these bytes, which are in writable directories and exclude the result reserve.
     problem: str | None
 
 

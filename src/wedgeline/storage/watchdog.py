@@ -19,7 +19,7 @@ class Watchdog:
     """Thread-safe. A thread watches one operation at a time."""
 
     def __init__(self) -> None:
-        self._start_times: dict[int, float] = {}  # By thread.
+        self._start_times: dict[int, float] = {}  # The start times are keyed by thread id.
 
     @property
     def is_expired(self) -> bool:

@@ -25,9 +25,9 @@ logger = logging.getLogger(__name__)
 # journal/decisions/segment-store.md has the measurements behind these values.
 BULK_THREAD_COUNT = 2
 MAX_GROUP_SIZE = 16 << 20
-MAX_GROUP_ENTRY_COUNT = 256  # Below IOV_MAX.
+MAX_GROUP_ENTRY_COUNT = 256  # This limit is below IOV_MAX.
 MAX_EXPRESS_ENTRY_SIZE = 4 << 20
-MAX_OPEN_SEGMENT_COUNT = 64  # For each thread.
+MAX_OPEN_SEGMENT_COUNT = 64  # Each writer thread keeps at most this many segments open.
 IDLE_FINALIZE_SECONDS = 30.0
 _MAINTENANCE_SECONDS = 1.0
 
@@ -35,7 +35,7 @@ _MAINTENANCE_SECONDS = 1.0
 class EntryLocation(NamedTuple):
     disk_id: str
     segment_id: int | None = None  # None for a repeated write, whose records may lie in other entries.
-    offset: int = 0  # Of the entry's first byte in the segment file.
+    offset: int = 0  # This is the offset of the entry's first byte in the segment file.
 
 
 DoneCallback = Callable[[EntryLocation | StorageError], None]
@@ -114,7 +114,7 @@ class _WriterThread:
         self._directory = directory
         self._catalog = catalog
         self._queue = queue
-        self._writers: dict[Collection, SegmentWriter] = {}  # Least recently used first.
+        self._writers: dict[Collection, SegmentWriter] = {}  # The least recently used writer is first.
         self._group_lock = threading.Lock()
         self._abortable_group: list[Append] = []
         self._is_aborted = False
