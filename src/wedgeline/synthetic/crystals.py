@@ -18,7 +18,7 @@ MEAN_SPOT_INTENSITY = 1500.0  # Photons in a fully recorded reflection at low re
 B_FACTOR = 15.0
 LASER_EFFECT = 0.3  # The standard deviation of the logarithm of an intensity's ratio with and without the laser.
 PROFILE_RADIUS = 2.5e-4  # The standard deviation of a reciprocal lattice point, in inverse angstroms.
-MAX_EXCITATION_ERROR = 3  # In units of `PROFILE_RADIUS`.
+MAX_EXCITATION_ERROR = 3  # The error is in units of `PROFILE_RADIUS`.
 
 _INDEX_LIMITS = (np.array(UNIT_CELL) / CORNER_RESOLUTION).astype(int)
 

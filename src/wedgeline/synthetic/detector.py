@@ -49,8 +49,8 @@ class DetectorSummary(msgspec.Struct, frozen=True, kw_only=True):
     sent_frame_count: int
     acknowledged_frame_count: int
     acknowledged_bytes: int
-    failed_frame_count: int  # Refused, or failed with any other error.
-    elapsed_seconds: float  # From the start to the last acknowledgment.
+    failed_frame_count: int  # This counts the frames that were refused, or failed with any other error.
+    elapsed_seconds: float  # The time counts from the start to the last acknowledgment.
     frames_per_second: float
     bytes_per_second: float
     max_emission_delay_seconds: float  # How far a blocked sender, or this process, fell behind the schedule.
@@ -66,8 +66,9 @@ class Detector:
         self.source = source
         self.frame_numbers = frame_numbers
         self.schedule = schedule
-        self.start_time = math.nan  # On the `time.monotonic` clock.
-        self.latencies = array("f", [math.nan]) * len(frame_numbers)  # By index. NaN unless acknowledged.
+        self.start_time = math.nan  # The start time is on the `time.monotonic` clock.
+        # Entry i belongs to `frame_numbers[i]`, and is NaN unless that frame is acknowledged.
+        self.latencies = array("f", [math.nan]) * len(frame_numbers)
         self.failed_frames = BitMap()
         self.sent_frame_count = self.acknowledged_frame_count = self.acknowledged_bytes = 0
         self._elapsed_seconds = self._max_emission_delay = 0.0

@@ -69,7 +69,8 @@ class DiffractionModel:
         generator = np.random.default_rng([self._seed, 2, index])
         still = compute_still(generator, laser_on)
         centers = (np.array(self.shape) / 2 - self._distance * still.rays[:, 1::-1] / still.rays[:, 2:])[:, None]
-        pixels = np.floor(centers).astype(int) + _SPOT_STEPS  # By reflection, pixel of its spot, and axis.
+        # The array is indexed by reflection, by pixel of its spot, and by axis.
+        pixels = np.floor(centers).astype(int) + _SPOT_STEPS
         rows, columns = np.moveaxis(pixels, 2, 0)
         squared_distances = (rows + 0.5 - centers[..., 0]) ** 2 + (columns + 0.5 - centers[..., 1]) ** 2
         expected_counts = still.intensities[:, None] * np.exp(-squared_distances / 2) / (2 * math.pi)

@@ -16,8 +16,10 @@ from wedgeline.synthetic.diffraction import ADU_PER_PHOTON, DiffractionModel
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
 from wedgeline.synthetic.integration import IntegrationSettings
 
-VARIANT_COUNT = 16  # Of blanks, and of hits unless `distinct_crystals` is set. Computing is slower than sending.
-MAX_VARIANT_BYTES = 160 << 20  # Of the blanks, and of the hits.
+# There are up to this many variants of blanks, and of hits unless `distinct_crystals` is set. Computing an image is
+# slower than sending it.
+VARIANT_COUNT = 16
+MAX_VARIANT_BYTES = 160 << 20  # The variants of the blanks and those of the hits each have this limit.
 FIRST_PULSE_ID = 9_000_000_000
 
 

@@ -19,7 +19,7 @@ from wedgeline.worker.wedge import Wedge
 SIDE_LENGTH = 1024  # Pixels.
 DISTANCE = SIDE_LENGTH / 2 / math.tan(2 * math.asin(WAVELENGTH / (2 * EDGE_RESOLUTION)))  # Pixels.
 PHOTON_ENERGY = 12398.42 / WAVELENGTH
-BACKGROUND_VARIANCE = 100.0  # Of an integrated intensity, in squared photons.
+BACKGROUND_VARIANCE = 100.0  # The background adds this variance, in squared photons, to an integrated intensity.
 CELL_SPREAD = 0.001  # The relative standard deviation of a cell length.
 CELL_FILE = f"""CrystFEL unit cell file version 1.0
 lattice_type = tetragonal

@@ -216,7 +216,7 @@ class CrystalSeries(SyntheticSeries):
 class EmissionReport:
     sent_frame_count: int = 0
     dropped_frame_count: int = 0  # The consumer was too slow, and a detector cannot wait.
-    hit_count: int = 0  # Among the sent frames.
+    hit_count: int = 0  # This counts the hits among the sent frames.
     sent_bytes: int = 0
     elapsed_seconds: float = 0.0
 
