@@ -19,7 +19,7 @@ class Buffer:
     def __init__(self, pool: "BufferPool", memory: SharedMemory, offset: int | None, size: int) -> None:
         self._pool = pool
         self.memory = memory
-        self.offset = offset  # None outside the arena.
+        self.offset = offset  # The offset is None for a buffer outside the arena.
         self.size = size
         self.reference_count = 1
         self.is_stalled = False
@@ -62,7 +62,7 @@ class BufferPool:
         self._waiters: deque[object] = deque()
         self._has_oversize_buffer = False
         self._oversize_waiter_count = 0
-        self._stalled_count = 0  # Of buffers in the arena.
+        self._stalled_count = 0  # This counts the stalled buffers in the arena.
 
     @property
     def has_waiters(self) -> bool:
@@ -127,7 +127,8 @@ class BufferPool:
                 else:
                     self._stalled_count -= buffer.is_stalled
                     self._free_range(buffer.offset, buffer.offset + buffer.size)
-            self._notify_waiters()  # Also at a higher count: the buffer may have become reclaimable.
+            # Waiters are notified also at a higher reference count, because the buffer may have become reclaimable.
+            self._notify_waiters()
 
     def _notify_waiters(self) -> None:
         if self._waiters or self._oversize_waiter_count:

@@ -54,7 +54,8 @@ class SharedMemory(mmap.mmap):
         protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
         if _libc.mmap(self.address, capacity, protection, flags, self.descriptor, 0) != self.address:
             raise MemoryError(f"cannot map {capacity} bytes for frames: {os.strerror(ctypes.get_errno())}")
-        _libc.madvise(self.address, capacity, mmap.MADV_HUGEPAGE)  # For a kernel without `MADV_COLLAPSE`.
+        # This advice serves a kernel without `MADV_COLLAPSE`.
+        _libc.madvise(self.address, capacity, mmap.MADV_HUGEPAGE)
 
     def create_view(self, offset: int, size: int) -> memoryview:
         """Each thread needs its own. Without the GIL, threads that slice one view corrupt its export count."""
