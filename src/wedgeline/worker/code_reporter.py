@@ -22,8 +22,8 @@ class CodeReporter:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._accepted_digests: dict[Hashable, dict[str, bytes]] = {}  # By run, oldest first.
-        self._conflicts: dict[str, CodeDigest] = {}  # Oldest first.
+        self._accepted_digests: dict[Hashable, dict[str, bytes]] = {}  # The digests are keyed by run, oldest first.
+        self._conflicts: dict[str, CodeDigest] = {}  # The oldest conflict is first.
         self._cache = DigestCache()
 
     def select_unreported(self, run_key: Hashable, digests: Mapping[str, CodeDigest]) -> dict[str, bytes]:

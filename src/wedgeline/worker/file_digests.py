@@ -14,7 +14,7 @@ MAX_CACHED_DIGEST_COUNT = 100_000
 _WILDCARD = re.compile(rb"(?<!\[)[*?]")  # `glob.escape` puts a literal character in brackets.
 
 Signature = tuple[int, int, int, int]  # The inode, the size and the two times of change.
-Signatures = dict[tuple[bytes, bytes], Signature]  # By the pattern and the path that matches it.
+Signatures = dict[tuple[bytes, bytes], Signature]  # A signature is keyed by the pattern and the path that matches it.
 
 
 class ChangedCodeError(WedgelineError):

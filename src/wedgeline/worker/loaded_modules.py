@@ -36,7 +36,7 @@ class _Load(NamedTuple):
     is_from_failed_attempt: bool = False
 
 
-_ResidentLoads = dict[tuple[int, str], list[_Load]]  # By the pid and the name.
+_ResidentLoads = dict[tuple[int, str], list[_Load]]  # The loads are keyed by the pid and the name.
 
 
 def create_change_error(name: str) -> StaleCodeError:

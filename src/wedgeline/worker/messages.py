@@ -44,7 +44,7 @@ class Job(msgspec.Struct, frozen=True):
     run: control.RunInfo
     grant: control.Grant
     membership: Membership
-    registry_id: str = ""  # For a draft.
+    registry_id: str = ""  # A draft needs the registry id.
 
 
 class Ready(msgspec.Struct, frozen=True, tag=True):
@@ -52,7 +52,7 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
 
 
 class FileSet(msgspec.Struct, frozen=True, array_like=True):
-    patterns: tuple[bytes, ...]  # For `glob`.
+    patterns: tuple[bytes, ...]  # The patterns have the syntax of `glob`.
     are_alternatives: bool = False  # Whether the patterns are one relative path in several directories.
 
 
@@ -65,14 +65,14 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     result_size: int
     counters: dict[str, int]
     is_interruptible: bool = False  # See interruption.py.
-    hit_frames: bytes | None = None  # Roaring bitmap.
+    hit_frames: bytes | None = None  # The hit frames are a roaring bitmap.
     is_complete: bool = False  # See completeness.py.
     read_seconds: float = 0.0
     draft_error: str | None = None
     groups: dict[str, FrameGroup] = {}
     is_declared: bool = False
     absorbed_signal_count: int = 0
-    code_digests: dict[str, CodeDigest] = {}  # By name. See code_identity.py.
+    code_digests: dict[str, CodeDigest] = {}  # The digests are keyed by name. See code_identity.py.
     result: bytes = b""  # Empty on the socket, where the bytes follow the message. The supervisor fills it in.
 
 

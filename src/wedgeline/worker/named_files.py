@@ -35,7 +35,7 @@ _OPTION_PREFIX = re.compile(r"[\w.-]+=|-[A-Za-z]|@")
 _ANY_TEXT = "\2"  # Replaces a placeholder such as {scratch}.
 _WEDGE_NUMBER = "\1"  # Replaces {wedge} and {first_frame}.
 
-NamedFiles = dict[str, FileSet]  # By a name that is the same for every worker.
+NamedFiles = dict[str, FileSet]  # The file sets are keyed by a name that is the same for every worker.
 
 
 class CommandFiles:

@@ -34,7 +34,7 @@ from wedgeline.worker.scratch import create_scratch_directory
 from wedgeline.worker.settings import WorkerSettings
 from wedgeline.worker.signal_tracer import SlotTracer, can_call_ptrace
 
-TRANSFER_TIMEOUT = 30.0  # For a child that stops in the middle of a message.
+TRANSFER_TIMEOUT = 30.0  # This timeout ends the wait for a child that stops in the middle of a message.
 POLL_INTERVAL = 0.05  # How long a kill may follow the decision to abandon a wedge.
 EXIT_TIMEOUT = 1.0
 

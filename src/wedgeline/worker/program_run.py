@@ -34,7 +34,7 @@ OPEN_STREAM_WARNING_DELAY = 10.0
 READ_SIZE = 1 << 20
 STDERR_TAIL_SIZE = 800  # The history of a wedge keeps 1,000 characters of a failure.
 MIN_FREE_BYTES = 64 << 10
-MAX_LOG_LINE_SIZE = 1 << 16  # Of a longer line, the log reader may get only the end.
+MAX_LOG_LINE_SIZE = 1 << 16  # The log reader may get only the end of a line that is longer than this.
 PIPE_ERROR_PATTERN = re.compile(r"seek|espipe|permission denied|/dev/stdout|/fd/1\b", re.IGNORECASE)
 PIPE_ADVICE = (
     "; the standard output is a pipe that cannot be read or sought, and a program that writes its result there does "

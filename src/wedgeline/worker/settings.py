@@ -34,9 +34,9 @@ class WorkerSettings:
     lease_duration: float = DEFAULT_LEASE_DURATION
     attempt_timeout: float = DEFAULT_ATTEMPT_TIMEOUT
     shutdown_timeout: float = DEFAULT_SHUTDOWN_TIMEOUT
-    idle_timeout: float | None = None  # None: never exit for lack of work.
-    prefetch_bytes: int | None = None  # For each slot. None: see `compute_prefetch_bytes`.
-    archive_directory: Path | None = None  # None: the paths that archivers use.
+    idle_timeout: float | None = None  # With None, the worker never exits for lack of work.
+    prefetch_bytes: int | None = None  # The limit applies to each slot. For None, see `compute_prefetch_bytes`.
+    archive_directory: Path | None = None  # With None, the worker uses the paths that archivers use.
     prefers_archive: bool = True  # See archive_mount.py.
     hashes_code: bool = True  # See code_identity.py.
 

@@ -28,7 +28,7 @@ class SharedMemoryTracker:
     def __init__(self, attempt_directory: Path) -> None:
         self._list_path = attempt_directory / LIST_NAME
         self._files = _FileList(os.getpgrp(), set())
-        self._deadlines = dict.fromkeys(_list_files(), 0.0)  # By inode.
+        self._deadlines = dict.fromkeys(_list_files(), 0.0)  # The deadlines are keyed by inode.
 
     def record_new_files(self) -> None:
         now = time.monotonic()

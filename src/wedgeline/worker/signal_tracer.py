@@ -41,7 +41,7 @@ SIGINFO_SIZE = 128
 SIGINFO_HEADER = struct.Struct("@iii0Pi")  # si_signo, si_errno, si_code, si_pid
 SENDER_CODES = (0, -1, -6)  # SI_USER, SI_QUEUE and SI_TKILL, for which si_pid is valid.
 PID_FORMAT = struct.Struct("@i")
-POLL_INTERVAL = 0.001  # For the processes that outlast the program.
+POLL_INTERVAL = 0.001  # The processes that outlast the program are polled at this interval.
 
 _ptrace = ctypes.CFUNCTYPE(ctypes.c_long, ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p)(
     ("ptrace", ctypes.CDLL(None))

@@ -45,7 +45,7 @@ def supervise_worker(
     start_child = partial(ChildProcess, settings, config.load_credential())
     handlers = {number: signal.getsignal(number) for number in TERMINATING_SIGNALS}
     handlers[signal.SIGTERM] = lambda *_: sys.exit(0)  # These apply while no lease is held.
-    supervisors: list[Supervisor] = []  # Only the latest, whose metrics are served.
+    supervisors: list[Supervisor] = []  # The list holds only the latest supervisor, whose metrics are served.
     while not supervisors or supervisors[0].needs_successor:
         for signal_number, handler in handlers.items():
             if signal_number in STOP_SIGNALS or handler == signal.SIG_IGN:
@@ -53,7 +53,7 @@ def supervise_worker(
         is_first = not supervisors
         with contextlib.ExitStack() as stack:
             children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
-            if is_first:  # After the forks: a processor configures its own logging.
+            if is_first:  # Logging is configured after the forks, because a processor configures its own.
                 configure_logging(settings.name, LOG_TIMEOUT)
             client = stack.enter_context(Client(config, settings.archive_directory))
             context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)

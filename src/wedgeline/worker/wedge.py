@@ -50,10 +50,12 @@ class Wedge:
     counters: Counter[str] = field(default_factory=Counter)  # Committed with the result, as are `hit_frames`.
     hit_frames: MarkedFrames = field(default_factory=MarkedFrames)
     processed_frames: MarkedFrames = field(default_factory=MarkedFrames)  # If marked, it must have every frame.
-    crystal_counts: Counter[int] = field(default_factory=Counter)  # By frame number, for the groups of the run.
+    # The counts are keyed by frame number, and feed the groups of the run.
+    crystal_counts: Counter[int] = field(default_factory=Counter)
     indexed_frames: set[int] = field(default_factory=set)  # Needed only for indexed frames that yield no crystal.
-    excluded_frames: Sequence[int] = ()  # Ascending.
-    original_run: tuple[str, int] | None = None  # For a reprocessed run: the name and wedge size of the original.
+    excluded_frames: Sequence[int] = ()  # The excluded frames are in ascending order.
+    # For a reprocessed run, this holds the name and the wedge size of the original run.
+    original_run: tuple[str, int] | None = None
 
     @property
     def frame_range(self) -> range:
