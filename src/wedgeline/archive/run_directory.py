@@ -52,7 +52,7 @@ from wedgeline.formats.result_file import ExportedResult
 from wedgeline.formats.run_descriptor import RunDescriptor, encode_descriptor
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import FileOrigin, FrameStub, read_contents
-from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.records import ObjectPointer
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
@@ -377,6 +377,8 @@ class RunDirectory:
             }
             history.record_links(each.frame_numbers for each in summaries.values() if each.path.parent != self.path)
             corrupt_frames = _find_corrupt_frames(summaries.values(), get_gap_frames(manifest.lost_frames))
+            conflicting_frames = get_interval_numbers(manifest.conflicting_frames)  # The master file masks them too.
+            corrupt_frames = corrupt_frames.union(*(each.frames & conflicting_frames for each in summaries.values()))
             writer = MasterWriter(self.layout, store.start, manifest, summaries, corrupt_frames)
             master = writer.describe_contents() if writer.is_master_current() else writer.write_master(validate_lease)
             if self.layout.batch_directory.is_dir():

@@ -156,6 +156,7 @@ class RunFiles:
             discarded_frames=list_intervals(discarded_frames),
             accepted_wedges=list_intervals(results.accepted_wedges) if results else old.accepted_wedges,
             earlier_wedges=list_intervals(results.earlier_wedges) if results else old.earlier_wedges,
+            pause_reason=status.pause_reason,
         )
 
     def update_results(self, earlier_objects: Sequence[RecordSet]) -> ArchivedResults:

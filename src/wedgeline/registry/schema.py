@@ -213,6 +213,7 @@ class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     frames_checksum: int
     result_count: int
     is_frame_count_uncertain: bool = False
+    has_pause_reason: bool = False
 
 
 class DirectoryRecord(Record):

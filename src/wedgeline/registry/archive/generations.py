@@ -27,6 +27,7 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
         frames_checksum=copies.get_bitmap(directory.directory_id).checksum if directory else 0,
         result_count=0 if is_export else len(run.completed),
         is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
+        has_pause_reason=run.record.pause_reason is not None,
     )
 
 
