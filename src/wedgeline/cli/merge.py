@@ -46,7 +46,8 @@ def merge_runs(
     """
     disable_blas_threads()
     _limit_malloc_arenas()
-    from wedgeline.merging import Merger, follow_runs  # Not at the top, so that --help works without the extra.
+    # The import is not at the top, so that --help works without the extra.
+    from wedgeline.merging import Merger, follow_runs
 
     merger = Merger(space_group, d_min)
     output_path = output and _resolve_output_path(output)

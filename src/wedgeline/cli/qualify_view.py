@@ -16,7 +16,7 @@ from wedgeline.qualification.runner import Observer
 from wedgeline.qualification.timeline import Timeline
 from wedgeline.units import format_duration, format_size
 
-LOG_INTERVAL = 5.0  # Between progress lines when stderr is not a terminal.
+LOG_INTERVAL = 5.0  # Progress lines have this interval when stderr is not a terminal.
 SHOWN_VIOLATION_COUNT = 8
 
 

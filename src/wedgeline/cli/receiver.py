@@ -24,7 +24,7 @@ def run_receiver(*, name: str | None = None, cluster: ClusterFile = None) -> Non
     config = load_config(cluster)
     receiver = config.get_receiver(name or find_local_node_name(config.receivers, "receiver"))
     ensure_python()
-    replace_interpreter()  # Before the slow import, which would otherwise happen twice.
+    replace_interpreter()  # This call precedes the slow import, which would otherwise happen twice.
     from wedgeline.receiver.server import serve_receiver
 
     serve_receiver(config, receiver.name)
