@@ -40,7 +40,7 @@ _FIXED_FLAGS = {
     "pre-vote": "true",
     "max-txn-ops": 4096,
     "max-request-bytes": 8 << 20,
-    "snapshot-count": 5000,  # Bounds the entries that etcd keeps in memory.
+    "snapshot-count": 5000,  # This count bounds the entries that etcd keeps in memory.
     "max-snapshots": 2,
     "max-wals": 2,
     # The strict check refuses changes until all members have been connected for 5 s. The guard removes only a member

@@ -129,7 +129,7 @@ class LaunchGuard:
         self._failure_count = 0
         # This is the change time of the executable that passed the trial for the next launch.
         self._binary_change_time: int | None = None
-        self._launch_lock = asyncio.Lock()  # Held by whatever may start etcd or change its directory.
+        self._launch_lock = asyncio.Lock()  # Any task that may start etcd or change its directory holds this lock.
         self._reset_requested = asyncio.Event()
         if problem := describe_missing_disk(find_existing_ancestor(self._node.data_directory)):
             raise ConfigurationError(problem)
@@ -465,7 +465,7 @@ class LaunchGuard:
         try:
             generation, etcd_version = self._files.read_generation(), self._files.read_etcd_version()
             log = await asyncio.to_thread(read_log_summary, self._files.log_directory) if include_log else None
-        except OSError as error:  # Not the same as an empty disk: the node counts as absent.
+        except OSError as error:  # An unreadable disk is not an empty disk: the node counts as absent.
             raise UnavailableError(f"cannot read {error.filename}: {describe_error(error)}") from None
         return MemberState(
             log,
