@@ -103,7 +103,8 @@ class _RunPreview:
         except ProtocolError as error:
             return PreviewImage(f"Frame {number:,} cannot be shown: {error}", number)
         except WedgelineError as error:
-            return PreviewImage(f"Frame {number:,} is unavailable: {error}")  # Without a number, so it is tried again.
+            # This image has no frame number, so the frame is tried again.
+            return PreviewImage(f"Frame {number:,} is unavailable: {error}")
         self.pngs[image_id := secrets.token_hex(8)] = thumbnail.png
         caption = f"Frame {number:,}, values {thumbnail.black_value:,.5g} to {thumbnail.white_value:,.5g}"
         return PreviewImage(caption, number, image_id)
