@@ -109,10 +109,11 @@ class FrameStub(NamedTuple):
 class WedgeContents:
     first_frame: int
     frame_count: int  # The length of the image datasets, missing frames included.
-    channels: list[Channel]  # Empty if no frame is an image.
+    channels: list[Channel]  # The list is empty if no frame is an image.
     index: "NDArray[Any]"
     metadata: MetadataTable = field(default_factory=MetadataTable)
-    origin: FileOrigin | None = None  # None in a scratch file, and if the migrated directory named no cluster.
+    # The origin is None in a scratch file, and if the migrated directory named no cluster.
+    origin: FileOrigin | None = None
     stubs: Mapping[int, FrameStub] = field(default_factory=dict)  # The stubs are keyed by frame number.
     has_start_message: bool = False
 
@@ -138,7 +139,7 @@ class _ParsedFrame(NamedTuple):
     number: int
     payload: bytes
     image: ImageMessage | None  # The image is None unless the frame is an image message.
-    channels: list[Channel]  # Empty unless every channel can be decoded.
+    channels: list[Channel]  # The list is empty unless every channel can be decoded.
 
 
 class _ByteAppender:
