@@ -56,7 +56,7 @@ class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):
     space_group: str
     total: GroupStatistics
     groups: dict[str, GroupStatistics]  # A crystal whose frame has no group is only in `total`.
-    rejected_crystal_count: int  # Not merged, because their cells do not fit the space group.
+    rejected_crystal_count: int  # These crystals are not merged, because their cells do not fit the space group.
     # An operator is a text such as "k,h,-l". The list is empty unless the indexing is ambiguous.
     ambiguity_operators: list[str]
     warnings: list[str]

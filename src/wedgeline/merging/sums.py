@@ -62,7 +62,8 @@ class IntensitySums:
         np.add.at(self._values[2], columns, scaled_intensities**2)
 
     def add_sums(self, other: "IntensitySums") -> None:
-        column_count = int(np.flatnonzero(other._values[0]).max(initial=-1)) + 1  # Without the spare capacity.
+        # The count excludes the spare capacity.
+        column_count = int(np.flatnonzero(other._values[0]).max(initial=-1)) + 1
         self._reserve_rows(column_count // 2 + 1)
         self._values[:, :column_count] += other._values[:, :column_count]
 
