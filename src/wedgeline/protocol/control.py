@@ -498,7 +498,8 @@ class ClaimArchiveJob(Message, frozen=True):
 
     settings: ArchiveSettings | ExportSettings
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, lt=ARCHIVE_LEASE_DURATION)]
-    marker_conflict: Text = ""  # Why the marker may be on the wrong file system. It stops every release.
+    # This text says why the marker may be on the wrong file system. A conflict stops every release.
+    marker_conflict: Text = ""
 
 
 class ExportEnded(Message, frozen=True):
