@@ -15,7 +15,7 @@ from wedgeline.qualification.copy_audit import check_empty_disks, check_stored_b
 from wedgeline.qualification.processor import PROCESSOR_NAME
 from wedgeline.synthetic.images import create_image_format
 
-LEAD_SECONDS = 2.0  # From the creation of a run to its first frame, so that every sender has a session by then.
+LEAD_SECONDS = 2.0  # A run is created this long before its first frame, so that every sender has a session by then.
 REPROCESSED_SUFFIX = ".again"
 STAGE_NAME = "hits"
 STAGE_SUFFIX = f".{STAGE_NAME}"
@@ -35,7 +35,7 @@ class Driver:
         context, load = self._context, self._scenario.load
         control_run = self._begin_qualification()
         origin_time = control_run.metadata["origin_time"]
-        runs = context.list_data_runs()  # Not empty after a restart of the driver.
+        runs = context.list_data_runs()  # Runs exist already after a restart of the driver.
         for run in runs:
             self._record_creation(run)
         for run_index in range(runs[-1].metadata["run_index"] if runs else 0, load.run_count):

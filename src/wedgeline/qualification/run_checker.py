@@ -220,7 +220,8 @@ class RunChecker(ObservationChecker):
 
     def _check_visibility(self, final_watermark: int) -> Iterator[str]:
         """Check each watermark and each missing result against the times at which results existed."""
-        known_times = dict.fromkeys(self._results, math.inf)  # When a client first knew that the wedge had a result.
+        # This maps a wedge index to the time at which a client first knew that the wedge had a result.
+        known_times = dict.fromkeys(self._results, math.inf)
         sightings = [(result.wedge_index, end_time) for _, result, end_time in self._iter_seen_results()]
         commits = self._run.list_events(history.CommitCompleted)
         for index, end_time in sightings + [(c.wedge_index, c.time) for c in commits if c.outcome == Outcome.OK]:

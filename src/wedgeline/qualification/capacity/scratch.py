@@ -114,7 +114,7 @@ class ScratchRuns:
 
     def create_run(self, wedge_size: int, metadata: Mapping[str, Any]) -> Run:
         name = RUN_PREFIX + secrets.token_hex(8)
-        self._names.add(name)  # First, because an interrupted request may take effect.
+        self._names.add(name)  # The name is recorded first, because an interrupted request may take effect.
         return self._client.create_run(name, SYNTHETIC_PROCESSOR, wedge_size, {**metadata, METADATA_KEY: True})
 
     def wait_for_space(self) -> None:

@@ -107,7 +107,8 @@ class TrialRunner:
         finally:
             self._has_ended.set()
             self._detector.stop()
-            self._run.delete(force=True)  # First, so that closing the sender does not store its buffer.
+            # The run is deleted first, so that closing the sender does not store its buffer.
+            self._run.delete(force=True)
             with contextlib.suppress(WedgelineError):
                 sender.close()
             executor.shutdown()
