@@ -99,7 +99,8 @@ class RegistryLink:
             self.needs_restart = identity.registry_id != self._registry.registry_id
             if not self.needs_restart:
                 self._refuse_retired_name()
-                binding.bind_registry(identity)  # Before the first write, so that no other registry can delete it.
+                # The binding precedes the first write, so that no other registry can delete the written records.
+                binding.bind_registry(identity)
         elif identity.registry_id != binding.registry_id or not binding.is_confirmed:
             binding.validate_registry(identity)
             self.needs_restart = binding.follow_registry(identity)
