@@ -171,7 +171,8 @@ class FrameSetRecord(Record):
     frame_count: int | None = None  # The declared count. Frames past it are refused.
     finish_reason: str | None = None
     finish: Finish | None = None
-    # This replaces `SessionRecord.frame_extent` for senders of version 0.3.3 or earlier whose record has none.
+    # Only version 0.3.3 or earlier has stored this extent of accepted frames. It counts like
+    # `SessionRecord.frame_extent`.
     sender_extent: int = 0
     stripe_size: int | None = None  # If the stripe size is None, each frame is placed by its own size.
     is_frame_count_contradicted: bool = False  # Frames past `frame_count` may exist, and no caller has confirmed it.

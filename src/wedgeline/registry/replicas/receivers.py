@@ -33,7 +33,7 @@ from wedgeline.registry.state import State
 from wedgeline.registry.timer_failures import TimerFailures
 
 RECEIVER_SILENCE_TIMEOUT = 2.0
-RECONNECT_TIMEOUT = 3.0  # For finding the active coordinator after a takeover or an outage.
+RECONNECT_TIMEOUT = 3.0  # A receiver has this long to find the active coordinator after a takeover or an outage.
 # How long a quarantined copy is expected to become readable again. A sender may wait for this, with a full buffer.
 QUARANTINE_TIMEOUT = 10.0
 MAX_RECEIVER_COUNT = 512

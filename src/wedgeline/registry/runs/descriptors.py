@@ -31,7 +31,8 @@ class DescriptorWriter:
         if state.clock.service < self._retry_time:
             return
         for run_id in list(itertools.islice(state.undescribed_run_ids, MAX_WRITE_COUNT - len(self._writing_run_ids))):
-            state.undescribed_run_ids.remove(run_id)  # First, so that a run that cannot be encoded blocks no other.
+            # The id is removed first, so that a run that cannot be encoded blocks no other.
+            state.undescribed_run_ids.remove(run_id)
             record = state.runs[run_id].record
             payload = encode_descriptor(RunDescriptor.create(state.head.registry_id, record.info, record.creation_time))
             pointer = ObjectPointer.create(run_id, state.head.position.epoch, payload)
