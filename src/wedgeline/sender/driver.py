@@ -123,7 +123,8 @@ class SenderDriver:
             self.handle_event(event)
 
     def handle_tick(self) -> None:
-        self.drain_intake()  # Also collects a frame whose caller was interrupted before it could wake this thread.
+        # This call also collects a frame whose caller was interrupted before it could wake this thread.
+        self.drain_intake()
         self.handle_event(events.Tick(self.intake.has_frames))
         with self.core_lock:
             self.intake.delay_description = self.core.describe_delay()

@@ -74,7 +74,8 @@ class ImagePipeline:
                 try:
                     self._undelivered_jobs.append(job)
                 finally:
-                    self._jobs.put(job)  # Also after `KeyboardInterrupt`, since later jobs wait for this one.
+                    # The job is queued also after `KeyboardInterrupt`, since later jobs wait for it.
+                    self._jobs.put(job)
                 reservation.caller_thread_id = None
         except BaseException as error:
             self._fail_image(reservation, error)

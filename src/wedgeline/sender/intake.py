@@ -181,7 +181,8 @@ class Intake:
         try:
             with self._lock:
                 if reservation in self._reservations:
-                    self._record_failure(reservation.number, error)  # First, so that no interrupt can hide the frame.
+                    # The failure is recorded first, so that no interrupt can hide the frame.
+                    self._record_failure(reservation.number, error)
                     is_failed = True
                     self._remove_reservation(reservation)
         finally:

@@ -175,7 +175,8 @@ class StreamSet:
         content: events.SendBatch | events.SendHeartbeats,
         get_load: Callable[[], data.SenderLoad],
     ) -> None:
-        entry.connected_indexes.rotate()  # Not empty: a lost stream withdraws the receiver's credit.
+        # The deque is not empty, because a lost stream withdraws the receiver's credit.
+        entry.connected_indexes.rotate()
         writer = entry.writers[entry.connected_indexes[0]]
         writer.add_transmission(_Transmission(content, get_load, writer))
 
