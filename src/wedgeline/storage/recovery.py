@@ -46,7 +46,7 @@ class RecoveredPage(NamedTuple):
 
     origin: int
     locations: RecordArray
-    sequences: IndexArray  # That of a quarantined record is negative, because `QUARANTINE_BIAS` is subtracted.
+    sequences: IndexArray  # The sequence of a quarantined record is negative, because `QUARANTINE_BIAS` is subtracted.
 
 
 class SegmentRecovery:

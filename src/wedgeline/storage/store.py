@@ -120,7 +120,7 @@ class Store:
 
     @property
     def mount_points(self) -> dict[str, str]:
-        """By disk id."""
+        """The mount points of the writable directories, keyed by disk id."""
         return {entry.metadata.disk_id: entry.mount_point for entry in self._get_writable_directories()}
 
     @property

@@ -34,7 +34,7 @@ _MAINTENANCE_SECONDS = 1.0
 
 class EntryLocation(NamedTuple):
     disk_id: str
-    segment_id: int | None = None  # None for a repeated write, whose records may lie in other entries.
+    segment_id: int | None = None  # The id is None for a repeated write, whose records may lie in other entries.
     offset: int = 0  # This is the offset of the entry's first byte in the segment file.
 
 
