@@ -53,7 +53,8 @@ class DetectorSummary(msgspec.Struct, frozen=True, kw_only=True):
     elapsed_seconds: float  # The time counts from the start to the last acknowledgment.
     frames_per_second: float
     bytes_per_second: float
-    max_emission_delay_seconds: float  # How far a blocked sender, or this process, fell behind the schedule.
+    # A blocked sender, or this process, fell behind the schedule by at most this long.
+    max_emission_delay_seconds: float
     latency_p50_seconds: float | None
     latency_p99_seconds: float | None
     latency_max_seconds: float | None
