@@ -58,7 +58,7 @@ class BufferPool:
         self._changed = threading.Condition(self.lock)
         self.reclaim: Callable[[], bool] = lambda: False
         self._arena = SharedMemory(max(self.size, size_limit // PAGE_SIZE * PAGE_SIZE))
-        self._free_ranges = [(0, self.size)]  # Sorted (start, end).
+        self._free_ranges = [(0, self.size)]  # The ranges are sorted pairs of start and end.
         self._waiters: deque[object] = deque()
         self._has_oversize_buffer = False
         self._oversize_waiter_count = 0

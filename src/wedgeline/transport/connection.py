@@ -155,7 +155,8 @@ class Connection:
             self.socket.sendall(remainder, socket.MSG_NOSIGNAL)
 
     def _try_receive(self, size: int, flags: int = 0) -> bytes:
-        buffer = bytes(min(size, _MAX_INLINE_SIZE) + 1)  # Never a shared constant, so the call may write into it.
+        # This object is never a shared constant, so the call may write into it.
+        buffer = bytes(min(size, _MAX_INLINE_SIZE) + 1)
         received_size = libc_with_gil.recv(self.socket.fileno(), buffer, len(buffer) - 1, _RECEIVE_FLAGS | flags)
         return buffer[: max(received_size, 0)]
 

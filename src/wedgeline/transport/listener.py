@@ -53,7 +53,7 @@ class Listener:
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         self._tasks: set[asyncio.Task[None]] = set()
-        self._handshaking: dict[socket.socket, None] = {}  # Oldest first.
+        self._handshaking: dict[socket.socket, None] = {}  # The oldest socket is first.
         self.connection_count = 0
 
     async def serve_forever(self) -> None:

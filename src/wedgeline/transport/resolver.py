@@ -17,7 +17,7 @@ from collections.abc import Iterable
 
 from wedgeline.backoff import compute_backoff
 
-REFRESH_TIMEOUT = 0.2  # How long after its start a lookup is awaited, if the host has an earlier answer.
+REFRESH_TIMEOUT = 0.2  # If the host has an earlier answer, a lookup is awaited for this long after its start.
 MIN_POLL_INTERVAL = 0.001
 MAX_POLL_INTERVAL = 0.05
 
