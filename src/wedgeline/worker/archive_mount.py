@@ -26,7 +26,7 @@ class ArchiveMount:
     def __init__(self) -> None:
         self._probe: MountProbe | None = None
         self._draft: DraftWriter | None = None
-        self.draft_error: str | None = None  # Why the latest wedge that needed a draft has none.
+        self.draft_error: str | None = None  # The error says why the latest wedge that needed a draft has none.
 
     def iter_frames(
         self, job: Job, attachments: Mapping[str, bytes], fetch_frames: Callable[[control.Grant], Iterator[Frame]]

@@ -103,7 +103,8 @@ class _Command:
     scratch_directory: Path | None
     transform: Transform | None
     is_traced: bool
-    needs_short_tmpdir: bool = False  # Not the default: a container or another host may not see the link in /tmp.
+    # This is off by default, because a container or another host may not see the link in /tmp.
+    needs_short_tmpdir: bool = False
 
     def __call__(self, wedge: Wedge) -> bytes:
         while True:

@@ -17,7 +17,7 @@ from wedgeline.storage.disk_reader import limit_page_cache
 from wedgeline.storage.files import sync_file
 from wedgeline.worker.messages import Job
 
-DRAFT_TIMEOUT = 10.0  # How long the processor waits for one draft in all, before the draft is abandoned.
+DRAFT_TIMEOUT = 10.0  # The processor waits for one draft for this long in all, before the draft is abandoned.
 QUEUE_BYTES = 64 << 20
 
 
@@ -98,4 +98,5 @@ def _finish_drafts() -> None:
             thread.finish_draft()
 
 
-os.register_at_fork(before=_finish_drafts)  # After the import of h5py, so it runs before h5py takes its lock.
+# The hook is registered after the import of h5py, so it runs before h5py takes its lock.
+os.register_at_fork(before=_finish_drafts)

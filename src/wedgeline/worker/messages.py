@@ -57,8 +57,8 @@ class FileSet(msgspec.Struct, frozen=True, array_like=True):
 
 
 class CodeDigest(msgspec.Struct, frozen=True, array_like=True):
-    digest: bytes  # Empty if the file is absent.
-    files: FileSet | None = None  # None for a module that stays in memory, or whose file was temporary.
+    digest: bytes  # The digest is empty if the file is absent.
+    files: FileSet | None = None  # The files are None for a module that stays in memory, or whose file was temporary.
 
 
 class Completed(msgspec.Struct, frozen=True, tag=True):
@@ -73,7 +73,8 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     is_declared: bool = False
     absorbed_signal_count: int = 0
     code_digests: dict[str, CodeDigest] = {}  # The digests are keyed by name. See code_identity.py.
-    result: bytes = b""  # Empty on the socket, where the bytes follow the message. The supervisor fills it in.
+    # The result is empty on the socket, where its bytes follow the message. The supervisor fills it in.
+    result: bytes = b""
 
 
 class Failed(msgspec.Struct, frozen=True, tag=True):

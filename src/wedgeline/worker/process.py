@@ -35,7 +35,7 @@ from wedgeline.worker.settings import WorkerSettings
 from wedgeline.worker.signal_tracer import SlotTracer, can_call_ptrace
 
 TRANSFER_TIMEOUT = 30.0  # This timeout ends the wait for a child that stops in the middle of a message.
-POLL_INTERVAL = 0.05  # How long a kill may follow the decision to abandon a wedge.
+POLL_INTERVAL = 0.05  # A kill follows the decision to abandon a wedge by at most this long.
 EXIT_TIMEOUT = 1.0
 
 

@@ -70,7 +70,7 @@ class SignalTracer:
         self.is_attached = False
         self.exit_status: int | None = None
         self._closing = threading.Event()
-        self._thread_ids: set[int] = set()  # Includes exited ones, because a signal can outlast its sender.
+        self._thread_ids: set[int] = set()  # The set includes exited threads, because a signal can outlast its sender.
         self._tracer_socket, self._program_socket = socket.socketpair()
         self._thread = threading.Thread(target=self._trace_program, name="signal-tracer", daemon=True)
         self._thread.start()

@@ -27,10 +27,10 @@ from wedgeline.worker.code_reporter import CodeReporter
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
 
-SHORT_CLAIM_TIMEOUT = 0.25  # Used when the reason for having no work is needed soon.
+SHORT_CLAIM_TIMEOUT = 0.25  # A claim has this timeout when the reason for having no work is needed soon.
 CLAIM_TIMEOUT = 10.0
 LATE_CLAIM_SECONDS = 2.0  # A short claim that takes longer shows a late registry, in which no lease expires.
-FAILURE_REPORT_TIMEOUT = 10.0  # How long a lease is still renewed after the attempt timeout.
+FAILURE_REPORT_TIMEOUT = 10.0  # A lease is still renewed for this long after the attempt timeout.
 UNVERIFIED_RESULT_WARNING = (
     "the processor marks hit_frames without processed_frames, or --command redirects the log of indexamajig, "
     "so its results may omit frames: "
@@ -54,7 +54,7 @@ class WorkerContext:
         default_factory=list
     )  # The terminating ones, including those that stop nothing.
     event_counts: Counter[str] = field(default_factory=Counter)
-    lock: threading.Lock = field(default_factory=threading.Lock)  # Guards `event_counts`.
+    lock: threading.Lock = field(default_factory=threading.Lock)  # The lock guards `event_counts`.
 
     def count_event(self, event: str) -> None:
         with self.lock:
@@ -77,7 +77,8 @@ class Slot:
         self._draft_error: str | None = None
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
         self._idle_start_time = 0.0
-        self.idle_seconds = 0.0  # For how long, up to `refusal`, it has held no lease and the registry has answered.
+        # Up to `refusal`, the slot has held no lease for this long while the registry answered.
+        self.idle_seconds = 0.0
 
     def serve_wedges(self) -> None:
         try:

@@ -52,7 +52,8 @@ class Wedge:
     processed_frames: MarkedFrames = field(default_factory=MarkedFrames)  # If marked, it must have every frame.
     # The counts are keyed by frame number, and feed the groups of the run.
     crystal_counts: Counter[int] = field(default_factory=Counter)
-    indexed_frames: set[int] = field(default_factory=set)  # Needed only for indexed frames that yield no crystal.
+    # The set is needed only for indexed frames that yield no crystal.
+    indexed_frames: set[int] = field(default_factory=set)
     excluded_frames: Sequence[int] = ()  # The excluded frames are in ascending order.
     # For a reprocessed run, this holds the name and the wedge size of the original run.
     original_run: tuple[str, int] | None = None
