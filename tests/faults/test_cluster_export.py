@@ -8,11 +8,12 @@ import signal
 import subprocess
 import tarfile
 
+import msgspec
 import pytest
 
 import wedgeline
 from tests.conftest import run_cluster
-from tests.support import WEDGELINE_COMMAND, find_paths, run_cli, wait_until
+from tests.support import WEDGELINE_COMMAND, allocate_port, find_paths, run_cli, wait_until
 from tests.support.receivers import connect_to_receiver
 from tests.support.registry_loss import (
     destroy_registry,
@@ -21,9 +22,11 @@ from tests.support.registry_loss import (
     open_directory,
     read_frames,
     read_results,
+    run_releasing_archiver,
     start_empty_registry,
     wait_for_earlier_records,
 )
+from wedgeline.cluster.reset import reset_registry
 from wedgeline.protocol import control, data
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
@@ -352,20 +355,79 @@ def start_other_receivers(cluster):
 def test_dump_replaces_the_version_that_an_incomplete_export_took(cluster, incomplete_export):
     start_other_receivers(cluster)
     runs = export_cluster(cluster, incomplete_export, expected_status=3)["runs"]
-    assert runs["conflicting"]["unconfirmed_frames"] == [[2, 2]]
+    assert runs["conflicting"]["conflicting_frames"] == [[2, 2]]
     export_cluster(cluster, incomplete_export, "--dump", cluster.directory / "old.dump")
-    export_cluster(cluster, incomplete_export, expected_status=None)
+    export_cluster(cluster, incomplete_export)
     assert purge_cluster(cluster, incomplete_export) == {}
     assert read_frames(incomplete_export / "conflicting") == create_frames("conflicting", range(4))
     assert {2: OTHER_VERSION} in [read_frames(path) for path in incomplete_export.glob("conflicting.version-*")]
 
 
-@pytest.mark.xfail(strict=True, reason="a run directory does not record that an incomplete export chose the version")
-def test_version_that_an_incomplete_export_took_becomes_a_gap_without_a_dump(cluster, incomplete_export):
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_version_that_an_incomplete_export_took_becomes_a_gap_without_a_dump(cluster, incomplete_export, is_purged):
+    if is_purged:  # The directory then has the only copy of its version.
+        purge_cluster(cluster, incomplete_export, expected_status=1)
     start_other_receivers(cluster)
-    assert list_gap_bounds(export_cluster(cluster, incomplete_export, expected_status=3)["runs"]["conflicting"]) == [
-        (2, 2)
-    ]
+    run = export_cluster(cluster, incomplete_export, expected_status=3)["runs"]["conflicting"]
+    assert (list_gap_bounds(run), run["exported_frame_count"]) == ([(2, 2)], 3)
+    assert purge_cluster(cluster, incomplete_export) == {}
+    versions = [read_frames(path)[2] for path in incomplete_export.glob("conflicting*")]
+    assert set(versions) == {OTHER_VERSION, create_frames("conflicting", [2])[2]}
+    run_cli("run", "import", incomplete_export / "conflicting", cluster=cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        assert [frame.number for frame in client.get_run("conflicting").iter_frames(range(4))] == [0, 1, 3]
+
+
+def test_version_that_a_registry_has_confirmed_stays_without_a_dump(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        (run := create_run(client, "run", range(4))).finish(4)
+    run_cli("export", "frames", "run", tmp_path / "run", "--jobs", 1, cluster=cluster)
+    destroy_registry(cluster)
+    store_other_version(cluster, run, 2)
+    for _ in range(2):
+        assert export_cluster(cluster, tmp_path)["runs"]["run"]["gaps"] == []
+    assert read_frames(tmp_path / "run") == create_frames("run", range(4))
+    assert read_frames(tmp_path / "run.version-1") == {2: OTHER_VERSION}
+
+
+def test_deleted_run_is_marked_and_leaves_its_name_to_the_later_run(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        cluster.signal_node("receiver-1", signal.SIGKILL)
+        deleted_runs = [create_run(client, name, [0, 2]) for name in ("run", "other")]
+        cluster.start_node("receiver-1")
+        cluster.signal_node("receiver-0", signal.SIGKILL)
+        for run in deleted_runs:
+            run.delete(force=True)
+        send_frames(client.create_run("run", None), range(3), "later")
+        run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
+    destroy_registry(cluster)
+    cluster.start_node("receiver-0")
+    runs = export_cluster(cluster, tmp_path / "plain", expected_status=3)["runs"]
+    assert sorted(name.partition("-")[0] for name in runs) == ["other", "run", "run@deleted"]
+    runs = export_cluster(cluster, tmp_path / "dumped", "--dump", tmp_path / "old.dump")["runs"]
+    assert {name.partition("-")[0]: (run["is_deleted"], bool(run["pause_reason"])) for name, run in runs.items()} == {
+        "other@deleted": (True, True),
+        "run@deleted": (True, True),
+        "run": (False, False),
+    }
+    assert (
+        read_frames(tmp_path / "plain/run") == read_frames(tmp_path / "dumped/run") == create_frames("later", range(3))
+    )
+
+
+def test_lost_registry_is_exported_beside_an_earlier_one_with_its_pause_reason(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        create_run(client, "first", range(3))
+    destroy_registry(cluster)
+    start_empty_registry(cluster)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = create_run(client, "second", range(3))
+        client.registry.call(control.SetPaused(run.info.run_id, True, "two series"), control.Done)
+    run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
+    destroy_registry(cluster)
+    for options in (("--dump", tmp_path / "old.dump"), ()):
+        runs = export_cluster(cluster, tmp_path / "export", *options)["runs"]
+        assert {name: run["pause_reason"] for name, run in runs.items()} == {"first": None, "second": "two series"}
 
 
 def test_backup_of_an_incomplete_export_erases_no_frame_of_a_later_one(cluster, incomplete_export, tmp_path):
@@ -379,3 +441,22 @@ def test_backup_of_an_incomplete_export_erases_no_frame_of_a_later_one(cluster, 
 def test_purge_beside_absent_receivers_keeps_the_descriptors(cluster, incomplete_export):
     remainders = purge_cluster(cluster, incomplete_export, expected_status=1)
     assert list(remainders) == ["objects of run run", "objects of run conflicting"]
+
+
+def test_reset_registry_lists_an_absent_receiver_that_no_coordinator_knows(cluster):
+    absent_receiver = msgspec.structs.replace(cluster.config.receivers[0], name="added-later", port=allocate_port())
+    reset_registry(msgspec.structs.replace(cluster.config, receivers=[*cluster.config.receivers, absent_receiver]))
+    with wedgeline.connect(cluster.config_path) as client:
+        assert {each.name: each.is_up for each in client.get_status().receivers}["added-later"] is False
+        wait_until(lambda: any("added-later is down" in problem for problem in client.get_status().problems))
+
+
+def test_archived_manifest_follows_a_pause_for_a_check(cluster, tmp_path):
+    (archive_path := tmp_path / "archive").mkdir()
+    with wedgeline.connect(cluster.config_path) as client, run_releasing_archiver(cluster, archive_path):
+        (run := create_run(client, "run", range(4))).finish(4)
+        commit_results(client, "run", 1)
+        for reason in (None, "two series", None):
+            client.registry.call(control.SetPaused(run.info.run_id, reason is not None, reason), control.Done)
+            wait_until(lambda: run.get_status().is_archived)
+            assert open_directory(archive_path / "run").read_manifest().pause_reason == reason

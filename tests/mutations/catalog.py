@@ -389,8 +389,8 @@ MUTATIONS = {
         [
             Replacement(
                 "cluster_export/frames.py",
-                "if takes_any_version or version_counts[row[0]] == 1]",
-                "if takes_any_version]",
+                "if version_counts[row[0]] == 1 and",
+                "if version_counts[row[0]] == 0 and",
             )
         ],
     ),

@@ -235,11 +235,8 @@ def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
             print(escape_text(f"  frames {format_numbers(frames)} are missing: {reason}"))
         if run.conflicting_frames:
             print(f"  other versions of frames {format_intervals(run.conflicting_frames)} are in {run.name}.version-*")
-        if run.unconfirmed_frames:
-            print(
-                f"  the versions of frames {format_intervals(run.unconfirmed_frames)} that this directory already had "
-                "may not be the saved ones; only --dump can decide that"
-            )
+        if run.pause_reason:
+            print(escape_text(f"  an import of this run stays paused for a check: {run.pause_reason}"))
         if run.lost_attachments:
             print(f"  attachments {', '.join(run.lost_attachments)} are missing: they were released, or are lost")
         if run.lost_wedges:

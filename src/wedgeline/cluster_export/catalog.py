@@ -2,9 +2,12 @@
 
 A run is known from a run directory, from a dump or from its descriptor on the receivers. Frames that belong to no known
 run get an *unnamed run*, whose id is that of the frame set. No attachment is assigned to it, as that would be a guess.
+
+A receiver that was down during a deletion still has the run. That run counts as *deleted* if a dump has its tombstone,
+or if a later run has had its name, because no two runs of a registry have one name at the same time.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
 from wedgeline.archive.run_directory import RunDirectory
@@ -35,6 +38,7 @@ class FrameSetEntry:
 class Catalog:
     frame_sets: list[FrameSetEntry]  # Those that the receivers store first, so that they get the plain names.
     other_collection_ids: list[int]  # They have only objects, and belong to no known run.
+    deleted_run_ids: set[int]
 
 
 def is_unnamed(descriptor: RunDescriptor) -> bool:
@@ -69,8 +73,24 @@ def _read_descriptor(source: RecordSource, collection_id: int) -> RunDescriptor 
     return None
 
 
+def find_replaced_runs(
+    runs: Collection[RunDescriptor], dumped_runs: Sequence[RunDescriptor], stored_ids: set[int]
+) -> set[int]:
+    """Return the ids of the `runs` whose name a later run has had.
+
+    A descriptor is stored before its run exists, so it can be that of a refused creation. Only a dump or the run's own
+    frames prove that the later run has existed.
+    """
+    original_runs = [run for run in runs if run.original_run is None and run.frame_set_id in stored_ids]
+    newest_ids = {run.name: run.run_id for run in sorted([*dumped_runs, *original_runs], key=lambda run: run.run_id)}
+    return {run.run_id for run in runs if run.run_id < newest_ids.get(run.name, 0)}
+
+
 def read_catalog(
-    source: RecordSource, directories: Sequence[RunDirectory], dumped_runs: Sequence[RunDescriptor] = ()
+    source: RecordSource,
+    directories: Sequence[RunDirectory],
+    dumped_runs: Sequence[RunDescriptor] = (),
+    tombstones: Collection[int] = (),
 ) -> Catalog:
     """Return the frame sets of which the receivers or the dump have anything."""
     collection_ids = source.list_collections()
@@ -104,4 +124,5 @@ def read_catalog(
         for entry in entries.values()
         if entry.is_stored or any(descriptor.run_id in relevant_ids for descriptor in entry.descriptors)
     ]
-    return Catalog(sorted(frame_sets, key=lambda entry: not entry.is_stored), other_ids)
+    deleted_ids = find_replaced_runs(runs.values(), dumped_runs, stored_ids).union(tombstones)
+    return Catalog(sorted(frame_sets, key=lambda entry: not entry.is_stored), other_ids, deleted_ids)

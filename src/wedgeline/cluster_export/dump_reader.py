@@ -26,6 +26,7 @@ class DumpReader:
     def __init__(self, path: Path) -> None:
         self._state = load_dump(path)
         self.registry_id = self._state.head.registry_id
+        self.tombstones = self._state.tombstones
 
     def list_problems(self, config: ClusterConfig) -> list[str]:
         """Name the dump's damaged records, and its receivers that the export cannot ask because `config` lacks them."""
@@ -59,6 +60,8 @@ class DumpReader:
             select_reasons(omissions, frame_set.saved | run.excluded),
             omissions,
             run.completed,
+            expected_frame_count=run.info.expected_frame_count,
+            pause_reason=run.record.pause_reason,
         )
 
     def list_saved_rows(self, frame_set_id: int, frames: BitMap, read_part: PartReader) -> list[Row]:

@@ -6,7 +6,7 @@ interrupted at any point. The manifest comes last, and `purge.py` frees no frame
 
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from wedgeline.cluster_export.directories import VERSION_INFIX, find_run_directo
 from wedgeline.cluster_export.dump_reader import DumpReader
 from wedgeline.cluster_export.frames import Location, WedgePool, WedgeProcessor, WriteTask
 from wedgeline.cluster_export.knowledge import (
+    DELETED_REASON,
     FoundFrames,
     RunKnowledge,
     create_manifest,
@@ -100,8 +101,6 @@ def _select_registry_ids(
     present_ids -= set(earlier_ids)
     summary = f"the earlier registries are {', '.join(earlier_ids)}" if earlier_ids else "there is no earlier registry"
     summary = "; ".join([summary, *survey.problems])
-    if registry_id is None and earlier_ids and len(present_ids) < 2:
-        return earlier_ids
     if registry_id is None:
         if registry_ids := earlier_ids + sorted(present_ids - _find_running_registries(survey.config)):
             return registry_ids
@@ -116,6 +115,34 @@ def _select_registry_ids(
 def _create_history() -> LinkHistory:
     """Nothing remembers which primary paths were link files, so a backup may have one at any that is absent now."""
     return LinkHistory(BitMap(range(MAX_FRAME_COUNT)))
+
+
+def _scan_frames(directory: RunDirectory, history: LinkHistory) -> tuple[BitMap, BitMap]:
+    """Return the frames and the stubs that the indexes of the wedge files list."""
+    with name_path_in_errors("write to", directory.path):
+        scan_wedge = partial(directory.wedges.scan_wedge, frame_count=None, history=history, verifies_links=False)
+        summaries = list(filter(None, map(scan_wedge, directory.layout.list_wedge_indexes())))
+    frames = BitMap().union(*(summary.frames for summary in summaries))
+    return frames, BitMap().union(*(summary.stub_frames for summary in summaries))
+
+
+def _load_version_lists(directories: Sequence[RunDirectory]) -> FoundFrames:
+    """Return the confirmed and the conflicting frames of `directories`, which share their wedge files.
+
+    What a directory has before its first export is confirmed. Its manifest records that before the export adds a frame,
+    so that an export which is interrupted confirms nothing.
+    """
+    found = FoundFrames()
+    for directory in directories:
+        if (manifest := directory.read_manifest()) is None:
+            continue
+        if (intervals := manifest.confirmed_frames) is None:
+            intervals = list_intervals(BitMap.union(*_scan_frames(directory, LinkHistory())))
+            generation = None if manifest.generation else 0
+            directory.write_manifest(msgspec.structs.replace(manifest, confirmed_frames=intervals), generation)
+        found.confirmed_frames |= get_interval_numbers(intervals)
+        found.conflicting_frames |= get_interval_numbers(manifest.conflicting_frames)
+    return found
 
 
 def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescriptor:
@@ -141,9 +168,12 @@ class _RegistryExporter:
     root: Path
     dump: DumpReader | None
     report: ClusterExport
+    deleted_run_ids: set[int] = field(default_factory=set)
 
     def export_runs(self, directories: Sequence[RunDirectory]) -> None:
-        catalog = read_catalog(self.source, directories, self.dump.list_descriptors() if self.dump else ())
+        dumped_runs, tombstones = (self.dump.list_descriptors(), self.dump.tombstones) if self.dump else ((), ())
+        catalog = read_catalog(self.source, directories, dumped_runs, tombstones)
+        self.deleted_run_ids = catalog.deleted_run_ids
         for entry in catalog.frame_sets:
             try:
                 self._export_frame_set(entry)
@@ -154,7 +184,11 @@ class _RegistryExporter:
             self.report.unassigned_object_count += objects.keep_unassigned(set())
 
     def _claim_directory(self, entry: FrameSetEntry, descriptor: RunDescriptor) -> RunDirectory:
-        directory = entry.find_directory(descriptor) or choose_run_directory(self.root, descriptor)
+        directory = entry.find_directory(descriptor)
+        if directory is None and descriptor.run_id in self.deleted_run_ids:
+            name = f"{descriptor.name}@deleted-{descriptor.run_id}-{descriptor.creation_time:.0f}"
+            directory = RunDirectory(self.root / name, descriptor)
+        directory = directory or choose_run_directory(self.root, descriptor)
         directory.claim()
         return directory
 
@@ -167,10 +201,11 @@ class _RegistryExporter:
         # Only a run that version 0.1.0 has reprocessed has wedge files of another size than its source.
         for wedge_size in dict.fromkeys(directory.wedges.wedge_size for directory in directories):
             first, *others = group = [each for each in directories if each.wedges.wedge_size == wedge_size]
+            found = _load_version_lists(group)
             for other in others:
                 first.link_wedge_files(other.layout, history=_create_history())
             wedges = self.source.iter_wedge_copies(entry.frame_set_id, wedge_size)
-            found, deferred = self._write_frames(first, wedges, find_declared_count(shared), self.dump)
+            deferred = self._write_frames(first, wedges, found, find_declared_count(shared), self.dump)
             for other in others:
                 other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), _create_history())
             for directory in group:
@@ -181,6 +216,8 @@ class _RegistryExporter:
     def _collect_knowledge(self, directory: RunDirectory) -> list[RunKnowledge]:
         manifest = directory.read_manifest()
         knowledge = [RunKnowledge.from_manifest(manifest)] if manifest else []
+        if directory.descriptor.run_id in self.deleted_run_ids:
+            knowledge.append(RunKnowledge(pause_reason=DELETED_REASON))
         return [self.dump.describe_run(directory.descriptor.run_id), *knowledge] if self.dump else knowledge
 
     def _export_objects(self, directory: RunDirectory) -> None:
@@ -195,30 +232,37 @@ class _RegistryExporter:
         self.report.unassigned_object_count += objects.keep_unassigned(list_directory_objects(directory) | descriptors)
 
     def _write_frames(
-        self, directory: RunDirectory, wedges: WedgeCopies, frame_count: int | None, dump: DumpReader | None
-    ) -> tuple[FoundFrames, WedgeCopies]:
-        """Return what was found, without `frames` and `stub_frames`, and the copies of the deferred versions."""
-        source, frame_set_id, found, deferred = self.source, directory.descriptor.frame_set_id, FoundFrames(), []
+        self,
+        directory: RunDirectory,
+        wedges: WedgeCopies,
+        found: FoundFrames,
+        frame_count: int | None,
+        dump: DumpReader | None,
+    ) -> WedgeCopies:
+        """Add to `found`, except to its `frames` and `stub_frames`. Return the copies of the deferred versions."""
+        source, frame_set_id, deferred = self.source, directory.descriptor.frame_set_id, []
         parts = ObjectExporter(source, frame_set_id, [self.root])
 
         def iter_tasks() -> Iterator[WriteTask]:
             location = Location.create(directory)
             for wedge_index, copies in wedges:
-                rows = dump.list_saved_rows(frame_set_id, get_numbers(copies), parts.read_object) if dump else []
-                yield WriteTask(location, wedge_index, copies, rows, frame_count, source.failed_indexes)
+                frames = get_numbers(copies)
+                rows = dump.list_saved_rows(frame_set_id, frames, parts.read_object) if dump else []
+                version_lists = frames & found.confirmed_frames, frames & found.conflicting_frames
+                yield WriteTask(location, wedge_index, copies, rows, *version_lists, frame_count, source.failed_indexes)
 
         for outcome in self.pool.map_tasks(WedgeProcessor.write_wedge, iter_tasks()):
             source.problems |= outcome.problems
             source.failed_indexes |= outcome.failed_indexes
             found.written_bytes += outcome.written_bytes
             found.unreadable_frames |= outcome.unreadable_frames
-            found.unconfirmed_frames |= outcome.unconfirmed_frames
+            found.confirmed_frames |= outcome.confirmed_frames
             if outcome.summary:
                 directory.wedges.add_summary(outcome.wedge_index, outcome.summary)
             if len(outcome.deferred_copies):
                 found.conflicting_frames |= get_numbers(outcome.deferred_copies)
                 deferred.append((outcome.wedge_index, outcome.deferred_copies))
-        return found, deferred
+        return deferred
 
     def _export_versions(self, entry: FrameSetEntry, run_directory: RunDirectory, deferred: WedgeCopies) -> None:
         for version_number in itertools.count(1):
@@ -229,8 +273,8 @@ class _RegistryExporter:
             directory = self._claim_directory(entry, descriptor)
             for name, payload in run_directory.read_attachments().items():
                 directory.add_attachment(name, payload)
-            found, deferred = self._write_frames(directory, deferred, None, None)
-            found.conflicting_frames, found.unconfirmed_frames = BitMap(), BitMap()
+            deferred = self._write_frames(directory, deferred, found := FoundFrames(), None, None)
+            found.conflicting_frames = BitMap()
             every_frame = {NO_VERSION_REASON: BitMap(range(MAX_FRAME_COUNT))}
             knowledge = [RunKnowledge(gap_reasons=every_frame, gap_exclusions=every_frame)]
             self._finish_directory(directory, knowledge, knowledge, found)
@@ -240,11 +284,7 @@ class _RegistryExporter:
     ) -> None:
         """Write the manifest and the derived files, and add the run to the report."""
         descriptor, history = directory.descriptor, LinkHistory()
-        with name_path_in_errors("write to", directory.path):
-            scan_wedge = partial(directory.wedges.scan_wedge, frame_count=None, history=history, verifies_links=False)
-            summaries = list(filter(None, map(scan_wedge, directory.layout.list_wedge_indexes())))
-        found.frames = BitMap().union(*(summary.frames for summary in summaries))
-        found.stub_frames = BitMap().union(*(summary.stub_frames for summary in summaries))
+        found.frames, found.stub_frames = _scan_frames(directory, history)
         manifest = create_manifest(descriptor, own, shared, found)
         old = directory.read_manifest()
         if old is None or manifest != msgspec.structs.replace(old, generation=0, data_name="", file_wedge_size=0):
@@ -264,9 +304,10 @@ class _RegistryExporter:
                 gaps=derived.master.gaps,
                 excluded_frames=manifest.excluded_frames,
                 conflicting_frames=list_intervals(found.conflicting_frames),
-                unconfirmed_frames=list_intervals(found.unconfirmed_frames),
                 lost_attachments=sorted(descriptor.attachments.keys() - directory.read_attachments().keys()),
                 lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - result_wedges),
                 is_unnamed=is_unnamed(descriptor),
+                is_deleted=descriptor.run_id in self.deleted_run_ids,
+                pause_reason=manifest.pause_reason,
             )
         )

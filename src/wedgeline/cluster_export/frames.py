@@ -1,9 +1,9 @@
 """Writes the frames of single wedges, and reads them back, in several processes.
 
 Two sender sessions can have stored different bytes under one frame number, and only the registry knew which version it
-saved. A run's directory therefore gets a version only if it is the only one, or if a dump or else a file of that
-directory has its checksum. Each other version is *deferred* to a version directory, which takes any version that it
-has room for.
+saved. A run's directory therefore owns a version only if no export has seen another, or if a dump or else a confirmed
+frame of that directory has its checksum. Each other version is *deferred* to a version directory, which takes any
+version that it has room for. If the run's wedge file already has such a version, the manifest masks it.
 """
 
 import contextlib
@@ -62,6 +62,8 @@ class WriteTask:
     wedge_index: int
     copies: RecordArray
     saved_rows: list[Row]  # From a dump.
+    confirmed_frames: BitMap  # This and the next are the wedge's part of the lists in the manifest.
+    conflicting_frames: BitMap
     frame_count: int | None  # If it is declared.
     failed_indexes: set[int]  # Of the receivers that have failed in any process.
 
@@ -72,7 +74,7 @@ class WriteOutcome:
     summary: WedgeSummary | None  # Of the wedge's current file.
     written_bytes: int
     unreadable_frames: BitMap  # The directory needs them, but no receiver returned an intact copy.
-    unconfirmed_frames: BitMap  # The directory has one of several versions, and no dump confirms it.
+    confirmed_frames: BitMap  # The directory has the version that the dump lists.
     deferred_copies: RecordArray
     problems: dict[str, None]  # This and the next are as in `RecordSource`.
     failed_indexes: set[int]
@@ -99,7 +101,7 @@ class WedgeProcessor:
         source.failed_indexes |= task.failed_indexes
         wedge = old_wedge = directory.read_wedge(task.wedge_index)
         versions = group_versions(task.copies, rotation=task.wedge_index)
-        own_rows = _select_own_rows(versions, wedge, task.saved_rows, is_version_directory(directory))
+        own_rows = _select_own_rows(versions, wedge, task, is_version_directory(directory))
         absent_rows = sorted(own_rows - wedge.rows)
 
         def plan_update(files: list[RecordFile]) -> WedgeUpdate:
@@ -117,15 +119,13 @@ class WedgeProcessor:
             # Nothing remembers the earlier exports, whose backups may have a link file at the primary path.
             history = LinkHistory(BitMap(numbers))
             wedge = directory.wedges.update_wedge(task.wedge_index, numbers, history, plan_update).wedge
-        disputed_frames = get_frame_numbers({*versions, *task.saved_rows} - wedge.rows)
-        confirmed_frames = get_frame_numbers(wedge.rows.intersection(task.saved_rows))
         current_file = directory.wedges.confirm_wedge(wedge, has_link=False).current_file
         return WriteOutcome(
             task.wedge_index,
             summarize_file(current_file) if current_file else None,
             sum(row[1] for row in wedge.rows - old_wedge.rows),
             get_frame_numbers(own_rows - wedge.rows),
-            (disputed_frames & (wedge.frames | old_wedge.frames)) - confirmed_frames,
+            get_frame_numbers(wedge.rows.intersection(task.saved_rows)),
             task.copies.take([index for row, indexes in versions.items() if row not in own_rows for index in indexes]),
             source.problems,
             source.failed_indexes,
@@ -144,13 +144,19 @@ class WedgeProcessor:
         return held_rows
 
 
-def _select_own_rows(versions: Versions, wedge: Wedge, saved_rows: list[Row], takes_any_version: bool) -> set[Row]:
+def _select_own_rows(versions: Versions, wedge: Wedge, task: WriteTask, takes_any_version: bool) -> set[Row]:
     """Return the `versions` that belong in the directory that has `wedge`: at most one for each frame number."""
-    version_counts = Counter(row[0] for row in versions)
-    candidates = [row for row in reversed(versions) if takes_any_version or version_counts[row[0]] == 1]
     listed_rows = [row for file in wedge.files if file.contents for row in file.contents.rows]
-    known_rows = [*listed_rows, *(stub.row for stub in wedge.stubs), *wedge.rows, *saved_rows]
-    return versions.keys() & {row[0]: row for row in (*candidates, *known_rows)}.values()  # A later row wins.
+    known_rows = [*listed_rows, *(stub.row for stub in wedge.stubs), *wedge.rows]
+    candidates = list(reversed(versions))
+    if not takes_any_version:
+        version_counts = Counter(row[0] for row in {*versions, *known_rows})
+        candidates = [
+            row for row in candidates if version_counts[row[0]] == 1 and row[0] not in task.conflicting_frames
+        ]
+        known_rows = [row for row in known_rows if row[0] in task.confirmed_frames]
+    rows = {row[0]: row for row in (*candidates, *known_rows, *task.saved_rows)}  # A later row wins.
+    return versions.keys() & rows.values()
 
 
 _processor: WedgeProcessor | None = None  # Of a child process.

@@ -2,6 +2,7 @@
 
 Both sources describe one moment of the run's history, so they only ever add. A count is final only if one of them has a
 declared count and no frame lies beyond it. Any other count is the highest known extent, and is marked as uncertain.
+Nothing says which source is newer, so a pause for a check holds if either has it.
 """
 
 from collections.abc import Iterable, Sequence
@@ -21,6 +22,7 @@ LOST_REASON = "it was saved, but no receiver holds it: it was released to an arc
 RELEASED_REASON = "it was released to an archive other than this directory"
 UNREADABLE_REASON = "no receiver returned an intact copy"
 CONFLICT_REASON = "the receivers hold other versions of it, and it is unknown which was saved"
+DELETED_REASON = "the run was deleted before its registry was lost"
 
 Reasons = dict[str, BitMap]  # Frame numbers by reason.
 
@@ -62,6 +64,8 @@ class RunKnowledge:
     exclusions: Reasons = field(default_factory=dict)
     gap_exclusions: Reasons = field(default_factory=dict)  # They end if the frame was saved later, and is found.
     accepted_wedges: BitMap = field(default_factory=BitMap)
+    expected_frame_count: int | None = None
+    pause_reason: str | None = None
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -79,6 +83,8 @@ class RunKnowledge:
             select_reasons(exclusions, saved_frames - manifest.find_gap_exclusions()),
             exclusions,
             get_interval_numbers(manifest.accepted_wedges),
+            manifest.descriptor.expected_frame_count,
+            manifest.pause_reason,
         )
 
 
@@ -90,13 +96,17 @@ class FoundFrames:
     stub_frames: BitMap = field(default_factory=BitMap)
     unreadable_frames: BitMap = field(default_factory=BitMap)
     conflicting_frames: BitMap = field(default_factory=BitMap)  # They have a version in a version directory.
-    unconfirmed_frames: BitMap = field(default_factory=BitMap)  # As in `RunExport`.
+    confirmed_frames: BitMap = field(default_factory=BitMap)  # As in `Manifest`.
     written_bytes: int = 0
 
 
 def find_declared_count(knowledge: Sequence[RunKnowledge]) -> int | None:
-    """Return the final frame count that `knowledge` has, unless another part of it knows a later frame."""
-    count = max((each.extent for each in knowledge if each.is_count_declared), default=None)
+    """Return the final frame count that `knowledge` has, unless another part of it knows a later frame.
+
+    The registry withdraws a declared count only if that was the expected count, so any other declared count is newer.
+    """
+    counts = {each.extent for each in knowledge if each.is_count_declared}
+    count = max(counts - {each.expected_frame_count for each in knowledge} or counts, default=None)
     return count if count is not None and all(get_extent(each.saved_frames) <= count for each in knowledge) else None
 
 
@@ -110,7 +120,8 @@ def create_manifest(
         frame_count, is_uncertain = declared_count, False
     else:
         frame_count, is_uncertain = max([seen_extent, *(each.extent for each in shared)]), True
-    present_frames = found.frames - found.unreadable_frames
+    undecided_frames = found.conflicting_frames - found.confirmed_frames
+    present_frames = found.frames - found.unreadable_frames - undecided_frames
     discarded_frames = found.stub_frames.union(*(each.discarded_frames for each in shared)) - present_frames
     absent_frames = BitMap(range(frame_count)) - present_frames - discarded_frames
     saved_frames = absent_frames & BitMap().union(*(each.saved_frames for each in shared))
@@ -136,4 +147,7 @@ def create_manifest(
         excluded_frames=assign_reasons(BitMap(range(frame_count)), exclusions),
         discarded_frames=list_intervals(discarded_frames),
         accepted_wedges=list_intervals(BitMap().union(*(each.accepted_wedges for each in own))),
+        pause_reason=next(filter(None, (each.pause_reason for each in own)), None),
+        conflicting_frames=list_intervals(undecided_frames),
+        confirmed_frames=list_intervals(found.confirmed_frames),
     )

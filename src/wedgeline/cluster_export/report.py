@@ -20,16 +20,16 @@ class RunExport(msgspec.Struct, kw_only=True):
     gaps: list[Gap]  # The frames below `frame_count` that the directory lacks, except the discarded ones.
     excluded_frames: list[Gap]
     conflicting_frames: list[tuple[int, int]]  # They have a version in a directory `RUN.version-N`.
-    # The directory already had one of several versions, perhaps from an incomplete export, and no dump confirms it.
-    unconfirmed_frames: list[tuple[int, int]]
     lost_attachments: list[str]
     lost_wedges: list[tuple[int, int]]  # Their accepted results are in neither the directory nor the receivers.
     is_unnamed: bool = False  # The frames have no descriptor.
+    is_deleted: bool = False  # The run was deleted before the loss, so whatever it lacks is no omission.
+    pause_reason: str | None = None  # As in `Manifest`.
 
     @property
     def has_omissions(self) -> bool:
         gaps = list_unexcluded_gaps(self.gaps, self.excluded_frames)
-        return bool(gaps or self.unconfirmed_frames or self.lost_attachments or self.lost_wedges)
+        return bool(gaps or self.lost_attachments or self.lost_wedges)
 
 
 class ClusterExport(msgspec.Struct, kw_only=True):
@@ -42,8 +42,9 @@ class ClusterExport(msgspec.Struct, kw_only=True):
     @property
     def has_omissions(self) -> bool:
         """Outside the archive, a run without any frame may be one whose frames were all released."""
-        has_empty_run = any(run.is_frame_count_uncertain and not run.frame_count for run in self.runs)
-        return any(run.has_omissions for run in self.runs) or (has_empty_run and not self.is_archive)
+        runs = [run for run in self.runs if not run.is_deleted]
+        has_empty_run = any(run.is_frame_count_uncertain and not run.frame_count for run in runs)
+        return any(run.has_omissions for run in runs) or (has_empty_run and not self.is_archive)
 
 
 class Remainder(msgspec.Struct):

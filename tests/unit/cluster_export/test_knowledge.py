@@ -27,6 +27,8 @@ def create_stable_manifest(known, found):
         ([], (6, True)),
         ([RunKnowledge(8, is_count_declared=True)], (8, False)),
         ([RunKnowledge(8)], (8, True)),
+        ([RunKnowledge(count, is_count_declared=True, expected_frame_count=8) for count in (8, 6)], (6, False)),
+        ([RunKnowledge(count, is_count_declared=True, expected_frame_count=8) for count in (9, 8)], (9, False)),
         ([RunKnowledge(4, is_count_declared=True)], (6, True)),
         ([RunKnowledge(6, is_count_declared=True), RunKnowledge(9, saved_frames=BitMap([8]))], (9, True)),
     ],
