@@ -70,9 +70,9 @@ def decode_summary_frames(summary: schema.FrameSummaryRecord) -> BitMap:
 
 def migrate_records(state: State, converted_records: list[schema.Record], records: list[schema.Record]) -> None:
     """`records` are those of `OLD_RECORD_TYPES`, in that order. All others are loaded into `state`."""
-    for record in (*converted_records, *records):  # First, so that an interrupted migration repeats it.
-        if isinstance(record, schema.DirectoryRecord | ExportDirectoryRecord) and record.archive_id:
-            _mark_wedges_as_linked(state, record.frame_set_id, record.directory_id)
+    for record in converted_records:  # First, so that an interrupted migration repeats it.
+        if isinstance(record, schema.FrameSetRecord):
+            _mark_wedges_as_linked(state, record.frame_set_id)
     for record in converted_records:
         state.batches.put_record(record)
         state.batches.end_group()
@@ -90,11 +90,15 @@ def migrate_records(state: State, converted_records: list[schema.Record], record
         state.batches.end_group()
 
 
-def _mark_wedges_as_linked(state: State, frame_set_id: int, directory_id: int) -> None:
-    """A backup can have an earlier version of any wedge file that was ever archived, even if the file is now lost."""
+def _mark_wedges_as_linked(state: State, frame_set_id: int) -> None:
+    """Mark every wedge that has a frame, because a backup can have an earlier version of its file.
+
+    The old records do not show which wedges have had a file: a writer published it before the registry recorded it, and
+    a loss or a repeated export cleared the record.
+    """
     copies = state.copies.get_frame_copies(frame_set_id)
-    frames = copies.get_bitmap(directory_id).numbers | copies.released.numbers | copies.protected.numbers
-    copies.get_links(is_in_archive=True).update_numbers(state.batches, frames | copies.discarded.numbers)
+    recorded_frames = bitmaps.compute_union(each.numbers for each in copies.stored_bitmaps.values())
+    copies.links.update_numbers(state.batches, state.frame_sets[frame_set_id].saved | recorded_frames)
 
 
 def _save_record(state: State, record: schema.ArchiveRecord | schema.DirectoryRecord) -> None:

@@ -13,7 +13,7 @@ from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.generations import compute_version, has_current_files, has_master_version
 from wedgeline.registry.archive.planning import JobKey, Planner
-from wedgeline.registry.model.copies import StoredBitmap, compute_bitmap_checksum
+from wedgeline.registry.model.copies import compute_bitmap_checksum
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.retention.policy import FilePlan, Retention
 from wedgeline.registry.state import State
@@ -112,16 +112,13 @@ class Jobs:
             bitmaps.serialize_bitmap(frames),
             bitmaps.serialize_bitmap(job.plan.non_hits | ((numbers & copies.discarded.numbers) - frames)),
             self._list_sources(run, job.key),
-            bitmaps.serialize_bitmap(numbers & self._get_links(job, run).numbers),
+            bitmaps.serialize_bitmap(numbers & copies.links.numbers),
         )
-
-    def _get_links(self, job: Job, run: Run) -> StoredBitmap:
-        return self._state.copies.get_frame_copies(run.info.frame_set_id).get_links(job.is_in_archive)
 
     def record_links(self, job: Job, frames: BitMap) -> None:
         """The reply waits until this is durable, and the slot publishes the link files only then."""
         run = self._state.get_run(job.key.run_id)
-        self._get_links(job, run).update_numbers(
+        self._state.copies.get_frame_copies(run.info.frame_set_id).links.update_numbers(
             self._state.batches, frames & bitmaps.create_range(0, run.frame_set.extent)
         )
 
@@ -141,7 +138,7 @@ class Jobs:
             run.run_id,
             generation,
             self._list_sources(run, job.key),
-            bitmaps.serialize_bitmap(self._get_links(job, run).numbers),
+            bitmaps.serialize_bitmap(copies.links.numbers),
             [] if job.key.export_id else self._destinations.list_earlier_objects(run, self._archive.archive_id),
         )
 

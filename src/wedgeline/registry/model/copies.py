@@ -22,8 +22,7 @@ NO_FRAMES = FrozenBitMap()
 RELEASED_BITMAP_ID = 0
 DISCARDED_BITMAP_ID = 1
 PROTECTED_BITMAP_ID = 2
-ARCHIVE_LINK_BITMAP_ID = 5  # Format 3 had other bitmaps with the ids 3 and 4.
-EXPORT_LINK_BITMAP_ID = 6
+LINK_BITMAP_ID = 5  # Format 3 had other bitmaps with the ids 3 and 4.
 STUB_BITMAP_OFFSET = 1 << 62  # The id of a directory plus this offset is the id of its bitmap of stubs.
 
 
@@ -94,13 +93,14 @@ class FrameCopies:
         """The frames of which the directory has ever held only the metadata. Version 0.2.0 kept none."""
         return self.get_bitmap(directory.directory_id + STUB_BITMAP_OFFSET)
 
-    def get_links(self, is_in_archive: bool) -> StoredBitmap:
-        """A frame of each wedge whose primary path has ever been a link file, in any archive or else in any export.
+    @property
+    def links(self) -> StoredBitmap:
+        """A frame of each wedge whose primary path may ever have been a link file, in any archive or export.
 
-        Directories share a bitmap, because a user can move one, or copy it over another. Exports have their own, since
-        `--keep hits` gives nearly every wedge of the archive a link file.
+        All directories share this bitmap, because a user can move one, and because one path can be an export at one
+        time and a directory of an archive at another.
         """
-        return self.get_bitmap(ARCHIVE_LINK_BITMAP_ID if is_in_archive else EXPORT_LINK_BITMAP_ID)
+        return self.get_bitmap(LINK_BITMAP_ID)
 
     def list_other_directories(self, archive_id: int | None) -> list[schema.DirectoryRecord]:
         """Return the directories in other archives, except in a forgotten one whose path a later archive has taken."""
