@@ -29,9 +29,18 @@ only if it has never been anything else, so a backup has either the same frames 
 
 **The first guess was that the listing shows whether a file is the first.** It does not. A wedge with a gap gets a link file, a backup takes
 it, the directory is lost, the wedge is sent again whole and looks like a first file, it is released, and the backup puts the link file
-over it. So the registry records each wedge before its first link file is published, in one bitmap for all archive directories of the
-frames and one for all their exports. With a single bitmap, `--keep hits` would have turned every later export into link files. One for each export's path was
-built first, and a reviewer (a model) showed that it forgets an export that is moved. The upgrade marks every wedge that an earlier version has archived.
+over it. So the registry records each wedge before its first link file is published, in one bitmap for all directories of the
+frames. One for each export's path was built first, and a reviewer (a model) showed that it forgets an export that is moved.
+
+**The second guess was one bitmap for archives and one for exports,** so that `--keep hits` would not turn later exports into link files. A tester
+(a model) lost frames with it: `export frames RUN DIR/RUN` before the first archiver is an export, and the same path is later a directory of the
+archive. The kind of a directory is not a property of its path, and the reverse order loses frames too. There is now one bitmap. Its cost is that
+an export has a link file for each wedge that has one in the archive, and the reverse.
+
+**The third guess was that the upgrade need only mark the wedges that the old registry records in an archive.** The tester lost frames with the backup of an
+export of 0.3.3. Marking the recorded exports too would not be enough: earlier versions published a file before they recorded it, and a repeated export cleared the record.
+The upgrade now marks every wedge that has a frame, so a run from before 0.4.0 is always exported with link files.
+
 A whole file that a backup brings back to such a name is copied below `data/` by the next job.
 
 The same argument applies to a run's directory: its name could pass to a new run once the old directory was removed. The first fix kept
@@ -51,6 +60,15 @@ some file systems link only within a directory, hence the hidden name beside the
 Writers of one wedge still fence each other, because two of them could otherwise each remove the file that the other keeps.
 
 A reviewer (a model) also found that regenerating `RUN_results.bin` could replace a user's export of more results. A file that lists a result which no batch has is now kept.
+
+## A write-once entry held a value that changes
+
+The first design took a result's index entry for immutable. Its `excluded_frames` are not: they are derived from the run's exclusions, and grow when a
+provisionally finished run resumes after its short last wedge has a result. The joined index then showed unprocessed frames as non-hits, and `run delete`
+called the file damaged. Writing a second batch for that result was rejected, because readers would need a rule for choosing between two entries with one token.
+The manifest already has the exclusions, and has generations, so the joined index takes them from there. It does so only for the manifest's `accepted_wedges`:
+the first attempt used all wedges, and would have copied an optional gap into a result that came after the gap was filled. `export results --follow` had the
+same fault, and now compares the exclusions before it ends.
 
 ## One archive for each job
 
@@ -85,7 +103,7 @@ operation at a time; 120 seeds found no fault, and it catches a mutation that re
 
 - **Two backups in a row.** If a wedge is lost, one backup brings back its whole file, and an older or newer one with a link file is copied before any job has
   run, the frames are again only in the first backup. Nothing of ours runs between two `cp` commands, so only the rejected second option avoids it.
-- **Backups of something else.** The argument covers backups of one run's directories of one kind, archive or export. It does not cover an export that is copied
-  over an archive, another run that once had an export's path, or a backup from before 0.4.0 of an exported wedge that was lost before its migration.
+- **Backups of something else.** The argument covers backups of the same directory. It does not cover another directory that is copied over it, which can have a link
+  file that is younger than this directory's whole file, or another run that once had an export's path.
 - **An interrupted `cp` as root** truncates the file that it was rewriting. Mode 0444 stops every other account.
 - **Derived files from a backup show an earlier state** until the scrub, an export or `wedgeline migrate` reaches them. They mask later frames, and never show wrong pixels.

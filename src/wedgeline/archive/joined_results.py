@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import msgspec
 from pyroaring import BitMap
@@ -21,6 +21,7 @@ from wedgeline.formats.result_file import (
     read_index,
 )
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import find_wedges
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
@@ -28,9 +29,27 @@ from wedgeline.storage.fenced_file import Staging, update_file
 logger = logging.getLogger(__name__)
 
 
+def _add_later_exclusions(manifest: Manifest, entries: list[ExportedResult]) -> Iterator[ExportedResult]:
+    """Yield `entries` with the exclusions that `manifest` has for their wedges.
+
+    A batch is written once, but a result's exclusions can grow: if a run resumes after its short last wedge has a
+    result, the rest of that wedge is excluded. Only the exclusions of `accepted_wedges` are permanent. Those of any
+    other wedge can be optional gaps, which may have been filled before its result.
+    """
+    excluded_frames, wedge_size = get_gap_frames(manifest.excluded_frames), manifest.descriptor.wedge_size
+    wedge_indexes = find_wedges(excluded_frames, wedge_size) & get_interval_numbers(manifest.accepted_wedges)
+    for entry in entries:
+        if entry.wedge_index in wedge_indexes:
+            start = entry.wedge_index * wedge_size
+            frames = excluded_frames & BitMap(range(start, min(start + wedge_size, MAX_FRAME_COUNT)))
+            yield msgspec.structs.replace(entry, excluded_frames=list(frames | BitMap(entry.excluded_frames)))
+        else:
+            yield entry
+
+
 def _create_index(manifest: Manifest, entries: list[ExportedResult]) -> ResultIndex:
     descriptor, results, size = manifest.descriptor, [], 0
-    for entry in entries:
+    for entry in _add_later_exclusions(manifest, entries):
         results.append(msgspec.structs.replace(entry, offset=size))
         size += entry.size
     present_wedges = BitMap(entry.wedge_index for entry in entries)

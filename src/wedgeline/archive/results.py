@@ -16,6 +16,7 @@ Rules:
 import contextlib
 import heapq
 import logging
+import operator
 import os
 import secrets
 import time
@@ -199,8 +200,10 @@ class ResultExporter:
         if status.completed_wedge_count:
             update_file(self._path, self._append_results)
             self._record_location()
-        expected_results = sorted((entry.wedge_index, entry.pointer.object_id) for entry in self._entries)
-        if not expected_results or expected_results != [(part.wedge_index, part.token) for part in self._index.results]:
+        # A result's exclusions grow if the run resumes after its short last wedge, so they are compared too.
+        get_key = operator.attrgetter("wedge_index", "token", "excluded_frames")
+        expected_keys = sorted(get_key(create_entry(entry)) for entry in self._entries)
+        if not expected_keys or expected_keys != list(map(get_key, self._index.results)):
             self.replace_file()
         if self._unlisted_wedges and not (is_loss_final and LostRecords(self._client, self._run.info.run_id).is_final):
             raise UnavailableError(OUTAGE_MESSAGE)
