@@ -95,10 +95,10 @@ had already delivered, whereas a PUSH socket discards those.
 
 Of 6,000 new schedules, two still break an invariant, as they did before these changes. Both have one connection and repeated ids. In seed 3292 an image overtakes its start
 message, which is the last limit below. In seed 3363 a duplicate arrives after its series is declared, and the run is flagged needlessly
-(`test_late_duplicate_does_not_flag_the_run_of_one_connection`).
+(`test_late_duplicate_does_not_flag_the_run_of_one_connection`). [Recorded facts](gateway-recorded-facts.md) has the fix.
 
-One case of the second rule remains. The registry keeps the request of an undeclared finish, and applies it again whenever the last sender closes. So after a silence
-in a series, a later stop of the gateway in that series releases a short wedge too (`test_sigterm_after_an_earlier_silence_leaves_the_run_open`).
+One case of the second rule remained, which the same file resolves. The registry kept the request of an undeclared finish, and applied it again whenever the last sender closed. So after a silence
+in a series, a later stop of the gateway in that series released a short wedge too (`test_sigterm_after_an_earlier_silence_leaves_the_run_open`).
 
 ## What cannot be known
 
@@ -129,8 +129,8 @@ are A's messages. In the other, A has ended, and series B with the same ids has 
 absent or set anew for each image, and look like the latter if A has only one image. A gateway that refused or flagged the second history would do so for every restart, which is the
 first history. So the images join A's run (`test_first_repeat_without_any_evidence_gives_the_messages_of_one_series`). The same holds for images that fill a
 gap or follow an undeclared finish when B's start message is lost. Three things narrow it: images past a declared count are only stored, a run is flagged at once if
-earlier runs show that its ids repeat, and it is flagged afterwards if the same gateway process later gets the proof. A proof that arrives only after a
-further restart does not flag a run of a single connection, because the registry does not record which runs were resumed. That is an open defect, and no limit
+earlier runs show that its ids repeat, and it is flagged afterwards if any gateway later gets the proof, because the registry
+[records that the run is unordered](gateway-recorded-facts.md)
 (`test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart`).
 
 **That the only connection has reordered an image across the start message of a series with the same ids.** `start, 0, start, 0, 1, end` is the same whether

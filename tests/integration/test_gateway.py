@@ -182,7 +182,6 @@ def test_status_advice_processes_the_images_that_follow_a_silence(start_gateway,
     assert [frame.number for frame in client.claim_wedge(run.processor, timeout=60).iter_frames()] == list(range(10))
 
 
-@pytest.mark.xfail(strict=True, reason="the registry applies the finish of the silence again when the sender closes")
 def test_sigterm_after_an_earlier_silence_leaves_the_run_open(start_gateway, detector, client):
     gateway, series = start_gateway("--silence-timeout", "1s"), create_series(10)
     detector.send_messages(series.encode_start(), series.encode_image(0))

@@ -199,6 +199,23 @@ def test_armed_run_takes_its_images_after_a_restart(start_gateway, detector, cli
     assert (armed_run.get_status().pause_reason is not None) == has_earlier_series
 
 
+def test_third_gateway_flags_the_run_that_the_second_one_resumed(start_gateway, detector, client):
+    gateway, series = start_gateway(), create_series(4, series_unique_id=(unique_id := secrets.token_hex(8)))
+    detector.send_messages(series.encode_start(), series.encode_image(0))
+    run = client.get_run(gateway.wait_for_events("run_created")[0]["run"])
+    wait_until(lambda: run.get_status().saved_frame_count == 1)
+    gateway.stop()
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(series.encode_image, range(1, 4)), series.encode_end())
+    gateway.wait_for_events("run_finished")
+    gateway.stop()
+    assert run.get_status().pause_reason is None
+    gateway = start_gateway(prefix=gateway.prefix)
+    detector.send_series(create_series(4, series_unique_id=unique_id, date=series.date + timedelta(hours=1)))
+    gateway.wait_for_events("run_finished")
+    assert run.get_status().pause_reason is not None
+
+
 def test_import_of_a_deleted_run_takes_no_images(start_gateway, detector, client, shared_cluster, tmp_path):
     prefix, series = f"gateway-{secrets.token_hex(4)}", create_series(10)
     gateway = start_gateway("--stage", f"index={prefix}.index", prefix=prefix)

@@ -65,6 +65,7 @@ class Run(RunReader):
         stopped_early: bool = False,
         may_lack_last_frames: bool = False,
         force: bool = False,
+        until_next_sender: bool = False,
     ) -> None:
         """End the acquisition. If senders of partitions have yet to close, that happens after the last of them.
 
@@ -75,12 +76,21 @@ class Run(RunReader):
         call. Otherwise it is uncertain: the short last wedge is processed, and no later frame is refused. With
         `may_lack_last_frames`, only a derived count that is the expected one is final.
 
+        A further sender opens a run with an uncertain count again, and the finish is repeated when that sender ends.
+        With `until_next_sender`, the run instead stays open until the next call.
+
         `force` ends the wait for a silent sender, and for frames that lack two readable copies. They become gaps.
         """
         if frame_count is not None:
             validate_range("frame_count", frame_count, 0, limits.MAX_FRAME_COUNT)
         request = control.FinishRun(
-            self.info.run_id, frame_count, reason, bool(stopped_early), bool(may_lack_last_frames), bool(force)
+            self.info.run_id,
+            frame_count,
+            reason,
+            bool(stopped_early),
+            bool(may_lack_last_frames),
+            bool(force),
+            bool(until_next_sender),
         )
         start_time = time.monotonic()
         try:

@@ -55,8 +55,6 @@ class RunIndex:
         self._used_keys: set[str] | None = None  # As text, because metadata can hold unhashable values.
         # Those of the latest run of an earlier gateway. The first lookup sets them, before any run is created.
         self.earlier_joined_endpoints: list[str] | None = None
-        # Only their ids have assigned images to these runs, so they are flagged if those ids repeat later.
-        self.unordered_run_ids: set[int] = set()
 
     def replace_client(self, stale_client: Client) -> None:
         """Connect to the registry that a reset has started, unless another writer has already done so.
@@ -68,7 +66,6 @@ class RunIndex:
                 self.client = Client(stale_client.config)
                 self._own_clients.append(self.client)
                 self._used_keys = None
-                self.unordered_run_ids.clear()
 
     def close(self) -> None:
         for client in self._own_clients:

@@ -8,13 +8,17 @@ Rules:
   declared frame count, and all images while another sender holds it.
 - A run is *ambiguous* if its series is not ordered, and its ids repeat or its constant `series_date` changes. It is
   paused with a reason, which status shows, before it gets a further image. A run that is ambiguous at its creation
-  has no processor.
+  has no processor. A series that only repeats saved images of a resumed run does not make that run ambiguous.
+- The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
+  proof of repeated ids flags that run, whichever gateway has written it.
+- An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
 """
 
 import contextlib
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import cast
 
 from pyroaring import AbstractBitMap
@@ -63,6 +67,8 @@ class _Destination:
     is_flagged: bool = False  # It has been paused as ambiguous.
     start_fingerprint: str | None = None  # Of its start message, or of that of a run over its frames.
     stored_date: str | None = None  # The constant `series_date` of the images that it had when it was resumed.
+    is_resumed: bool = False
+    is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
 
 
 class SeriesRuns:
@@ -130,19 +136,24 @@ class SeriesRuns:
         if may_resume and not has_other_image(latest, saved_ids, self._buffer.list_images(series.queue)):
             stored_date = find_constant_date(latest, saved_ids)
             if stored_date is None or not series.dates.values or stored_date in series.dates.values:
-                is_flagged = status.pause_reason is not None
                 self._main = _Destination(
-                    latest, is_flagged=is_flagged, start_fingerprint=stored_fingerprint, stored_date=stored_date
+                    latest,
+                    is_flagged=status.pause_reason is not None,
+                    start_fingerprint=stored_fingerprint,
+                    stored_date=stored_date,
+                    is_resumed=True,
+                    is_marked_unordered=status.has_unordered_frames,
                 )
                 series.stored_ids = saved_ids
                 if (armed_count := find_armed_count(self.client, latest)) is not None:
                     series.armed_count = armed_count
                 return
+        if not self._are_ids_repeated:  # After the first proof, each writer has flagged its own run.
+            for run in runs:
+                status = run.get_status(0, NO_TIMEOUT)
+                if status.has_unordered_frames and status.pause_reason is None:
+                    self._flag_run(run)
         self._are_ids_repeated = True
-        is_latest_unordered = has_several_connections and not latest.metadata.get("is_ambiguous")
-        for run in runs:
-            if run.info.run_id in self._index.unordered_run_ids or (run is latest and is_latest_unordered):
-                self._flag_run(run)
 
     def check_ambiguity(self) -> None:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
@@ -155,8 +166,9 @@ class SeriesRuns:
             for destination in destinations:
                 self._flag_run(destination.run)
                 destination.is_flagged = True
-        elif not self._series.is_ordered and self._series.received_ids and not main.is_flagged:
-            self._index.unordered_run_ids.add(main.run.info.run_id)
+        elif not main.is_marked_unordered and not main.is_flagged and self._is_unordered():
+            self.client.registry.call(control.MarkUnordered(main.run.info.run_id), control.Done, NO_TIMEOUT)
+            main.is_marked_unordered = True
 
     def store_late_start(self) -> None:
         main, start = self._main, self._series.start
@@ -250,11 +262,17 @@ class SeriesRuns:
     def _list_destinations(self) -> list[_Destination]:
         return [destination for destination in (self._main, self._refusal) if destination]
 
+    def _is_unordered(self) -> bool:
+        """Return whether the run gets an image or a start message that only its ids have assigned to it."""
+        series, main = self._series, self._main
+        is_resumed_without_start = main is not None and main.is_resumed and series.start_fingerprint is None
+        adds_nothing = is_resumed_without_start and series.received_ids.issubset(series.stored_ids)
+        return self._has_conflict or not (series.is_ordered or adds_nothing)
+
     def _is_ambiguous(self) -> bool:
         series = self._series
-        is_unordered = not series.is_ordered or self._has_conflict
         has_other_date = series.dates.has_other_date(main.stored_date if (main := self._main) else None)
-        return is_unordered and (series.are_ids_repeated or self._are_ids_repeated or has_other_date)
+        return (series.are_ids_repeated or self._are_ids_repeated or has_other_date) and self._is_unordered()
 
     def _list_runs_to_flag(self) -> list[_Destination]:
         return [each for each in self._list_destinations() if not each.is_flagged] if self._is_ambiguous() else []
@@ -277,7 +295,6 @@ class SeriesRuns:
                     client.registry.call(
                         control.SetPaused(other.info.run_id, True, AMBIGUITY_REASON), control.Done, NO_TIMEOUT
                     )
-        self._index.unordered_run_ids.discard(run.info.run_id)
         self.flagged_run_count += 1
         logger.error(AMBIGUITY_REASON, extra={"event": "ambiguous_series", "run": run.name})
 
@@ -331,13 +348,14 @@ def finish_run(run: Run, finish: Finish, armed_count: int | None = None) -> None
         frame_count = extent
     elif finish.frame_count is FrameCount.ARMED and expected_count and expected_count >= extent:
         frame_count = expected_count
+    request_finish = partial(run.finish, reason=reason, timeout=None, stopped_early=True, until_next_sender=True)
     try:
         if is_declared(status):  # An earlier, undeclared finish has come to cover the expected frames.
             run.finish(reason=reason, timeout=None)
         else:
-            run.finish(frame_count, reason, timeout=None, stopped_early=True, may_lack_last_frames=frame_count is None)
+            request_finish(frame_count, may_lack_last_frames=frame_count is None)
     except InvalidRequestError:  # Another sender has a higher frame, or a user has declared another count.
-        run.finish(None, reason, timeout=None, stopped_early=True, may_lack_last_frames=True)
+        request_finish(may_lack_last_frames=True)
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
         logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,

@@ -330,7 +330,8 @@ class SeriesTracker:
         series_date: str | None,
     ) -> None:
         is_past_end = connection in series.ended_connections or connection in series.departed_connections
-        if series.start_fingerprint is None or is_past_end or connection in series.interrupted_connections:
+        is_late = is_past_end and not image_ids.issubset(series.received_ids)  # A duplicate adds nothing to the run.
+        if series.start_fingerprint is None or is_late or connection in series.interrupted_connections:
             series.is_ordered = False
         series.interrupted_connections.discard(connection)
         if series_date is not None:

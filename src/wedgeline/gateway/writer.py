@@ -170,12 +170,12 @@ class SeriesWriter:
                 if runs.client.registry.reset_event.is_set():  # Do not wait for an image to fail.
                     raise RegistryResetError("the registry was reset")
                 if is_thread_needed():
-                    runs.close_senders()
+                    self._close_senders()
                     self._raise_failure()
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
         is_newly_declared = runs.refresh_frame_counts()  # By a user. The close of a sender can declare a count too.
-        runs.close_senders()
+        self._close_senders()
         self._raise_failure()
         if is_newly_declared and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
@@ -187,6 +187,11 @@ class SeriesWriter:
             series.start = None
             self._buffer.release_messages([start.payload])
         self.is_saved = is_closed
+
+    def _close_senders(self) -> None:
+        if self._runs.list_senders():  # A sender has cancelled any undeclared finish, even if it only reported gaps.
+            self._applied_finish = None
+        self._runs.close_senders()
 
     def _resume_earlier_run(self) -> None:
         self._runs.resume_earlier_run(len(set(self._endpoints)) > 1, len(self._endpoints) > 1)
@@ -279,7 +284,7 @@ class SeriesWriter:
         self.error = str(error)
         fields = {"event": "retry", "error": self.error, **self.get_log_fields()}
         logger.warning("saving failed and is retried", extra=fields, exc_info=not isinstance(error, WedgelineError))
-        self._runs.close_senders()
+        self._close_senders()
         while self._failures:
             self._buffer.return_batch(self.series.queue, self._failures.pop()[0])
         self._reported_drops.clear()

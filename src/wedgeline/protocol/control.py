@@ -271,6 +271,7 @@ class FinishRun(Message, frozen=True):
     stopped_early: bool = False
     may_lack_last_frames: bool = False  # The count is provisional, unless it is derived and is the expected one.
     force: bool = False  # Stop waiting for frames that are unreachable, and for senders that are silent.
+    until_next_sender: bool = False  # A session that withdraws the provisional count also cancels this request.
 
 
 class ExcludeFrames(Message, frozen=True):
@@ -293,6 +294,15 @@ class SetPaused(Message, frozen=True):
     is_paused: bool
     # The reason says why the run needs an operator. Status shows it until the run is resumed.
     reason: Text | None = None
+
+
+class MarkUnordered(Message, frozen=True):
+    """Reply: `Done`. Records that only their ids have assigned frames to the run, so they may be of several series.
+
+    The mark is permanent, and `RunStatus.has_unordered_frames` shows it for every run over those frames.
+    """
+
+    run_id: Identifier
 
 
 class SetPriority(Message, frozen=True):
@@ -1119,6 +1129,7 @@ AdminRequest = (
     | FinishRun
     | ExcludeFrames
     | SetPaused
+    | MarkUnordered
     | SetPriority
     | OpenExport
     | PlanDeletion

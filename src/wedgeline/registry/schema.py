@@ -137,6 +137,7 @@ class Finish(msgspec.Struct, frozen=True, array_like=True):
     abandons_partitions: bool = False  # A request has stated that no further partition will be sent.
     # If the sender of the whole run left the count provisional, this is its client id, or "".
     writer_client_id: str | None = None
+    until_next_sender: bool = False  # Every request has stated that a further session cancels it.
 
     @property
     def is_count_given(self) -> bool:
@@ -180,6 +181,7 @@ class FrameSetRecord(Record):
     unconfirmed_session_ids: list[int] = []
     # This count is set while a finish is in effect that has declared no count.
     provisional_frame_count: int | None = None
+    has_unordered_frames: bool = False  # See `control.MarkUnordered`.
 
 
 class ArchiveRecord(Record):

@@ -7,13 +7,14 @@ from types import SimpleNamespace
 import msgspec
 
 from wedgeline.errors import FrameConflictError, FrameRefusedError, InvalidRequestError, RunExistsError
+from wedgeline.protocol import control
 
 
 class FrameSet:
     def __init__(self):
         self.frames = {}
         self.reported_gaps = set()
-        self.is_finished = self.is_uncertain = False
+        self.is_finished = self.is_uncertain = self.has_unordered_frames = False
         self.final_count = self.finish_reason = None
         self.withdrawn_reasons = []  # Of the undeclared finishes that a new frame has followed.
 
@@ -24,6 +25,8 @@ class FrameSet:
 class FakeSender:
     def __init__(self, frame_set):
         self._frame_set = frame_set
+        if frame_set.is_uncertain:  # The finishes of a gateway last until the next sender.
+            frame_set.is_finished = False
 
     def attach_buffer(self, _, on_outcome):
         self._on_outcome = on_outcome
@@ -67,7 +70,7 @@ class FakeRun:
     def read_frame(self, number, _):
         return self.frame_set.frames.get(number)
 
-    def finish(self, frame_count=None, reason=None, timeout=None, stopped_early=False, may_lack_last_frames=False):
+    def finish(self, frame_count=None, reason=None, timeout=None, **_):
         frame_set, extent = self.frame_set, self.frame_set.get_extent()
         if frame_count is not None and (frame_count < extent or frame_set.final_count not in (None, frame_count)):
             raise InvalidRequestError(f"frame_count is {frame_count}, but the extent is {extent}")
@@ -84,6 +87,7 @@ class FakeRun:
             is_finished=frame_set.is_finished,
             is_frame_count_provisional=frame_set.is_uncertain,
             pause_reason=self.pause_reason,
+            has_unordered_frames=frame_set.has_unordered_frames,
             finish_reason=frame_set.finish_reason,
             frame_count=extent if frame_set.is_finished else None,
             saved_frame_count=len(frame_set.frames),
@@ -108,8 +112,12 @@ class FakeClient:
         return "an outage"
 
     def call(self, request, *_):
-        """Answer `SetPaused`, which is the only request that the gateway sends itself."""
-        next(run for run in self.runs if run.info.run_id == request.run_id).pause_reason = request.reason
+        """Answer `MarkUnordered` and `SetPaused`, which are the only requests that the gateway sends itself."""
+        run = next(run for run in self.runs if run.info.run_id == request.run_id)
+        if isinstance(request, control.MarkUnordered):
+            run.frame_set.has_unordered_frames = True
+        else:
+            run.pause_reason = request.reason
 
     def list_runs(self, *_):
         return list(self.runs)

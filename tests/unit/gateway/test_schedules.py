@@ -71,10 +71,16 @@ def test_only_connection_is_trusted_to_deliver_no_image_before_its_start_message
     assert describe_runs("0:As 0:B0 0:Bs 0:B1", 2, has_repeated_ids=True) == ["As B0 of 2", "Bs B1 of 2"]
 
 
-@pytest.mark.xfail(strict=True, reason="a series that resumes a run counts as unordered, even if it adds no image")
-def test_late_duplicate_does_not_flag_the_run_of_one_connection():
-    schedule = "0:As 0:A0 0:Ae 0:Bs 0:B0 wait=3 0:B0 0:Be"
+@pytest.mark.parametrize("ending", ["wait=3 0:B0 0:Be", "0:Be 0:B0", "0:Be stop 0:B0"])
+def test_late_duplicate_does_not_flag_the_run_of_one_connection(ending):
+    schedule = f"0:As 0:A0 0:Ae 0:Bs 0:B0 {ending}"
     assert describe_runs(schedule, 1, has_repeated_ids=True) == ["As A0 of 1", "Bs B0 of 1"]
+
+
+@pytest.mark.parametrize("event", ["0:Be", "stop"])
+def test_new_image_after_a_late_duplicate_flags_the_run(event):
+    schedule = f"0:As 0:A0 0:Ae 0:Bs 0:B0 {event} 0:B0 wait=0.5 0:C1"
+    assert describe_runs(schedule, 2, has_repeated_ids=True, date_kind="none")[1] == "Bs B0 C1 of 2 flagged"
 
 
 def test_refusal_run_of_an_ambiguous_series_is_flagged():
@@ -107,10 +113,19 @@ def test_change_of_a_constant_series_date_flags_the_run(event, date_kind, suffix
     assert descriptions == [f"As A0 A1 A2 B3 B4 B5 of 6{suffix}"]
 
 
-@pytest.mark.xfail(strict=True, reason="the registry does not record that a run of one connection was resumed")
 def test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart():
     schedule = f"0:As 0:A0 0:A1 0:A2 wait=1 kill 0:?Ae {MISSED_START} wait=5 stop 0:Cs 0:C0 0:Ce"
     assert describe_runs(schedule, 6, has_repeated_ids=True, date_kind="none")[0].endswith("flagged")
+
+
+def test_interrupted_run_is_flagged_if_its_ids_repeat_after_a_restart():
+    schedule = f"0:As 0:A0 0:A1 0:A2 0:!Ae {MISSED_START} wait=5 kill 0:Cs 0:C0 0:Ce"
+    assert describe_runs(schedule, 6, has_repeated_ids=True, date_kind="none")[0].endswith("flagged")
+
+
+def test_ordered_run_is_not_flagged_if_its_ids_repeat_after_a_restart():
+    descriptions = describe_runs("0:As 0:A0 0:Ae stop 0:Bs 0:B0 0:Be", 1, has_repeated_ids=True)
+    assert descriptions == ["As A0 of 1", "Bs B0 of 1"]
 
 
 @pytest.mark.parametrize(
@@ -221,3 +236,10 @@ def test_series_resumes_its_run(event):
 @pytest.mark.parametrize("loss", ["0:!A1 0:Ae", "wait=1 kill 0:?A1 0:Ae", "0:?A1 0:?Ae 0:Bs"])
 def test_last_images_that_may_be_lost_are_gaps(loss):
     assert describe_runs(f"0:As 0:A0 {loss}", 5)[0] == "As A0 of 5"
+
+
+def test_gap_report_after_an_undeclared_finish_leaves_the_run_finished():
+    """Image 1 is awaited until `silence_timeout` after its reader has left, which is after the finish."""
+    scenario = Scenario("0:As 1:As 0:A0 0:A2 wait=30 leave=b", {"A": 5}, "ab", joined_endpoints="b")
+    frame_set = Simulation(scenario).run_schedule().runs[0].frame_set
+    assert (frame_set.reported_gaps, frame_set.is_finished) == ({1}, True)

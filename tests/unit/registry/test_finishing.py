@@ -116,3 +116,19 @@ def test_open_partitions_do_not_delay_a_finish_whose_frames_are_all_saved(harnes
         admin.report_frames(session_id)
     harness.wait_until(lambda: finish.reply)
     assert admin.get_status(run).is_finished
+
+
+@pytest.mark.parametrize(
+    ("request_flags", "is_finished"), [([True], False), ([False], True), ([True, False], True), ([False, True], True)]
+)
+def test_next_sender_cancels_a_finish_only_if_every_request_allows_it(harness, admin, run, request_flags, is_finished):
+    admin.save_frames(run, range(3))
+    for until_next_sender in request_flags:
+        admin.finish_run(run, may_lack_last_frames=True, until_next_sender=until_next_sender)
+    harness.restart_coordinator()
+    assert admin.get_status(run).is_finished
+    admin.save_frames(run, range(3, 5))
+    harness.advance_time(15)
+    harness.restart_coordinator()
+    status = admin.get_status(run)
+    assert (status.is_finished, status.is_finish_pending) == (is_finished, False)

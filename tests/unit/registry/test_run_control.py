@@ -156,3 +156,12 @@ def test_store_only_run_completes_without_results_and_can_be_reprocessed(harness
     assert (status.is_complete, status.is_packed, status.backlog_wedge_count) == (True, True, 0)
     assert admin.get_cluster_status().problems == []
     assert admin.get_status(admin.create_run("second", source=run)).backlog_wedge_count == 2
+
+
+def test_unordered_mark_outlives_a_takeover_and_the_original_run(harness, admin, run):
+    second_run = admin.create_run("second", source=run)
+    assert not admin.get_status(second_run).has_unordered_frames
+    admin.call(control.MarkUnordered(run.run_id))
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    harness.restart_coordinator()
+    assert admin.get_status(second_run).has_unordered_frames

@@ -70,6 +70,8 @@ class SessionOpener:
         )
         if frame_set.record.provisional_frame_count is not None:
             state.withdraw_frame_count(frame_set)
+            if frame_set.record.finish and frame_set.record.finish.until_next_sender:
+                frame_set.record.finish = frame_set.record.finish_reason = None
             state.batches.put_record(frame_set.record)
         self._sessions.add_session(record)
         if request.previous_session_id is not None:

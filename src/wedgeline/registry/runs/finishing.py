@@ -17,6 +17,8 @@ Rules:
   partitions that have had no sender, and a partition whose sender may have a successor declares nothing.
 - A stored request takes effect again whenever the last session ends, so closes can declare its count later. The close
   of another client's sender of the whole run does not, because that sender may be the first of several.
+- A request with `until_next_sender` states only that no sender is active now. The session that opens the run again
+  deletes it, unless it is merged with another kind of request.
 - A derived count covers the expected frames, unless the caller states that the acquisition stopped early. A later
   request may correct such a count downwards, because no caller has given it.
 """
@@ -145,7 +147,7 @@ class Finisher:
     @staticmethod
     def _merge_requests(call: PendingCall, frame_set: FrameSet, request: control.FinishRun) -> Finish:
         """Only a given count ends the doubt that `may_lack_last_frames` has stated."""
-        finish = replace(frame_set.record.finish or Finish(), writer_client_id=None)
+        finish = replace(frame_set.record.finish or Finish(until_next_sender=True), writer_client_id=None)
         if not finish.is_count_given:
             has_doubt = request.may_lack_last_frames or (request.frame_count is None and finish.may_lack_last_frames)
             frame_count = finish.frame_count if request.frame_count is None else request.frame_count
@@ -157,6 +159,7 @@ class Finisher:
             finish,
             stopped_early=finish.stopped_early or request.stopped_early,
             abandons_partitions=finish.abandons_partitions or abandons_partitions,
+            until_next_sender=finish.until_next_sender and request.until_next_sender,
         )
 
     def _list_reopening_sessions(self, frame_set: FrameSet) -> list[SessionRecord]:

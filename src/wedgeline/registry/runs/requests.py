@@ -152,6 +152,12 @@ class RunRequests:
         self._state.notify_run_waiters(run)
         return control.Done()
 
+    def mark_unordered(self, _: PendingCall, request: control.MarkUnordered) -> control.Reply:
+        record = self._state.get_run(request.run_id).frame_set.record
+        record.has_unordered_frames = True
+        self._state.batches.put_record(record)
+        return control.Done()
+
     def set_priority(self, _: PendingCall, request: control.SetPriority) -> control.Reply:
         limits.validate_range("priority", request.priority, 1, limits.MAX_PRIORITY)
         record = self._state.get_run(request.run_id).record
