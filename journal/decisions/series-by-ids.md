@@ -95,10 +95,73 @@ had already delivered, whereas a PUSH socket discards those.
 
 Of 6,000 new schedules, two still break an invariant, as they did before these changes. Both have one connection and repeated ids. In seed 3292 an image overtakes its start
 message, which is the last limit below. In seed 3363 a duplicate arrives after its series is declared, and the run is flagged needlessly
-(`test_late_duplicate_does_not_flag_the_run_of_one_connection`). [Recorded facts](gateway-recorded-facts.md) has the fix.
+(`test_late_duplicate_does_not_flag_the_run_of_one_connection`). [Recorded facts](#recorded-facts) has the fix.
 
-One case of the second rule remained, which the same file resolves. The registry kept the request of an undeclared finish, and applied it again whenever the last sender closed. So after a silence
+One case of the second rule remained, which the next section resolves. The registry kept the request of an undeclared finish, and applied it again whenever the last sender closed. So after a silence
 in a series, a later stop of the gateway in that series released a short wedge too (`test_sigterm_after_an_earlier_silence_leaves_the_run_open`).
+
+## Recorded facts
+
+Those corrections left three defects. Each broke one rule, and the fix is for the rule. The rejected options were rejected on paper.
+
+### A fact about a run must outlive the process that learned it
+
+A run is unordered if only their ids have assigned images to it. It must be flagged when those ids are proved to repeat. The gateway kept the unordered runs in a
+set in memory, and after a restart it inferred from its own number of connections whether the latest run was one. So with one connection, a run that had been
+resumed, and also one whose connection had been interrupted, could hold two series without a flag.
+
+| Option | Verdict |
+|---|---|
+| Flag every earlier run when the proof follows a restart | It pauses correct runs of one connection after each restart |
+| Infer a resumption from the run's sessions or its finish reason | A guess: an idle writer also opens a new session, and an interruption opens none |
+| Store it in the metadata | Metadata is immutable, and the fact arises after the creation |
+| `MarkUnordered` sets `has_unordered_frames` in the record of the frame set, before the next image is sent | Built. The set and the inference are deleted |
+
+The mark belongs to the frame set, because a reprocessed run takes the place of a deleted original. It is never cleared. Only the first proof reads the marks: after it,
+the metadata has `are_ids_repeated`, and each writer flags its own run. So a run that a user has checked and resumed is not paused again by each further series,
+and the lookup needs no status call for each earlier run.
+
+The price is one registry call for each unordered run. With several connections it follows the creation, which needs the registry anyway. A series on one connection
+that becomes unordered during an outage of the registry keeps its images in the buffer, because to send them first would lose the fact in a kill. The first version waited
+without a bound. One reconnection during a long outage would then have dropped images of any detector, also with unique ids. So the wait ends when the buffer is half full, as that for
+an attachment does, and the mark follows before the finish. A gateway that is killed in that interval leaves no mark. Its successor gets the same messages and the same record as after
+an ordered series, so that is a limit: the only other choices are to drop images, or to flag the run of every killed gateway.
+Runs of version 0.3.3 have no mark, and get one only if a gateway resumes them.
+
+### A finish after silence describes only that silence
+
+The registry applies a stored finish again whenever the last session ends. That is right for a user's finish: a sender that returns gets its short last wedge processed.
+The gateway's finish states only that no image had arrived for a time, which the next image refutes. Applied again, it released a short wedge whenever the
+gateway's session ended in that series: at SIGTERM, at SIGKILL, and when an idle writer gave up its thread.
+
+| Option | Verdict |
+|---|---|
+| Every new session deletes an undeclared finish | The close of a missing sender would no longer declare the count, which the manual promises |
+| A new session deletes a finish with `may_lack_last_frames` | An import and users' programs pass it too, and the last wedge of their further senders would wait for ever |
+| The gateway's close says that the series continues | A killed gateway sends no close |
+| The request states `until_next_sender`, and the session that opens the run again deletes it | Built. A request without it, before or after, keeps the stored finish |
+
+A writer also opens a session only to report gaps, which used to rely on the repetition. It now repeats its finish after each sender
+(`test_gap_report_after_an_undeclared_finish_leaves_the_run_finished`). The schedules had missed the defect because their cluster in memory never repeated a finish.
+
+### Only an image that a run gains can make it ambiguous
+
+A duplicate after the declaration opens a series without a start message, which is unordered, and resumes the run. With repeated ids that flagged the run, although
+it gained nothing. A duplicate after `end`, in a series that was still open, did the same. Now neither counts while every such image has an id that the run already has.
+No guess is involved: if the bytes differ, the sender's comparison flags the run, and a new id flags it before that image is sent.
+
+### Results of the three fixes
+
+The same 6,000 schedules, before and after the three changes together:
+
+| Schedules | Before | After |
+|---|---|---|
+| A correct run of one connection is flagged (seed 3363) | 1 | 0 |
+| An image overtakes its start message, which is a stated limit (seed 3292) | 1 | 1 |
+| Two series share a run within the other stated limits | 2 | 2 |
+| Any run is flagged | 2,028 | 2,026 |
+
+The first two defects occur in no count above, so scripted tests cover them, in memory and with real processes.
 
 ## What cannot be known
 
@@ -130,7 +193,7 @@ absent or set anew for each image, and look like the latter if A has only one im
 first history. So the images join A's run (`test_first_repeat_without_any_evidence_gives_the_messages_of_one_series`). The same holds for images that fill a
 gap or follow an undeclared finish when B's start message is lost. Three things narrow it: images past a declared count are only stored, a run is flagged at once if
 earlier runs show that its ids repeat, and it is flagged afterwards if any gateway later gets the proof, because the registry
-[records that the run is unordered](gateway-recorded-facts.md)
+[records that the run is unordered](#recorded-facts)
 (`test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart`).
 
 **That the only connection has reordered an image across the start message of a series with the same ids.** `start, 0, start, 0, 1, end` is the same whether

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -57,6 +58,26 @@ def test_series_that_start_during_a_registry_outage_are_buffered(cluster, start_
         for series in series_list:
             assert_images(runs[str(series.series_id)], series, range(series.frame_count))
     gateway.stop()
+
+
+def test_interruption_during_a_registry_outage_drops_no_image(cluster, start_gateway, detector):
+    """The interruption makes the run unordered, which the registry must record. The images are 1.5 times the buffer."""
+    gateway, series = start_gateway(cluster, "--buffer", "64MB"), create_series(185, **LARGE_IMAGES)
+    detector.send_messages(series.encode_start(), series.encode_image(0))
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run(gateway.wait_for_events("run_created")[0]["run"])
+        wait_until(lambda: run.get_status().saved_frame_count == 1)
+        assert not run.get_status().has_unordered_frames
+        signal_nodes(cluster, "coordinator", signal.SIGSTOP)
+        detector.send_messages(b"malformed message")
+        for image_id in range(1, series.frame_count):
+            detector.send_images(series, [image_id])
+            time.sleep(0.05)
+        signal_nodes(cluster, "coordinator", signal.SIGCONT)
+        detector.send_messages(series.encode_end())
+        gateway.wait_for_events("run_finished")
+        assert_images(run, series, range(series.frame_count))
+        assert run.get_status().has_unordered_frames
 
 
 def test_backlog_of_series_is_saved_with_bounded_threads_and_descriptors(cluster, start_gateway, detector):

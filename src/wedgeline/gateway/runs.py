@@ -24,7 +24,7 @@ from typing import cast
 from pyroaring import AbstractBitMap
 
 from wedgeline.client.run import Run
-from wedgeline.errors import InvalidRequestError, RunNotFoundError, WedgelineError
+from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
@@ -39,7 +39,7 @@ from wedgeline.gateway.earlier_runs import (
     has_other_image,
     list_gateway_runs,
 )
-from wedgeline.gateway.run_creation import RunCreator
+from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol import control
@@ -51,6 +51,7 @@ from wedgeline.sender.remote import RemotePayload
 
 logger = logging.getLogger(__name__)
 
+MARK_TIMEOUT = 1.0  # Seconds for each attempt, after which the occupancy of the buffer is checked again.
 AMBIGUITY_REASON = (
     "the detector has used the ids of this series for another series too, so the run may hold images of both; "
     "compare the series_date of its images, and give each series its own series_unique_id"
@@ -166,9 +167,23 @@ class SeriesRuns:
             for destination in destinations:
                 self._flag_run(destination.run)
                 destination.is_flagged = True
-        elif not main.is_marked_unordered and not main.is_flagged and self._is_unordered():
-            self.client.registry.call(control.MarkUnordered(main.run.info.run_id), control.Done, NO_TIMEOUT)
-            main.is_marked_unordered = True
+        else:
+            self.mark_unordered_run()
+
+    def mark_unordered_run(self) -> None:
+        """Record in the registry that the run is unordered, if it is.
+
+        An open sender works without the registry, so its images wait for the mark only up to `FALLBACK_OCCUPANCY`.
+        Call this again after the sender has closed.
+        """
+        main = self._main
+        while main and not main.is_marked_unordered and not main.is_flagged and self._is_unordered():
+            if main.sender and self._buffer.get_occupancy() > FALLBACK_OCCUPANCY:
+                return
+            with contextlib.suppress(UnavailableError):
+                timeout = MARK_TIMEOUT if main.sender else NO_TIMEOUT
+                self.client.registry.call(control.MarkUnordered(main.run.info.run_id), control.Done, timeout)
+                main.is_marked_unordered = True
 
     def store_late_start(self) -> None:
         main, start = self._main, self._series.start

@@ -177,6 +177,7 @@ class SeriesWriter:
         is_newly_declared = runs.refresh_frame_counts()  # By a user. The close of a sender can declare a count too.
         self._close_senders()
         self._raise_failure()
+        runs.mark_unordered_run()
         if is_newly_declared and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return

@@ -2,8 +2,12 @@
 
 import pytest
 
+from tests.unit.gateway.fake_cluster import FakeClient
 from tests.unit.gateway.schedules import FAULTS, UNKNOWABLE, create_scenario, list_violations
 from tests.unit.gateway.simulation import Scenario, Simulation, get_start_label, list_images
+from wedgeline.errors import UnavailableError
+from wedgeline.gateway.buffer import ImageBuffer
+from wedgeline.gateway.writer import SeriesWriter
 
 SEED_COUNT = 1000
 
@@ -121,6 +125,31 @@ def test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart():
 def test_interrupted_run_is_flagged_if_its_ids_repeat_after_a_restart():
     schedule = f"0:As 0:A0 0:A1 0:A2 0:!Ae {MISSED_START} wait=5 kill 0:Cs 0:C0 0:Ce"
     assert describe_runs(schedule, 6, has_repeated_ids=True, date_kind="none")[0].endswith("flagged")
+
+
+@pytest.mark.parametrize(("occupancy", "expected_frame_counts"), [(0.1, [1, 1]), (0.6, [2, 2])])
+def test_images_wait_for_the_unordered_mark_only_while_the_buffer_has_room(
+    monkeypatch, occupancy, expected_frame_counts
+):
+    """The first request times out. `frame_counts` has the number of saved frames at each request."""
+    frame_counts, answer_request, close_senders = [], FakeClient.call, SeriesWriter._close_senders
+
+    def close_senders_at_finish(writer):
+        if writer.series.finish:
+            close_senders(writer)
+
+    def call_registry(client, request, *_):
+        frame_counts.append(len(client.runs[0].frame_set.frames))
+        if len(frame_counts) == 1:
+            raise UnavailableError("the registry is down")
+        answer_request(client, request)
+
+    monkeypatch.setattr(FakeClient, "call", call_registry)
+    monkeypatch.setattr(ImageBuffer, "get_occupancy", lambda _: occupancy)
+    # The simulation closes the sender of an idle writer, but a real writer keeps it.
+    monkeypatch.setattr(SeriesWriter, "_close_senders", close_senders_at_finish)
+    (run,) = Simulation(Scenario("0:As 0:A0 wait=1 0:!A1 0:A2 wait=1 0:Ae", {"A": 3})).run_schedule().runs
+    assert (frame_counts, run.frame_set.has_unordered_frames) == (expected_frame_counts, True)
 
 
 def test_ordered_run_is_not_flagged_if_its_ids_repeat_after_a_restart():
