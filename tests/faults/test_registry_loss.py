@@ -43,7 +43,8 @@ def test_every_acknowledged_frame_returns_with_its_name_mask_and_geometry(create
     def send_images():
         for image_id in range(RELEASE_FRAME_COUNT, SENT_FRAME_COUNT):
             detector.send_images(series, [image_id])
-            if is_stopped.wait(0.05):
+            # The later images are spaced so that they outlast the reset.
+            if is_stopped.wait(0.02 if image_id < RELEASE_FRAME_COUNT + 60 else 0.5):
                 return
 
     with (
@@ -66,6 +67,7 @@ def test_every_acknowledged_frame_returns_with_its_name_mask_and_geometry(create
             cluster.start_registry_nodes()
             reset_time = time.monotonic()
             run_cli("registry", "reset", "--force", cluster=cluster)
+            assert thread.is_alive(), "the detector must still be sending at the end of the reset"
         finally:
             is_stopped.set()
             thread.join()

@@ -136,4 +136,5 @@ def test_repair_waits_for_a_reservation_that_does_not_fit_and_says_so(create_clu
             for number in range(400, 2000, 100):
                 sender.send_frame(number, create_payload(number))
         live_run.finish()
+        assert live_run.get_status().saved_frame_count == 20
         wait_until(lambda: verify_run(client, run).is_valid)

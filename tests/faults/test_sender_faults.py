@@ -11,8 +11,10 @@ from pathlib import Path
 import pytest
 
 import wedgeline
-from tests.support import find_paths, is_running, pause_process, wait_until
+from tests.support import find_paths, get_leader_name, is_running, pause_process, wait_until
+from tests.support.placement import is_placed_on, pin_placement
 from wedgeline.protocol import control
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.sender.batch import FrameBatch
 
 # Sends the frame numbers that it reads from stdin, and prints each outcome.
@@ -203,6 +205,23 @@ def test_repeat_restores_a_frame_that_was_lost_while_the_sender_was_open(cluster
                 cluster.start_node(node.name)
             sender.send_frame(0, b"frame").result(60)
         assert run.read_frame(0) == b"frame"
+
+
+def test_lost_frames_that_are_sent_again_just_after_a_takeover_are_stored(create_cluster):
+    """The new coordinator does not know yet that the frames are lost, so it must not vouch for their copies."""
+    cluster, payloads = create_cluster(receiver_count=4), [b"frame %d" % number for number in range(100)]
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        with pin_placement(), run.open_sender() as sender:
+            sender.send_frames(0, payloads)
+        for node in cluster.get_nodes():
+            if is_placed_on(client, run, run.info.frame_set_id, 0, node.name):
+                cluster.signal_node(node.name, signal.SIGKILL)
+        wait_until(lambda: 0 in get_gap_frames(run.get_status().lost_frames))
+        cluster.signal_node(get_leader_name(cluster, "coordinator"), signal.SIGKILL)
+        with run.open_sender() as sender:
+            sender.send_frames(0, payloads)
+        assert [frame.payload for frame in run.iter_frames(range(100))] == payloads
 
 
 @pytest.mark.usefixtures("default_registry_timeout")
