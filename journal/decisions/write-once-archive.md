@@ -70,6 +70,21 @@ The manifest already has the exclusions, and has generations, so the joined inde
 the first attempt used all wedges, and would have copied an optional gap into a result that came after the gap was filled. `export results --follow` had the
 same fault, and now compares the exclusions before it ends.
 
+## The output of `export results` is a last copy too
+
+The first design gave batches only to the archive, and took `FILE` of `export results` for the user's own file. But the manual writes it into the export's
+directory, `run delete` accepts it as the last copy, and each export replaces it under one name. A tester (a model) copied an older backup over it, and 1 of 3 results remained.
+
+| Option | Verdict |
+|---|---|
+| Add batches to the export | A stage's results are usually written into its parent's directory, which has no manifest of the stage. `FILE` would also stay outdated |
+| A hard link under a unique name | `cp` writes through it |
+| Refuse to replace `FILE` | Breaks `--follow` and every repeated export |
+| A read-only copy under a unique name in `FILE.versions/`, from which `FILE` is restored | Chosen. It doubles the space of the results, as in the archive |
+
+Only a file directly in a run's directory gets versions, since only those directories promise that a backup erases nothing. An export that is killed between its
+last write and its copy has no current version, so `run delete` reads the version back too.
+
 ## One archive for each job
 
 A job used to copy released frames from an earlier archive, after a probe, and a slot that hung in spite of the probe was replaced after

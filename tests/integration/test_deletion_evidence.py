@@ -181,7 +181,8 @@ def test_replacement_of_the_results_during_the_verification_blocks_the_deletion(
     monkeypatch.setattr(ExportAudit, "verify_contents", verify_and_replace)
     with pytest.raises(PreconditionError, match="replaced during the verification"):
         run.delete()
-    assert sorted(path.name for path in tmp_path.glob("results*")) == ["results", "results.index.json"]
+    expected_names = ["results", "results.index.json", "results.versions"]
+    assert sorted(path.name for path in tmp_path.glob("results*")) == expected_names
 
 
 def test_results_of_a_run_that_is_deleted_during_their_replacement_are_kept(exported_runs, tmp_path, monkeypatch):

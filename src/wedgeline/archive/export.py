@@ -13,6 +13,7 @@ from pyroaring import BitMap
 from wedgeline.archive.destination import ExportDestination
 from wedgeline.archive.jobs import MAX_BACKOFF, Slot
 from wedgeline.archive.pool import SlotExit, SlotPool, resolve_process_count
+from wedgeline.archive.result_versions import update_result_versions
 from wedgeline.archive.run_directory import RunDirectory, create_directory
 from wedgeline.archive.run_files import UNREADABLE_REASON, RunFiles, fetch_descriptor, get_frame_extent
 from wedgeline.archive.wedges import WedgeOutcome
@@ -70,6 +71,7 @@ def export_attachments(
     directory.claim()
     files = RunFiles(client, run, directory, awaits_receivers=awaits_receivers)
     files.update_attachments()
+    update_result_versions(path)
     request = control.OpenExport(run.info.run_id, create_host_path(path), is_in_archive=is_in_archive)
     client.registry.call(request, control.ExportOpened)
     return directory, files.lost_attachments

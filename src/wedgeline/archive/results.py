@@ -30,6 +30,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive import group_selection
 from wedgeline.archive.losses import OUTAGE_MESSAGE, LostRecords, iter_readable
+from wedgeline.archive.result_versions import restore_result_file, save_result_version
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.run import Run
@@ -164,12 +165,15 @@ class ResultExporter:
         if self._group is not None:
             self._refresh_entries()
             group_selection.require_group(self._run.info, self._entries, self._group)
+        restore_result_file(self._path)
         update_file(self._path, partial(self._replace_file, allow_incomplete))
+        save_result_version(self._path)
         self._record_location()
         return self._index
 
     def follow_run(self, allow_incomplete: bool) -> ResultIndex:
         """Append results as they arrive, through any outage. Once the run is drained, sort the file by wedge."""
+        restore_result_file(self._path)
         while True:
             start_time = time.monotonic()
             try:
@@ -187,6 +191,7 @@ class ResultExporter:
                 time.sleep(MAX_POLL_INTERVAL)
                 continue
             time.sleep(max(MIN_POLL_INTERVAL, min(time.monotonic() - start_time, MAX_POLL_INTERVAL)))
+        save_result_version(self._path)
         if self._group is not None:
             group_selection.require_group(self._run.info, self._entries, self._group)
         if not allow_incomplete:

@@ -30,13 +30,13 @@ from wedgeline.errors import (
     WedgelineError,
 )
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
-from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.export_layout import ExportLayout, is_run_directory
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.result_batch import ResultBatches
-from wedgeline.formats.result_file import ResultFile
+from wedgeline.formats.result_file import ResultFile, get_version_directory, list_result_files
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import iter_intact_views, read_contents
 from wedgeline.protocol import control
@@ -465,6 +465,21 @@ class ExportAudit:
         found_entries = [entry for entry in found_entries if entry.wedge_index not in false_wedges]
         if len(found_entries) < len(entries):
             self._add_problem(path, host, None if file.index or not path.exists() else "no valid index")
+        if compares_index and file.index and file.index.generation is None and is_run_directory(path.parent):
+            return self._select_versioned_results(found_entries, path, status.creation_time)
+        return found_entries
+
+    def _select_versioned_results(
+        self, entries: list[control.AcceptedResult], path: Path, creation_time: float
+    ) -> list[control.AcceptedResult]:
+        """Return those of `entries` that a write-once version of `path` holds, since a backup can replace `path`."""
+        directory = get_version_directory(path)
+        for version_path in (version_paths := list_result_files(directory)):
+            evict_file(version_path)
+        versions = [ResultFile(version_path, creation_time) for version_path in version_paths]
+        found_entries = [entry for entry in entries if any(each.read_part(entry) is not None for each in versions)]
+        if len(found_entries) < len(entries):
+            self._problems.append(f"{directory} has no intact, current copy of {path.name}; repeat `export results`")
         return found_entries
 
     def _find_false_parts(self, file: ResultFile, entries: list[control.AcceptedResult]) -> BitMap:

@@ -89,6 +89,11 @@ def list_run_names(path: Path) -> list[str]:
     return sorted(name for name in names if ExportLayout(path, name).list_manifest_paths())
 
 
+def is_run_directory(path: Path) -> bool:
+    """Return whether the directory `path` can be listed, and has the manifest of any run."""
+    return os.access(path, os.R_OK) and bool(list_run_names(path))
+
+
 class StoredIdentity(msgspec.Struct, frozen=True):
     """The keys of `RUN_run.json` that identify a run in every layout."""
 

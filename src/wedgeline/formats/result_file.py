@@ -1,5 +1,6 @@
 """The results of a run as one file, and the index that separates and identifies them."""
 
+import os
 from pathlib import Path
 from typing import Literal
 
@@ -67,6 +68,18 @@ def get_index_path(path: Path) -> Path:
 def get_backup_path(path: Path) -> Path:
     """The result file and its index cannot be replaced in one step, so meanwhile the old ones have this name too."""
     return path.with_name(f".{path.name}.backup")
+
+
+def get_version_directory(path: Path) -> Path:
+    """Return the directory of the write-once copies that the result file `path` has in a run's directory."""
+    return path.with_name(f"{path.name}.versions")
+
+
+def list_result_files(directory: Path) -> list[Path]:
+    """Return the readable files in `directory` that have an index, in descending order of their names."""
+    names = (path.name.removesuffix(INDEX_SUFFIX) for path in directory.glob(f"?*{INDEX_SUFFIX}"))
+    paths = (directory / name for name in sorted(names, reverse=True))
+    return [path for path in paths if os.access(path, os.R_OK) and os.access(get_index_path(path), os.R_OK)]
 
 
 def read_index(path: Path) -> ResultIndex | None:

@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from wedgeline.archive.pool import disable_blas_threads
+from wedgeline.archive.result_versions import update_result_versions
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.migration import old_layout
@@ -79,6 +80,7 @@ def migrate_path(
             for plan in () if repairs_current_runs else plans:
                 plan.runs[:] = [run for run in plan.runs if run.is_unmigrated or run.has_old_wedge_files]
             migration.execute_plans(plans)
+            migration.update_exported_results(directories if repairs_current_runs else [])
         except BrokenExecutor:
             raise StorageError("a process of the migration was killed; nothing is lost, repeat the command") from None
     return migration.report
@@ -202,6 +204,14 @@ class _Migration:
             for future in wait(tasks, return_when=FIRST_COMPLETED).done:
                 self._handle_outcome(tasks.pop(future), future)
             self._report_progress(max(0, len(groups) - len(queued_groups) - len(tasks)), len(groups))
+
+    def update_exported_results(self, directories: list[Path]) -> None:
+        """Undo what a backup has done to the outputs of `export results` in `directories`."""
+        for directory, future in [(each, self._executor.submit(update_result_versions, each)) for each in directories]:
+            try:
+                future.result()
+            except WedgelineError as error:
+                self._add_finding(Finding("failed", directory, None, str(error)))
 
     def _handle_outcome(self, task: RunPlan | list[OldWedge], future: Future[Any]) -> None:
         runs = [task] if isinstance(task, RunPlan) else self._list_users(task)
