@@ -85,6 +85,9 @@ directory, `run delete` accepts it as the last copy, and each export replaces it
 Only a file directly in a run's directory gets versions, since only those directories promise that a backup erases nothing. An export that is killed between its
 last write and its copy has no current version, so `run delete` reads the version back too.
 
+`export results` of 100 results of 2 MiB took 2.8, 3.5 and 3.1 s with a version, and 2.5, 2.8 and 3.0 s without one, alternately, on tmpfs of a loaded 32-core VM.
+A disk has not been measured; it gets a second write of the results, and two more reads.
+
 ## One archive for each job
 
 A job used to copy released frames from an earlier archive, after a probe, and a slot that hung in spite of the probe was replaced after
