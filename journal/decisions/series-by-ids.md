@@ -80,12 +80,12 @@ late, and no invariant about wedges that are processed too early. The table in "
 | A finished run needs nothing from the next gateway | A run that was finished undeclared stayed uncertain after the next series | The successor declares it, if its finish reason says that no `end` had arrived |
 | An interruption concerns every later series | After one reconnection, each series that was disarmed without an image listed all armed images as gaps | It ends, for each connection, with a series that the interrupted connection has delivered since |
 | Only a start message orders two series | With four connections, a series of three messages stayed uncertain | Any message of a started series does, if it follows by more than `--reorder-timeout` |
-| `series_date` is no fact, because some detectors set it for each image | Two series shared a run without a flag, which 0.3.3 had separated | The images themselves show whether the date is constant. If it is and then changes, a restart does not resume the run, and an unordered run is flagged |
+| `series_date` is no fact, because some detectors set it for each image | Two series shared a run without a flag, which 0.3.3 had separated | The images themselves show whether the date is constant. If it is and then changes, a restart does not resume the run, and a running series is flagged |
 
 The price of the second rule is the one for which "What was tried and dropped" had rejected it: with several connections, the last wedge of a series that was stopped
 early waits for the next series or the timeout. A delay is the lesser cost. Series with all their images do not pay it, also after a restart, because the
 resumed run supplies the armed count and the saved images. A change of the date does not split a running series, because a detector with a coarse date for each image
-would then get a run for each second. Such a detector is flagged wrongly if it has several connections. Parsing and tracking a small image, in three runs on a loaded machine, took 3.3 to 3.4 µs
+would then get a run for each second. Such a detector is [flagged wrongly](#what-cannot-be-known). Parsing and tracking a small image, in three runs on a loaded machine, took 3.3 to 3.4 µs
 before and 2.3 to 3.0 µs after the change. With a date for each image, which now ends each batch, it took 63 to 65 µs before and 76 to 85 µs after.
 
 The schedules now have joined hosts that stop, are killed and join late, and the invariant that no image follows an undeclared finish without silence. They found four
@@ -163,6 +163,26 @@ The same 6,000 schedules, before and after the three changes together:
 
 The first two defects occur in no count above, so scripted tests cover them, in memory and with real processes.
 
+## An unreadable date is not an absent date
+
+A review of the code found two cases in which a changed constant `series_date` was ignored. Scripted schedules then reproduced both: `A0 A1 A2 B3 B4 B5` in one run without a flag.
+
+At a restart, `find_constant_date` returned None both for "no constant date" and for a saved image that it could not read within 2 s. It now raises for the latter. The options were compared on paper.
+
+| Option | Verdict |
+|---|---|
+| Retry the read before the run gets an image | Acquisition would wait for a receiver, and for ever for a lost frame |
+| Retry in the background | The run is processed meanwhile, and a kill loses the pending check |
+| Start a new run | It splits a correct series, and the second part has no start message |
+| Record the date in the registry | It avoids most false alarms, but needs a new request and field, and a run whose record was not written still needs the flag |
+| Resume the run, and pause it with its own reason before it gains an image with a date | Built (`test_resumed_run_is_flagged_if_its_saved_series_date_is_unreadable`) |
+
+The price is that a correct run is paused, also with unique ids, if its first or last saved image is unreadable at the restart. `run resume` ends that. An unreadable image in
+`has_other_image` needs no such rule, because the sender compares every repeated frame.
+
+On an ordered connection the date was not consulted, although a detector that omits `end` and `start` interrupts no connection. A change of a constant date now flags any run
+(`test_change_of_a_constant_series_date_flags_the_run_of_an_ordered_connection`). The price is that a coarse date for each image now pauses the runs of one connection too.
+
 ## What cannot be known
 
 The gateway observes only the messages of each connection, in their order, and the ends of connections.
@@ -195,6 +215,10 @@ gap or follow an undeclared finish when B's start message is lost. Three things 
 earlier runs show that its ids repeat, and it is flagged afterwards if any gateway later gets the proof, because the registry
 [records that the run is unordered](#recorded-facts)
 (`test_resumed_run_is_flagged_if_its_ids_repeat_after_a_further_restart`).
+
+**Whether a date that was equal and then changes is a coarse date for each image.** Images 0 to 2 have one date, and images 3 to 5 a later one. Either the detector's clock has
+advanced in one series, or `end`, `start` and images 0 to 2 of a second series with the same ids are lost. The messages are equal, so the run is flagged. After a restart, if the first
+and the last saved image share a date, the rest goes to a run without a processor (`test_restart_takes_series_date_as_evidence_only_if_it_is_constant`).
 
 **That the only connection has reordered an image across the start message of a series with the same ids.** `start, 0, start, 0, 1, end` is the same whether
 image 1 is the second series' own or the first one's late image. It goes to the second series. If that series has an image with the id too, its run is flagged.

@@ -8,7 +8,7 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import WedgelineError
+from wedgeline.errors import UnavailableError, WedgelineError
 from wedgeline.formats.continuation import IMPORTED_KEY, get_first_image_id
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
@@ -116,13 +116,18 @@ def get_saved_ids(status: RunStatus) -> BitMap:
 
 
 def find_constant_date(run: Run, saved_ids: BitMap) -> str | None:
-    """Return the `series_date` that the first and the last image of `run` share, or None if they are unreadable."""
-    with contextlib.suppress(WedgelineError):
-        if len(saved_ids) > 1:
-            payloads = [run.read_frame(image_id, COMPARISON_TIMEOUT) for image_id in (saved_ids.min(), saved_ids.max())]
-            first_date, last_date = (parse_image(payload).series_date if payload else None for payload in payloads)
-            return first_date if first_date == last_date else None
-    return None
+    """Return the `series_date` that the first and the last image of `run` share, or None if there is no such date.
+
+    Raise `WedgelineError` if either image cannot be read within `COMPARISON_TIMEOUT`.
+    """
+    if len(saved_ids) < 2:
+        return None
+    dates = set()
+    for image_id in (saved_ids.min(), saved_ids.max()):
+        if (payload := run.read_frame(image_id, COMPARISON_TIMEOUT)) is None:
+            raise UnavailableError(f"frame {image_id} of run {run.name} is no longer saved")
+        dates.add(parse_image(payload).series_date)
+    return dates.pop() if len(dates) == 1 else None
 
 
 def has_other_image(run: Run, saved_ids: BitMap, images: Iterable[tuple[int, ImagePayload]]) -> bool:

@@ -6,9 +6,10 @@ Rules:
   that the ids repeat. So neither a restart of the gateway nor an undeclared finish splits a series.
 - The images that the run refuses go to a *refusal run*, which has no processor. A run refuses the images past its
   declared frame count, and all images while another sender holds it.
-- A run is *ambiguous* if its series is not ordered, and its ids repeat or its constant `series_date` changes. It is
-  paused with a reason, which status shows, before it gets a further image. A run that is ambiguous at its creation
-  has no processor. A series that only repeats saved images of a resumed run does not make that run ambiguous.
+- A run is *ambiguous* if its constant `series_date` changes, if its series is not ordered and its ids repeat, or if it
+  is resumed by images with a `series_date` and its saved one is unreadable. It is paused with a reason, which status
+  shows, before it gets a further image. A run that is ambiguous at its creation has no processor. A series that only
+  repeats saved images of a resumed run does not make that run ambiguous.
 - The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
   proof of repeated ids flags that run, whichever gateway has written it.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
@@ -56,6 +57,10 @@ AMBIGUITY_REASON = (
     "the detector has used the ids of this series for another series too, so the run may hold images of both; "
     "compare the series_date of its images, and give each series its own series_unique_id"
 )
+UNREADABLE_DATE_REASON = (
+    "the saved images could not be read when the gateway resumed this run, so it may hold images of two series with "
+    "the same ids; compare the series_date of its images"
+)
 REPEAT_FINISH = Finish(FrameCount.UNDECLARED, "another series has the same ids")
 DELETION_FINISH = Finish(FrameCount.UNDECLARED, "the original run was deleted during the series")
 
@@ -68,6 +73,7 @@ class _Destination:
     is_flagged: bool = False  # It has been paused as ambiguous.
     start_fingerprint: str | None = None  # Of its start message, or of that of a run over its frames.
     stored_date: str | None = None  # The constant `series_date` of the images that it had when it was resumed.
+    is_date_unreadable: bool = False  # The read of `stored_date` has failed.
     is_resumed: bool = False
     is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
 
@@ -135,13 +141,17 @@ class SeriesRuns:
         may_resume = is_start_compatible and not series.follows_open_series
         saved_ids = get_saved_ids(status)
         if may_resume and not has_other_image(latest, saved_ids, self._buffer.list_images(series.queue)):
-            stored_date = find_constant_date(latest, saved_ids)
+            try:
+                stored_date, is_date_unreadable = find_constant_date(latest, saved_ids), False
+            except WedgelineError:
+                stored_date, is_date_unreadable = None, True
             if stored_date is None or not series.dates.values or stored_date in series.dates.values:
                 self._main = _Destination(
                     latest,
                     is_flagged=status.pause_reason is not None,
                     start_fingerprint=stored_fingerprint,
                     stored_date=stored_date,
+                    is_date_unreadable=is_date_unreadable,
                     is_resumed=True,
                     is_marked_unordered=status.has_unordered_frames,
                 )
@@ -164,8 +174,9 @@ class SeriesRuns:
             self.leave_conflicting_run(keeps_start=True)
             self.open_sender(0)
         elif destinations := self._list_runs_to_flag():
+            reason = AMBIGUITY_REASON if self._has_evidence_of_two_series() else UNREADABLE_DATE_REASON
             for destination in destinations:
-                self._flag_run(destination.run)
+                self._flag_run(destination.run, reason)
                 destination.is_flagged = True
         else:
             self.mark_unordered_run()
@@ -285,9 +296,13 @@ class SeriesRuns:
         return self._has_conflict or not (series.is_ordered or adds_nothing)
 
     def _is_ambiguous(self) -> bool:
+        is_date_unchecked = (main := self._main) is not None and main.is_date_unreadable and self._series.dates.values
+        return self._has_evidence_of_two_series() or (bool(is_date_unchecked) and self._is_unordered())
+
+    def _has_evidence_of_two_series(self) -> bool:
         series = self._series
         has_other_date = series.dates.has_other_date(main.stored_date if (main := self._main) else None)
-        return (series.are_ids_repeated or self._are_ids_repeated or has_other_date) and self._is_unordered()
+        return has_other_date or ((series.are_ids_repeated or self._are_ids_repeated) and self._is_unordered())
 
     def _list_runs_to_flag(self) -> list[_Destination]:
         return [each for each in self._list_destinations() if not each.is_flagged] if self._is_ambiguous() else []
@@ -301,17 +316,15 @@ class SeriesRuns:
         flags = {"are_ids_repeated": are_ids_repeated, "is_ambiguous": self._is_ambiguous()}
         return {name: value for name, value in flags.items() if value}
 
-    def _flag_run(self, run: Run) -> None:
+    def _flag_run(self, run: Run, reason: str = AMBIGUITY_REASON) -> None:
         """Pause `run`, and the runs that reprocess it. A stage gets no further hits from a paused parent."""
         client = self.client
         for other in client.list_runs(NO_TIMEOUT):
             if other.info.frame_set_id == run.info.frame_set_id and other.info.parent_run_id is None:
                 with contextlib.suppress(RunNotFoundError):
-                    client.registry.call(
-                        control.SetPaused(other.info.run_id, True, AMBIGUITY_REASON), control.Done, NO_TIMEOUT
-                    )
+                    client.registry.call(control.SetPaused(other.info.run_id, True, reason), control.Done, NO_TIMEOUT)
         self.flagged_run_count += 1
-        logger.error(AMBIGUITY_REASON, extra={"event": "ambiguous_series", "run": run.name})
+        logger.error(reason, extra={"event": "ambiguous_series", "run": run.name})
 
     def _finish_destination(self, destination: _Destination | None, finish: Finish) -> None:
         if destination is None:

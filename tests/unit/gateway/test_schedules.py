@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.unit.gateway.fake_cluster import FakeClient
+from tests.unit.gateway.fake_cluster import FakeClient, FakeRun
 from tests.unit.gateway.schedules import FAULTS, UNKNOWABLE, create_scenario, list_violations
 from tests.unit.gateway.simulation import Scenario, Simulation, get_start_label, list_images
 from wedgeline.errors import UnavailableError
@@ -114,6 +114,38 @@ def test_change_of_a_constant_series_date_flags_the_run(event, date_kind, suffix
     descriptions = describe_runs(
         f"0:As 0:A0 0:A1 {event} {MISSED_START}", 6, has_repeated_ids=True, date_kind=date_kind
     )
+    assert descriptions == [f"As A0 A1 A2 B3 B4 B5 of 6{suffix}"]
+
+
+def raise_read_timeout(*_):
+    raise UnavailableError("no receiver answered within the timeout")
+
+
+@pytest.mark.parametrize("read_frame", [raise_read_timeout, lambda *_: None], ids=["timeout", "not-saved"])
+@pytest.mark.parametrize("delay", ["", "0:Ae wait=3"], ids=["image-first", "end-first"])
+def test_resumed_run_is_flagged_if_its_saved_series_date_is_unreadable(monkeypatch, read_frame, delay):
+    monkeypatch.setattr(FakeRun, "read_frame", read_frame)
+    schedule = f"0:As 0:A0 0:A1 0:A2 wait=1 kill {delay} {MISSED_START}"
+    run = Simulation(Scenario(schedule, {"A": 6}, has_repeated_ids=True)).run_schedule().runs[0]
+    assert list(list_images(run).values()) == ["A0", "A1", "A2", "B3", "B4", "B5"]
+    assert "could not be read" in (run.pause_reason or "")
+
+
+@pytest.mark.parametrize(
+    ("messages", "date_kind", "expected_description"),
+    [("0:A2 0:Ae", "none", "As A0 A1 A2 of 3"), ("0:A1 0:Ae", "series", "As A0 A1 of 2")],
+)
+def test_unreadable_image_does_not_flag_a_run_that_gains_no_image_with_a_date(
+    monkeypatch, messages, date_kind, expected_description
+):
+    monkeypatch.setattr(FakeRun, "read_frame", raise_read_timeout)
+    assert describe_runs(f"0:As 0:A0 0:A1 stop {messages}", 3, date_kind=date_kind) == [expected_description]
+
+
+@pytest.mark.parametrize(("date_kind", "suffix"), [("series", " flagged"), ("image", "")])
+def test_change_of_a_constant_series_date_flags_the_run_of_an_ordered_connection(date_kind, suffix):
+    schedule = f"0:As 0:A0 0:A1 0:A2 wait=1 0:?Ae {MISSED_START}"
+    descriptions = describe_runs(schedule, 6, has_repeated_ids=True, date_kind=date_kind)
     assert descriptions == [f"As A0 A1 A2 B3 B4 B5 of 6{suffix}"]
 
 
