@@ -1,4 +1,8 @@
-"""`python -m tests.compatibility [VERSION]` writes the fixtures of the present code. It replaces none that exists."""
+"""`python -m tests.compatibility [VERSION]` writes the fixtures of the present code. It replaces none that exists.
+
+`TMPDIR` must be on the root file system. A fixture records the mount point of each receiver's disk, and a receiver
+whose files appear on a file system further up takes no writes.
+"""
 
 import importlib.metadata
 import sys
