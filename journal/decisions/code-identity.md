@@ -59,16 +59,38 @@ A name must be equal for a copy of the code in another directory, or two checkou
 
 That refusal is an open problem (`test_alternative_steps_may_have_modules_of_one_name`).
 
+## What the second review found
+
+| The design | What happened | The rule now |
+|---|---|---|
+| A subprocess's modules have names of their own, and contents are compared within a name | A `spawn` pool loaded the edited module while the slot held the old one. Both were pinned, so results mixed and no new worker could join | A module has one name in every process, and one path has one content under all names. The processor's installed package counts in subprocesses too |
+| Only a successful load is recorded | Creating an optional `local_settings.py` in mid-run mixed results | A last entry of `sys.meta_path` records the absence of a module that recorded code imports |
+| The digest for one working directory has an entry for every candidate | A new output directory added an empty candidate, and unchanged code was refused for good | It has the path and content of each candidate that exists |
+| Only system executables and Python are installed programs | A console script has its environment's path in its first line, so two equal checkouts conflicted | Executables in `bin` next to `pyvenv.cfg` or `conda-meta` are installed |
+
+An absence does not always count, because ordinary programs would then be refused. Any load of the name overrides it, since a program may extend `sys.path` or build the module and import it again.
+The imports of installed packages are left out, like those packages. So is an absence in a failed attempt, after which the user supplies the module.
+The first exception leaves a case open: a module that is created between the imports of two processes (`test_optional_module_that_only_a_later_process_finds_is_reported`).
+
+A named file that is created and removed within one attempt is also open (`test_named_file_that_is_created_and_removed_within_the_attempt_fails_it`). These options were reasoned through, and none was built.
+
+| Option | Verdict |
+|---|---|
+| The signature of the parent directory | Every argument names a possibly absent file, so any new file in the working directory would fail the attempt |
+| inotify for the absent names | It misses other hosts on a shared file system. Its events do not name the writer, so a program that creates and removes its own named temporary file would fail every attempt |
+
+An input that always exists, even empty, has a signature, and so every write to it is seen.
+
 ## What cannot be known
 
 **Who wrote a file.** Let a program read file F and, in one case, write it too; in the other, a second process writes the same bytes at the same moments. The worker sees the same signatures, output and status.
-So it must treat both alike, and it refuses both.
+So it must treat both alike, and it refuses both if the file exists at the start or the end of the attempt.
 
 **Whether temporary code is a copy or was generated.** Two attempts load `{scratch}/a.py` with different contents. In one case the program wrote the wedge's number into it, and in the other it copied a file that the user
 edited. The records are the same, so both are refused. `{wedge}` in the command's path declares the first case, and a copy to such a path then needs `--dependency` for its original.
 
 **Whether a second file of a name is another step or another version.** An attempt that loads `hits/utils.py` and then `index/utils.py` gives the records of one during which a link is switched from `v1` to `v2`. The first is an ordinary
-program, so both are accepted. A later attempt that starts with `v2` is refused. With the link as a `--dependency`, the attempt of the switch fails too.
+program, so both can be accepted. They are refused if the link is part of a named file's path, or if both loads have one path, as with a link on `PYTHONPATH`. This is a choice, since the worker could record the resolved links. A later attempt that starts with `v2` is refused. With the link as a `--dependency`, the attempt of the switch fails too.
 
 ## What the worker does not observe
 
@@ -79,7 +101,7 @@ to the tracer for every open. It was not built. The remedy is the user's declara
 programs on `PATH`, and a word inside `sh -c` that is neither an executable nor has a listed suffix. [The manual](../../docs/workers.md#change-the-program) has the whole list.
 
 **In which directory it reads a named file.** Workers with different working directories compare only the distinct contents of the candidates, so they agree if one has a content in another candidate than the other.
-That digest alone would also have missed a move on one host, which the first design saw. So a second name, which includes the working directory, records each candidate.
+That digest alone would also have missed a move on one host, which the first design saw. So a second name, which includes the working directory, records each candidate that exists. It is present only while the command names an existing directory.
 
 ## Cost
 

@@ -210,7 +210,7 @@ def test_output_of_a_wedge_or_inside_a_shell_script_or_with_the_suffix_of_a_log_
 def test_module_that_is_edited_during_the_attempt_fails_it_even_if_it_is_restored(last_step):
     middle_step = "python -m beam" if last_step != "true" else "true"
     Path("edit").write_text(f"python -m beam; echo >> $0; {middle_step}; {last_step}".replace("$0", "beam/cell.py"))
-    with pytest.raises(StaleCodeError, match=r"module beam\.cell of a subprocess has changed"):
+    with pytest.raises(StaleCodeError, match=r"module beam\.cell has changed"):
         process_wedge(CommandProcessor("sh edit"))
 
 
@@ -275,7 +275,7 @@ def test_alternative_steps_may_have_modules_of_one_name():
 
 def test_switch_of_directories_within_an_attempt_counts_only_as_a_dependency():
     settings = create_two_steps("for step in index hits; do ln -sfn $step current; (cd current; python -m main); done")
-    assert "module utils of a subprocess (file 2 of that name)" in process_wedge(settings)[1]
+    assert "module utils (file 2 of that name)" in process_wedge(settings)[1]
     Path("current").unlink()
     Path("current").symlink_to("index")
     with pytest.raises(ChangedCodeError, match="dependency current"):
@@ -330,14 +330,14 @@ def test_modules_of_the_forks_and_subprocesses_of_a_processor_count():
         "    return subprocess.check_output(['python', 'pipeline/main.py'])\n"
     )
     _, digests = process_wedge(FunctionProcessor("parallel:process"))
-    assert digests.keys() == {"module parallel", "module cutoffs", "script main.py", "module helper of a subprocess"}
+    assert digests.keys() == {"module parallel", "module cutoffs", "script main.py", "module helper"}
 
 
 @pytest.mark.parametrize("path", ["{scratch}/job-{wedge}.py", "work/{wedge}/job.py", "../{first_frame}.py"])
 def test_generated_script_that_the_command_names_with_its_wedge_has_no_digest(path):
     script = f"mkdir -p $(dirname {path}); date +'import cutoffs #%N' > {path}; PYTHONPATH=. python {path}"
     _, digests = process_wedge(create_shell(script))
-    assert {name for name in digests if digests[name]} == {"module cutoffs of a subprocess"}
+    assert {name for name in digests if digests[name]} == {"module cutoffs"}
 
 
 @pytest.mark.parametrize(("option", "is_refused"), [("", True), ("-E", False)])
@@ -379,7 +379,7 @@ def test_own_sitecustomize_of_the_user_runs_and_has_a_digest(monkeypatch):
     Path("pipeline/sitecustomize.py").write_text("VALUE = 7\n")
     monkeypatch.setenv("PYTHONPATH", "pipeline")
     result, digests = process_wedge(CommandProcessor("python -c 'import sitecustomize; print(sitecustomize.VALUE)'"))
-    assert result == b"7\n" and digests["module sitecustomize of a subprocess"]
+    assert result == b"7\n" and digests["module sitecustomize"]
 
 
 def test_subprocess_has_its_usual_search_path_and_no_warning():
@@ -412,3 +412,102 @@ def test_file_that_only_the_program_names_counts_only_as_a_dependency(script, na
     append_line(name)
     assert process_wedge(settings)[1] == digests
     assert has_conflict(declared_digests, process_wedge(declared_settings)[1])
+
+
+@pytest.mark.parametrize("directory", [".", "site-packages"])
+def test_spawned_process_with_another_content_of_the_processor_module_fails_the_attempt(directory):
+    (path := Path(directory, "spawning.py")).write_text(
+        "import multiprocessing\ndef compute(): pass\n"
+        "def process(wedge):\n"
+        "    with multiprocessing.get_context('spawn').Pool(1) as pool:\n        pool.apply(compute)\n"
+        "    return b''\n"
+    )
+    with start_slot(FunctionProcessor("spawning:process")) as process:
+        process("first")
+        append_line(path)
+        with pytest.raises(StaleCodeError, match="module spawning has changed"):
+            process("second")
+
+
+def test_two_contents_of_a_file_as_a_module_and_as_a_script_fail_the_attempt():
+    Path("both.py").write_text(
+        "import subprocess\ndef process(wedge):\n    return subprocess.check_output(['python', 'both.py'])\n"
+    )
+    with start_slot(FunctionProcessor("both:process")) as process:
+        append_line("both.py")
+        with pytest.raises(StaleCodeError, match="module both has changed"):
+            process()
+
+
+OPTIONAL_IMPORT = "try:\n    import local_settings\nexcept ImportError:\n    pass\n"
+
+
+@pytest.mark.parametrize("settings", [FunctionProcessor("optional:process"), CommandProcessor("python optional.py")])
+def test_absence_of_an_optional_module_is_a_digest(settings):
+    Path("optional.py").write_text(OPTIONAL_IMPORT + "def process(wedge):\n    return b''\n")
+    _, digests = process_wedge(settings)
+    assert process_wedge(settings)[1] == digests
+    Path("local_settings.py").touch()
+    assert has_conflict(digests, process_wedge(settings)[1])
+
+
+def test_optional_import_of_an_installed_package_has_no_digest():
+    Path("site-packages/probing.py").write_text(OPTIONAL_IMPORT)
+    _, digests = process_wedge(CommandProcessor("env PYTHONPATH=site-packages python -c 'import probing'"))
+    assert "module local_settings" not in digests
+
+
+def test_module_that_is_built_after_a_failed_import_has_no_conflict():
+    Path("build.py").write_text(
+        "import importlib\ntry:\n    import built\nexcept ImportError:\n"
+        "    open('built.py', 'w').close()\n    importlib.invalidate_caches()\n    import built\n"
+    )
+    with start_slot(CommandProcessor("python build.py")) as process:
+        assert process() == process()
+
+
+def test_missing_module_that_failed_an_attempt_has_no_digest():
+    Path("lazy.py").write_text(
+        "import os\ndef process(wedge):\n    if os.path.exists('hit'):\n        import missing\n    return b''\n"
+    )
+    Path("hit").touch()
+    with start_slot(FunctionProcessor("lazy:process")) as process:
+        with pytest.raises(ModuleNotFoundError):
+            process()
+        Path("hit").unlink()
+        assert "module missing" not in process()[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A load of a name hides its absence in another process")
+def test_optional_module_that_only_a_later_process_finds_is_reported():
+    Path("optional.py").write_text(OPTIONAL_IMPORT)
+    Path("steps").write_text(
+        "python optional.py; [ -e local_settings.py ] || : > local_settings.py; python optional.py"
+    )
+    with start_slot(CommandProcessor("sh steps")) as process:
+        assert has_conflict(process()[1], process()[1])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The file is absent before and after the attempt")
+def test_named_file_that_is_created_and_removed_within_the_attempt_fails_it():
+    with pytest.raises(ChangedCodeError):
+        process_wedge(create_shell("echo 9 > override.phil; cat override.phil; rm override.phil"))
+
+
+def test_new_output_directory_changes_no_digest():
+    Path("find").write_text("[ ! -e hit ] || mkdir -p hits")
+    with start_slot(CommandProcessor("/bin/sh find hits pipeline helper.py")) as process:
+        _, digests = process()
+        Path("hit").touch()
+        assert process()[1] == digests
+        assert Path("hits").is_dir()
+
+
+@pytest.mark.parametrize("marker", ["pyvenv.cfg", "conda-meta", "other"])
+@pytest.mark.parametrize("name", ["find-hits", "find_hits.py"])
+def test_launcher_has_no_digest_only_in_a_python_environment(marker, name):
+    Path("environment/bin").mkdir(parents=True)
+    Path("environment", marker).touch()
+    Path("wrapper").rename(f"environment/bin/{name}")
+    _, digests = process_wedge(CommandProcessor(f"environment/bin/{name}"))
+    assert any(digests.values()) == (marker == "other")

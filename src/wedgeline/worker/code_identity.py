@@ -66,14 +66,14 @@ class CodeTracker:
         files = self._list_files(run_name)
         signatures = _read_all_signatures(files)
         for name in old_signatures | signatures:
-            if signatures.get(name) != old_signatures.get(name):
+            if signatures.get(name, {}) != old_signatures.get(name, {}):
                 raise ChangedCodeError(f"the {name}")
         digests = {}
         for name, file_set in files.items():
             digests[name] = CodeDigest(self._cache.compute_digest(file_set, signatures[name]), file_set)
             if file_set.are_alternatives and len(file_set.patterns) > 1 and signatures[name]:
                 # Among workers with one working directory, it also matters which alternative has which content.
-                exact_set = messages.FileSet(file_set.patterns)
+                exact_set = messages.FileSet(file_set.patterns, labels=file_set.labels)
                 digest = self._cache.compute_digest(exact_set, signatures[name])
                 digests[f"{name} (from the working directory {os.getcwd()})"] = CodeDigest(digest, exact_set)
         return digests

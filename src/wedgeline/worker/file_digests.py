@@ -7,9 +7,8 @@ import re
 
 from wedgeline.errors import WedgelineError
 from wedgeline.worker.messages import FileSet
-from wedgeline.worker.python_hook.wedgeline_module_recorder import DIGEST_SIZE, compute_digest
+from wedgeline.worker.python_hook.wedgeline_module_recorder import ABSENT_DIGEST, DIGEST_SIZE, compute_digest
 
-ABSENT_DIGEST = b""
 MAX_CACHED_DIGEST_COUNT = 100_000
 _WILDCARD = re.compile(rb"(?<!\[)[*?]")  # `glob.escape` puts a literal character in brackets.
 
@@ -70,6 +69,7 @@ class DigestCache:
         """Return the digest of `files`, which is the same for a copy of them in another directory.
 
         Of alternatives, only the distinct contents count, because which of them exist depends on the working directory.
+        Otherwise, with labels, each content counts with its label, and a pattern without a match has no effect.
         Raises `ChangedCodeError` if a file that must be read no longer has its signature in `signatures`.
         """
         if len(self._digests) > MAX_CACHED_DIGEST_COUNT:
@@ -78,6 +78,10 @@ class DigestCache:
         for (pattern, path), signature in (read_signatures(files) if signatures is None else signatures).items():
             matches[pattern][path] = self._compute_file_digest(path, signature)
         digests = [_combine_matches(pattern, file_digests) for pattern, file_digests in matches.items()]
+        if files.labels and not files.are_alternatives:
+            by_pattern = dict(zip(matches, digests, strict=True))
+            pairs = zip(files.labels, files.patterns, strict=True)
+            digests = [compute_digest(label + b"\0" + digest) for label, key in pairs if (digest := by_pattern[key])]
         if files.are_alternatives or not any(digests):
             digests = list(dict.fromkeys(filter(None, digests))) or [ABSENT_DIGEST]
         return digests[0] if len(digests) == 1 else compute_digest(b",".join(digests))

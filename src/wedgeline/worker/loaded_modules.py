@@ -2,7 +2,10 @@
 
 Rules:
 - A module counts for the attempt that loads it, and for every later one while the process that loaded it lives.
-- Every load counts, even from a temporary file. Two contents of one path fail the attempt.
+- Every load counts, even from a temporary file. Two contents of one path fail the attempt, under any names.
+- A module has the same name in the slot's process and in its descendants.
+- The absence of a module is its digest, unless a load of that name counts too, as after an extension of `sys.path`.
+  An absence in a failed attempt does not count, because the user may then supply the missing module.
 - Only a later attempt's load of a name in the same process replaces an earlier one, and a run keeps what was loaded
   during its own attempts.
 - A name has no directory, so that a copy of the code elsewhere is compared with the original. Several files with one
@@ -64,6 +67,7 @@ class LoadedModules:
         self._loads_by_run: dict[str | None, _ResidentLoads] = {}
         recorder.install_recorder(self._add_record, own_package)
         os.environ[recorder.REPORT_VARIABLE] = str(self._report_path)
+        os.environ[recorder.PACKAGE_VARIABLE] = own_package or ""
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [HOOK_DIRECTORY, os.environ.get("PYTHONPATH")]))
 
     def remove_exited_processes(self) -> None:
@@ -76,7 +80,9 @@ class LoadedModules:
 
     def collect_loads(self, run_name: str | None, has_failed: bool = False) -> list[_Load]:
         """Return the loads that count for the attempt that has just ended. `run_name` is None for the first import."""
-        loads = [load._replace(is_from_failed_attempt=has_failed) for load in self._take_loads()]
+        loads = self._take_loads()
+        if has_failed:
+            loads = [load._replace(is_from_failed_attempt=True) for load in loads if load.path]
         new_loads: _ResidentLoads = defaultdict(list)
         for load in loads:
             new_loads[load.pid, load.name].append(load)
@@ -106,13 +112,16 @@ class LoadedModules:
 def create_module_digests(loads: list[_Load], is_excluded: Callable[[bytes], bool]) -> dict[str, CodeDigest]:
     """Return the digests of `loads` by name. Raises `StaleCodeError` if one path has two contents."""
     loads_by_name: dict[str, dict[bytes, list[_Load]]] = defaultdict(lambda: defaultdict(list))
+    digests_by_path: dict[bytes, set[bytes]] = defaultdict(set)
     for load in loads:
-        loads_by_name[load.name][load.path].append(load)
+        if load.path:
+            loads_by_name[load.name][load.path].append(load)
+            digests_by_path[load.path].add(load.digest)
     live_pids = _select_live_pids({load.pid for load in loads})
-    digests = {}
+    digests = {load.name: CodeDigest(recorder.ABSENT_DIGEST) for load in loads if load.name not in loads_by_name}
     for name, loads_by_path in loads_by_name.items():
         for index, path in enumerate(path for path in loads_by_path if not is_excluded(path)):
-            if len({load.digest for load in loads_by_path[path]}) > 1:
+            if len(digests_by_path[path]) > 1:
                 raise create_change_error(name)
             is_resident = any(load.pid in live_pids and not load.is_from_failed_attempt for load in loads_by_path[path])
             files = None if is_resident or not os.path.exists(path) else FileSet((glob.escape(path),))

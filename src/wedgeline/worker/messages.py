@@ -54,6 +54,7 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
 class FileSet(msgspec.Struct, frozen=True, array_like=True):
     patterns: tuple[bytes, ...]  # The patterns have the syntax of `glob`.
     are_alternatives: bool = False  # Whether the patterns are one relative path in several directories.
+    labels: tuple[bytes, ...] = ()  # If present, each is the path of a pattern before the expansion of variables.
 
 
 class CodeDigest(msgspec.Struct, frozen=True, array_like=True):

@@ -12,6 +12,7 @@ Rules:
 - A path with a placeholder other than {run} belongs to one attempt, and is left out. If it has {wedge} or
   {first_frame}, the command declares that its content may depend on the wedge, so it has no digest as a module either.
 - The system's executables and Python are left out, like installed packages, because they may differ between hosts.
+  So are the executables in `bin` of a Python environment, whose first line can have that environment's path.
 """
 
 import contextlib
@@ -29,6 +30,7 @@ from wedgeline.worker.python_hook.wedgeline_module_recorder import VIRTUAL_PREFI
 CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".jl", ".R", ".awk", ".phil", ".geom", ".cell")
 OUTPUT_SUFFIXES = (".log", ".err", ".pid")
 SYSTEM_PREFIXES = ("/usr/bin/", "/usr/sbin/", "/usr/lib", "/usr/local/bin/", "/bin/", "/sbin/")
+ENVIRONMENT_MARKERS = ("pyvenv.cfg", "conda-meta")  # The root of a virtual or conda environment has one of these.
 MAX_PATH_LENGTH = 1024  # A longer argument is a program's text.
 _WORD_SEPARATOR = re.compile(r"""[\s=;|&<>()'",]+""")
 _OPTION_PREFIX = re.compile(r"[\w.-]+=|-[A-Za-z]|@")
@@ -60,12 +62,14 @@ class CommandFiles:
         for word in dict.fromkeys([*self._arguments, *self._words]):
             has_code_suffix = word.endswith(CODE_SUFFIXES)
             paths = dict.fromkeys(os.path.join(directory, word) for directory in directories)
-            own_paths = [path for path in paths if has_code_suffix or not _is_installed_program(path)]
+            own_paths = [path for path in paths if not _is_installed_program(path)]
             if own_paths and (has_code_suffix or word in self._arguments or any(map(_is_executable, own_paths))):
-                files[word] = tuple(_create_pattern(path, allows_wildcards=has_code_suffix) for path in own_paths)
-        if self._program.endswith(CODE_SUFFIXES) and (program_path := shutil.which(self._program)):
-            files[self._program] = (_create_pattern(program_path),)
-        return {f"file {word}": FileSet(patterns, are_alternatives=True) for word, patterns in files.items()}
+                patterns = tuple(_create_pattern(path, allows_wildcards=has_code_suffix) for path in own_paths)
+                files[word] = FileSet(patterns, are_alternatives=True, labels=tuple(map(os.fsencode, own_paths)))
+        program_path = shutil.which(self._program) if self._program.endswith(CODE_SUFFIXES) else None
+        if program_path and not _is_installed_program(program_path):
+            files[self._program] = FileSet((_create_pattern(program_path),), are_alternatives=True)
+        return {f"file {word}": file_set for word, file_set in files.items()}
 
     def is_wedge_specific(self, path: bytes) -> bool:
         """Return whether the command names the file at the absolute `path` with {wedge} or {first_frame}."""
@@ -134,4 +138,9 @@ def _is_installed_program(path: str) -> bool:
     if not _is_executable(path):
         return False
     real_path = os.path.realpath(_expand_path(path))
+    root, directory_name = os.path.split(os.path.dirname(real_path))
+    if directory_name == "bin" and any(os.path.exists(os.path.join(root, name)) for name in ENVIRONMENT_MARKERS):
+        return True
+    if path.endswith(CODE_SUFFIXES):
+        return False
     return real_path.startswith(SYSTEM_PREFIXES) or bool(re.fullmatch(r"python[\d.]*t?", os.path.basename(real_path)))

@@ -21,9 +21,12 @@ if TYPE_CHECKING:
     from typing import Any
 
 REPORT_VARIABLE = "WEDGELINE_MODULE_REPORT"  # The path of the file to which subprocesses append their records.
+PACKAGE_VARIABLE = "WEDGELINE_PROCESSOR_PACKAGE"  # The package that counts even if it is installed.
 DIGEST_SIZE = 16
+ABSENT_DIGEST = b""
 CHECKED_HASH_FLAGS = b"\3\0\0\0"
 VIRTUAL_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/", "/sys/")  # These paths differ from one process to the next.
+IMPORT_SYSTEM_PREFIXES = ("importlib", "_frozen_importlib")
 PACKAGE_DIRECTORY_NAMES = frozenset(("site-packages", "dist-packages"))
 # The standard library, the launchers of installed packages, and wedgeline even as an editable installation.
 INSTALLED_PREFIXES = (
@@ -55,10 +58,24 @@ def append_record(report_path: str, name: str, path: str, digest: bytes) -> None
 
 
 def install_recorder(add_record: Callable[[str, str, bytes], None], own_package: str | None = None) -> None:
-    """Call `add_record` with the name, path and digest of each module. `own_package` counts even if it is installed."""
+    """Call `add_record` with the name, path and digest of each module. `own_package` counts even if it is installed.
 
-    def is_recorded(loader: Any) -> bool:
-        return loader.name.partition(".")[0] == own_package or not is_installed(os.path.abspath(loader.path))
+    A module that recorded code imports and no finder finds has an empty path and `ABSENT_DIGEST`.
+    """
+
+    def is_recorded(name: str, path: str) -> bool:
+        return name.partition(".")[0] == own_package or not is_installed(os.path.abspath(path))
+
+    class AbsenceRecorder:
+        """The last entry of `sys.meta_path`, which Python calls only after the other finders have failed."""
+
+        @staticmethod
+        def find_spec(name: str, path: Any = None, target: Any = None) -> None:
+            frame = sys._getframe(1)
+            while frame.f_back and str(frame.f_globals.get("__name__")).startswith(IMPORT_SYSTEM_PREFIXES):
+                frame = frame.f_back
+            if is_recorded(str(frame.f_globals.get("__name__")), frame.f_globals.get("__file__") or ""):
+                add_record(f"module {name}", "", ABSENT_DIGEST)
 
     def record_content(loader: Any, content: bytes) -> None:
         add_record(f"module {loader.name}", os.path.abspath(loader.path), compute_digest(content))
@@ -71,7 +88,7 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
             record_content(loader, content)
             return content
 
-        if not is_recorded(loader):
+        if not is_recorded(loader.name, loader.path):
             return get_original_code(loader, name)
         loader.get_data = read_file
         try:
@@ -81,7 +98,7 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
 
     def record_before(load: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
         def record_and_load(loader: Any, argument: Any) -> Any:
-            if is_recorded(loader):
+            if is_recorded(loader.name, loader.path):
                 record_content(loader, loader.get_data(loader.path))
             return load(loader, argument)
 
@@ -94,6 +111,7 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
         (ExtensionFileLoader, "create_module", record_before(ExtensionFileLoader.create_module)),
     ):
         setattr(loader_type, method_name, method)
+    sys.meta_path.append(AbsenceRecorder())
 
 
 def record_subprocess() -> None:
@@ -101,7 +119,8 @@ def record_subprocess() -> None:
     report_path = os.environ.get(REPORT_VARIABLE)
     if not report_path:
         return
-    install_recorder(lambda name, path, digest: append_record(report_path, f"{name} of a subprocess", path, digest))
+    own_package = os.environ.get(PACKAGE_VARIABLE) or None
+    install_recorder(lambda name, path, digest: append_record(report_path, name, path, digest), own_package)
     script_path = os.path.abspath(getattr(sys, "argv", [""])[0])
     if os.path.isfile(script_path) and not is_installed(script_path) and not script_path.startswith(VIRTUAL_PREFIXES):
         with open(script_path, "rb") as script:
