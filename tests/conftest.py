@@ -27,6 +27,11 @@ def pytest_runtest_teardown(item):
     faulthandler.dump_traceback_later(timeout, file=item.config.stash[fault_handler_stderr_fd_key])
 
 
+def pytest_collection_modifyitems(items):
+    """Start a test that waits for minutes at once, so that the other tests run meanwhile."""
+    items.sort(key=lambda item: item.get_closest_marker("starts_first") is None)
+
+
 @contextlib.contextmanager
 def run_cluster(directory, receiver_count=3, receiver_settings=None, **options):
     settings = SMALL_RECEIVER_SETTINGS | (receiver_settings or {})

@@ -204,6 +204,7 @@ def test_verify_reports_a_lost_object_to_the_registry(client, archive, start_arc
 
 
 @pytest.mark.timeout(400)
+@pytest.mark.starts_first
 def test_master_file_is_not_rewritten_while_a_released_frame_is_corrupt(client, archive, start_archiver):
     start_archiver("--release")
     release_run(client, run := create_run(client, "run", 10))
