@@ -28,6 +28,7 @@ from tests.support.registry_loss import (
 )
 from wedgeline.cluster.reset import reset_registry
 from wedgeline.protocol import control, data
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
 
@@ -460,3 +461,18 @@ def test_archived_manifest_follows_a_pause_for_a_check(cluster, tmp_path):
             client.registry.call(control.SetPaused(run.info.run_id, reason is not None, reason), control.Done)
             wait_until(lambda: run.get_status().is_archived)
             assert open_directory(archive_path / "run").read_manifest().pause_reason == reason
+
+
+def test_dump_does_not_turn_late_frames_into_rejected_ones(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = send_frames(client.create_run("run", "late", wedge_size=10), range(4))
+        run.exclude_frames([1], "ice")
+        run.finish(may_lack_last_frames=True)
+        commit_results(client, "late", 1)
+        send_frames(run, range(4, 10)).finish(10)
+        assert run.get_status().late_frame_count == 6
+    run_cli("registry", "dump", tmp_path / "dump", cluster=cluster)
+    destroy_registry(cluster)
+    export_cluster(cluster, tmp_path / "export", "--dump", tmp_path / "dump")
+    manifest = open_directory(tmp_path / "export/run").read_manifest()
+    assert list(get_gap_frames(manifest.excluded_frames) - manifest.find_gap_exclusions()) == [1]

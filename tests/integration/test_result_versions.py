@@ -80,3 +80,14 @@ def test_deletion_requires_a_version_of_a_file_in_a_run_directory(shared_cluster
     assert "hits.jsonl.versions" in run_cli("run", "delete", run.name, cluster=shared_cluster, expected_status=1).stderr
     ResultExporter(client, run, path).replace_file()
     run_cli("run", "delete", run.name, cluster=shared_cluster)
+
+
+def test_backup_from_before_the_first_result_is_replaced_too(client, run, path, tmp_path):
+    export_frames(client, run.name, path.parent, job_count=1)
+    ResultExporter(client, run, path).replace_file(allow_incomplete=True)
+    shutil.copytree(path.parent, tmp_path / "backup")
+    export_next_result(client, run, path)
+    copy_directory(tmp_path / "backup", path.parent)
+    assert path.read_bytes() == b""
+    migrate_path(path.parent, 1)
+    assert path.read_bytes() == b"result 0;"

@@ -44,15 +44,14 @@ def _has_indexed_bytes(path: Path, index: ResultIndex) -> bool:
     """Return whether the disk has exactly the bytes that `index` describes at `path`."""
     evict_file(path)
     with path.open("rb") as file:
-        return all(format_checksum(file.read(part.size)) == part.checksum for part in index.results) and not file.read(
-            1
-        )
+        has_results = all(format_checksum(file.read(part.size)) == part.checksum for part in index.results)
+        return has_results and not file.read(1)
 
 
 def _read_verified_index(path: Path) -> ResultIndex | None:
-    """Return None unless `path` is an intact output of `export results` that has a result."""
+    """Return None unless `path` is an intact output of `export results`."""
     with contextlib.suppress(FileNotFoundError):
-        if (index := read_index(path)) and index.results and index.generation is None:
+        if (index := read_index(path)) and index.generation is None:
             has_intact_index = ResultFile(path, index.creation_time or 0.0).has_intact_index()
             return index if has_intact_index and _has_indexed_bytes(path, index) else None
     return None
@@ -112,7 +111,7 @@ def save_result_version(path: Path) -> None:
     directory = get_version_directory(path)
 
     def read_unsaved_index() -> ResultIndex | None:
-        if is_run_directory(path.parent) and (index := _read_verified_index(path)):
+        if is_run_directory(path.parent) and (index := _read_verified_index(path)) and index.results:
             version = _find_covering_version(path, index)
             return None if version and version[1] == index else index
         return None

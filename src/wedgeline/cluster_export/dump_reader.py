@@ -57,7 +57,7 @@ class DumpReader:
             copies.discarded.numbers,
             frame_set.failures,
             {RELEASED_REASON: copies.released.numbers},
-            select_reasons(omissions, frame_set.saved | run.excluded),
+            select_reasons(omissions, run.excluded - run.exclusions.gaps),  # Nobody has rejected a late frame.
             omissions,
             run.completed,
             expected_frame_count=run.info.expected_frame_count,
