@@ -21,6 +21,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [declared-counts](decisions/declared-counts.md): Only a declared frame count is final
 - [deterministic-tests](decisions/deterministic-tests.md): Deterministic tests on real processes
 - [dropping-records](decisions/dropping-records.md): Dropping, repeating and quarantining records
+- [duration-of-ci](decisions/duration-of-ci.md): The duration of CI
 - [earlier-registry-records](decisions/earlier-registry-records.md): The records of an earlier registry
 - [etcd-launch-guard](decisions/etcd-launch-guard.md): The etcd launch guard
 - [etcd-quota](decisions/etcd-quota.md): etcd's quota, and dumps of the registry
@@ -101,6 +102,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [code-review-0.3](measurements/code-review-0.3.md): An independent review of the size of the source after 0.2.0
 - [code-review](measurements/code-review.md): An independent review of the changes since 0490d7a
 - [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md): What the checks of 0.3.0 cost on the data path
+- [cost-of-recorded-facts](measurements/cost-of-recorded-facts.md): What the redesign of 0.4.0 costs the main job
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
 - [merge-validation](measurements/merge-validation.md): Checking the merge against known intensities, CrystFEL and DIALS

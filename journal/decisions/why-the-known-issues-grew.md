@@ -41,3 +41,9 @@ an argument and not by a fix, so each argument had a second reader. That reader 
 The first version of the redesign had bugs of its own. Three independent checks found 35, two of which lost data. They clustered where a guess
 had crept back in: a file that changed during an attempt "is a log", and a gateway that stops "has seen the end". We had expected
 the deleted code to outweigh the new code. It did not, because the export of a lost registry and the migration are new.
+
+## Later checks
+
+The counts above are those of the first three checks. Later checks found 22 more defects, three of them losses in the
+archive. One of the last is open and has no test yet: concurrent deletions of an archived run and its stage can refuse the
+stage with "no verified export holds" (3 of 14 pairs). A repeat succeeds, and nothing is lost.

@@ -63,12 +63,13 @@ def test_stored_records_and_a_dump_give_the_runs_with_their_results(cluster_with
     indirect=True,
     ids=lambda path: path.name,
 )
-def test_export_adds_to_a_migrated_archive_that_has_the_released_frames(cluster_without_registry, tmp_path):
+def test_export_adds_to_a_migrated_archive_that_has_the_released_frames(cluster_without_registry, tmp_path, request):
     config, dump_path = cluster_without_registry.config, tmp_path / "old.dump"
     archive_path = cluster_without_registry.directory / archived_run.ARCHIVE_NAME
     write_dump(cluster_without_registry, dump_path)
-    with pytest.raises(PreconditionError, match="wedgeline migrate"):
-        export_cluster(config, archive_path, dump_path=dump_path, job_count=1)
+    if not request.node.callspec.id.startswith("0.4."):  # An archive of 0.4 has the current layout.
+        with pytest.raises(PreconditionError, match="wedgeline migrate"):
+            export_cluster(config, archive_path, dump_path=dump_path, job_count=1)
     run_cli("migrate", archive_path)
     report = export_cluster(config, archive_path, dump_path=dump_path, job_count=1)
     (run,) = [run for run in report.runs if run.name == "images"]

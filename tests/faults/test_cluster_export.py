@@ -476,3 +476,7 @@ def test_dump_does_not_turn_late_frames_into_rejected_ones(cluster, tmp_path):
     export_cluster(cluster, tmp_path / "export", "--dump", tmp_path / "dump")
     manifest = open_directory(tmp_path / "export/run").read_manifest()
     assert list(get_gap_frames(manifest.excluded_frames) - manifest.find_gap_exclusions()) == [1]
+    assert (manifest.late_frames, list(get_gap_frames(manifest.excluded_frames))) == ([(4, 9)], [1, *range(4, 10)])
+    export_cluster(cluster, tmp_path / "export")
+    repeated = open_directory(tmp_path / "export/run").read_manifest()
+    assert (repeated.late_frames, repeated.excluded_frames) == (manifest.late_frames, manifest.excluded_frames)

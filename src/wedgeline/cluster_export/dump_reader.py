@@ -61,6 +61,7 @@ class DumpReader:
             omissions,
             run.completed,
             expected_frame_count=run.info.expected_frame_count,
+            late_frames=run.find_late_frames(),
             pause_reason=run.record.pause_reason,
         )
 

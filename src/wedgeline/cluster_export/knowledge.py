@@ -66,6 +66,7 @@ class RunKnowledge:
     accepted_wedges: BitMap = field(default_factory=BitMap)
     expected_frame_count: int | None = None
     pause_reason: str | None = None
+    late_frames: BitMap = field(default_factory=BitMap)  # As in `Manifest`.
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -85,6 +86,7 @@ class RunKnowledge:
             get_interval_numbers(manifest.accepted_wedges),
             manifest.descriptor.expected_frame_count,
             manifest.pause_reason,
+            get_interval_numbers(manifest.late_frames),
         )
 
 
@@ -132,7 +134,9 @@ def create_manifest(
     finish_reasons = [each.finish_reason for each in shared if each.finish_reason not in (None, FINISH_REASON)]
     exclusions = [each.exclusions for each in own]
     unsaved_frames = absent_frames - saved_frames - found.unreadable_frames - found.conflicting_frames
-    exclusions += [select_reasons(each.gap_exclusions, unsaved_frames) for each in own]
+    late_frames = BitMap().union(*(each.late_frames for each in own))
+    late_frames -= BitMap().union(*(numbers for reasons in exclusions for numbers in reasons.values()))
+    exclusions += [select_reasons(each.gap_exclusions, unsaved_frames | late_frames) for each in own]
     return Manifest(
         descriptor=descriptor,
         frame_count=frame_count,
@@ -145,6 +149,7 @@ def create_manifest(
         ),
         earlier_frames=earlier_frames,
         excluded_frames=assign_reasons(BitMap(range(frame_count)), exclusions),
+        late_frames=list_intervals(late_frames),
         discarded_frames=list_intervals(discarded_frames),
         accepted_wedges=list_intervals(BitMap().union(*(each.accepted_wedges for each in own))),
         pause_reason=next(filter(None, (each.pause_reason for each in own)), None),
