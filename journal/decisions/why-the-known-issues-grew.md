@@ -45,5 +45,7 @@ the deleted code to outweigh the new code. It did not, because the export of a l
 ## Later checks
 
 The counts above are those of the first three checks. Later checks found 22 more defects, three of them losses in the
-archive. One of the last is open and has no test yet: concurrent deletions of an archived run and its stage can refuse the
-stage with "no verified export holds" (3 of 14 pairs). A repeat succeeds, and nothing is lost.
+archive. In the last one, concurrent deletions of an archived run and its stage refused the stage with "no verified export
+holds" (3 of 14 pairs): the registry took "not asked to verify" for "not found". The client now compares the plan that it
+verified with the present one, and verifies again if the plan has grown. Reading every shared frame for each deletion would
+also have worked, but a stage's deletion would then take as long as its parent's.

@@ -142,6 +142,27 @@ def test_deletion_of_the_other_holder_of_an_attachment_during_the_verification_b
     assert {run.name, other_run.name}.isdisjoint(each.name for each in client.list_runs())
 
 
+@pytest.mark.parametrize("is_exported", [True, False])
+def test_frames_that_a_concurrent_deletion_leaves_to_the_run_are_verified(client, tmp_path, monkeypatch, is_exported):
+    def verify_and_delete(audit):
+        contents = verify_contents(audit)
+        source.delete(force=True)
+        return contents
+
+    source, verify_contents = test_deletion.create_run(client), ExportAudit.verify_contents
+    run = source.reprocess(f"{source.name}-2", metadata={"sample": "lysozyme"})
+    test_deletion.export_run(client, run, tmp_path)
+    if not is_exported:
+        next(tmp_path.glob("*_data_000001.h5")).unlink()
+    monkeypatch.setattr(ExportAudit, "verify_contents", verify_and_delete)
+    if is_exported:
+        run.delete()
+    else:
+        with pytest.raises(PreconditionError, match=r"no verified export holds 2 frames \(2-3;.*_data_000001\.h5"):
+            run.delete()
+    assert (run.name in [each.name for each in client.list_runs()]) != is_exported
+
+
 def test_successor_of_a_deleted_original_exports_the_files_that_results_name(client, export, tmp_path):
     original = create_run(client)
     run = original.reprocess(f"{original.name}-2", wedge_size=3)

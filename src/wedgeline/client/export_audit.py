@@ -132,17 +132,32 @@ class ExportAudit:
         self._timeout = timeout
         self._map_files = map_files
         self._problems: list[str] = []
+        self._requested_frames = BitMap()
+        self._is_metadata_requested = False
+
+    def _plan_deletion(self) -> control.RunContents:
+        return self._registry.call(control.PlanDeletion(self._run.run_id), control.RunContents, self._timeout)
+
+    def is_plan_outdated(self) -> bool:
+        """Return whether the deletion would now remove frames or metadata that `verify_contents` did not look for.
+
+        That happens when another run over the same frames is deleted during the verification.
+        """
+        contents = self._plan_deletion()
+        frames = decode_bitmap(contents.frames) | decode_bitmap(contents.non_hits)
+        return not frames <= self._requested_frames or (contents.has_metadata and not self._is_metadata_requested)
 
     def verify_contents(self) -> control.RunContents:
         """Return the part of what a deletion would remove that has a whole copy at a recorded location."""
-        request = control.PlanDeletion(self._run.run_id)
-        contents = self._registry.call(request, control.RunContents, self._timeout)
+        self._requested_frames = decode_bitmap(self._plan_deletion().frames)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
-        frames = self._verify_directories(decode_bitmap(contents.frames), exports)
+        frames = self._verify_directories(self._requested_frames.copy(), exports)
         self._require_shared_files(exports)
         self._require_no_outdated_master(exports)
-        # Again, because reading the frames can take hours, and a takeover invalidates the `verification_id`.
-        contents = self._registry.call(request, control.RunContents, self._timeout)
+        # The plan is fetched again, because reading the frames can take hours, and a takeover invalidates its id.
+        contents = self._plan_deletion()
+        self._requested_frames |= decode_bitmap(contents.non_hits)
+        self._is_metadata_requested = contents.has_metadata
         return control.RunContents(
             frames.serialize(),
             self._verify_results(

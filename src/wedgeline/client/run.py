@@ -217,10 +217,20 @@ class Run(RunReader):
         """
         from wedgeline.client.export_audit import ExportAudit  # Imports h5py, which would slow the start of a worker.
 
+        def try_deletion(audit: ExportAudit) -> bool:
+            request = control.DeleteRun(self.info.run_id, force, None if force else audit.verify_contents())
+            try:
+                self._call(request, control.Done, timeout)
+            except PreconditionError:
+                if force or not audit.is_plan_outdated():
+                    raise
+                return False
+            return True
+
         audit = ExportAudit(self, timeout, map_files)
         try:
-            request = control.DeleteRun(self.info.run_id, force, None if force else audit.verify_contents())
-            self._call(request, control.Done, timeout)
+            while not try_deletion(audit):
+                audit = ExportAudit(self, timeout, map_files)
         except RunNotFoundError:
             pass  # Repeating a deletion succeeds.
         except PreconditionError as error:
