@@ -33,7 +33,7 @@ from wedgeline.protocol.records import format_numbers
 from wedgeline.units import format_count, format_size
 
 USUAL_DESCRIPTOR_LIMIT = 1024
-SPARE_DESCRIPTOR_COUNT = 256  # For the reader's own files.
+SPARE_DESCRIPTOR_COUNT = 256  # These descriptors stay available for the reader's own files.
 
 app = App()
 

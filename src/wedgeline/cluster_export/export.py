@@ -42,7 +42,8 @@ from wedgeline.storage.fenced_file import name_path_in_errors
 
 NO_VERSION_REASON = "it has no further version"
 
-WedgeCopies = Iterable[tuple[int, RecordArray]]  # With the wedge index, in ascending order.
+# Each item has a wedge index and that wedge's copies. The indexes ascend.
+WedgeCopies = Iterable[tuple[int, RecordArray]]
 
 
 def export_cluster(

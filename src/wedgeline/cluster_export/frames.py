@@ -61,17 +61,17 @@ class WriteTask:
     location: Location
     wedge_index: int
     copies: RecordArray
-    saved_rows: list[Row]  # From a dump.
+    saved_rows: list[Row]  # A dump lists these rows as saved.
     confirmed_frames: BitMap  # This and the next are the wedge's part of the lists in the manifest.
     conflicting_frames: BitMap
     frame_count: int | None  # If it is declared.
-    failed_indexes: set[int]  # Of the receivers that have failed in any process.
+    failed_indexes: set[int]  # The receivers with these indexes have failed in at least one process.
 
 
 @dataclass(frozen=True)
 class WriteOutcome:
     wedge_index: int
-    summary: WedgeSummary | None  # Of the wedge's current file.
+    summary: WedgeSummary | None  # The summary describes the wedge's current file.
     written_bytes: int
     unreadable_frames: BitMap  # The directory needs them, but no receiver returned an intact copy.
     confirmed_frames: BitMap  # The directory has the version that the dump lists.
@@ -82,7 +82,7 @@ class WriteOutcome:
 
 @dataclass(frozen=True)
 class ReadTask:
-    locations: list[Location]  # Of directories with one wedge size.
+    locations: list[Location]  # All these directories have the same wedge size.
     wedge_index: int
     rows: set[Row]
 
@@ -159,7 +159,7 @@ def _select_own_rows(versions: Versions, wedge: Wedge, task: WriteTask, takes_an
     return versions.keys() & rows.values()
 
 
-_processor: WedgeProcessor | None = None  # Of a child process.
+_processor: WedgeProcessor | None = None  # Each child process sets its own processor.
 
 
 def _start_child(config: ClusterConfig, registry_id: str) -> None:

@@ -59,14 +59,14 @@ class RunKnowledge:
     finish_reason: str | None = None
     saved_frames: BitMap = field(default_factory=BitMap)
     discarded_frames: BitMap = field(default_factory=BitMap)
-    gap_reasons: Reasons = field(default_factory=dict)  # Of frames that were never saved.
+    gap_reasons: Reasons = field(default_factory=dict)  # The reasons concern frames that were never saved.
     released_frames: Reasons = field(default_factory=dict)
     exclusions: Reasons = field(default_factory=dict)
     gap_exclusions: Reasons = field(default_factory=dict)  # They end if the frame was saved later, and is found.
     accepted_wedges: BitMap = field(default_factory=BitMap)
     expected_frame_count: int | None = None
     pause_reason: str | None = None
-    late_frames: BitMap = field(default_factory=BitMap)  # As in `Manifest`.
+    late_frames: BitMap = field(default_factory=BitMap)  # The field has the meaning of `Manifest.late_frames`.
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -94,11 +94,12 @@ class RunKnowledge:
 class FoundFrames:
     """What the export has found of one frame set."""
 
-    frames: BitMap = field(default_factory=BitMap)  # In the wedge files.
+    frames: BitMap = field(default_factory=BitMap)  # The wedge files hold these frames.
     stub_frames: BitMap = field(default_factory=BitMap)
     unreadable_frames: BitMap = field(default_factory=BitMap)
     conflicting_frames: BitMap = field(default_factory=BitMap)  # They have a version in a version directory.
-    confirmed_frames: BitMap = field(default_factory=BitMap)  # As in `Manifest`.
+    # The field has the meaning of `Manifest.confirmed_frames`.
+    confirmed_frames: BitMap = field(default_factory=BitMap)
     written_bytes: int = 0
 
 

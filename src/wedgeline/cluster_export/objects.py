@@ -57,7 +57,7 @@ class StoredObjects:
         self._source = source
         self._collection_id = collection_id
         self.copies = source.list_object_copies(collection_id)
-        self.versions: dict[ObjectVersion, list[int]] = {}  # With the indexes of their copies.
+        self.versions: dict[ObjectVersion, list[int]] = {}  # Each version maps to the indexes of its copies.
         for index, version in enumerate(list_object_versions(self.copies)):
             self.versions.setdefault(version, []).append(index)
 

@@ -15,7 +15,7 @@ class RunExport(msgspec.Struct, kw_only=True):
     frame_count: int
     is_frame_count_uncertain: bool
     exported_frame_count: int
-    written_bytes: int  # Of the frames that this export has added.
+    written_bytes: int  # This counts the bytes of the frames that this export has added.
     result_count: int
     gaps: list[Gap]  # The frames below `frame_count` that the directory lacks, except the discarded ones.
     excluded_frames: list[Gap]
@@ -24,7 +24,7 @@ class RunExport(msgspec.Struct, kw_only=True):
     lost_wedges: list[tuple[int, int]]  # Their accepted results are in neither the directory nor the receivers.
     is_unnamed: bool = False  # The frames have no descriptor.
     is_deleted: bool = False  # The run was deleted before the loss, so whatever it lacks is no omission.
-    pause_reason: str | None = None  # As in `Manifest`.
+    pause_reason: str | None = None  # The field has the meaning of `Manifest.pause_reason`.
 
     @property
     def has_omissions(self) -> bool:

@@ -75,7 +75,8 @@ class CopySpool:
 
     def __init__(self) -> None:
         self._file = tempfile.SpooledTemporaryFile(MAX_SPOOL_SIZE)  # noqa: SIM115
-        self._extents: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)  # Offsets and sizes, by key.
+        # Each key maps to the offsets and sizes of its extents.
+        self._extents: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
 
     def close(self) -> None:
         self._file.close()
@@ -100,12 +101,12 @@ class RecordSource:
         self.config = config
         self.registry_id = registry_id
         self.problems: dict[str, None] = {}  # An ordered set of the reasons why a listing or a read may be incomplete.
-        self.failed_indexes = set(failed_indexes)  # Of `config.receivers`.
+        self.failed_indexes = set(failed_indexes)  # These are indexes into `config.receivers`.
         self.has_unlisted_records = bool(self.failed_indexes)  # A receiver, disk or segment could not be read.
-        self.listed_wedge_count = 0  # Of all calls of `iter_wedge_copies` that have ended their listing.
+        self.listed_wedge_count = 0  # This sums over all calls of `iter_wedge_copies` that have ended their listing.
         self._credential = config.load_credential()
         self._client = StoredRecordClient(self._credential)
-        self._holder_indexes: dict[int, list[int]] = {}  # By collection id.
+        self._holder_indexes: dict[int, list[int]] = {}  # The keys are collection ids.
 
     def __enter__(self) -> Self:
         return self

@@ -68,7 +68,7 @@ class Percentiles(msgspec.Struct, frozen=True):
 
 
 class Trial(msgspec.Struct, frozen=True, kw_only=True):
-    rate: float  # Offered frames per second.
+    rate: float  # The sender offered this many frames a second.
     holds: bool
     is_full: bool = True  # This is False for a short trial of a search.
     failure: str | None = None
