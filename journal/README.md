@@ -47,6 +47,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [images](decisions/images.md): Images
 - [internal-errors](decisions/internal-errors.md): Exceptions in the state machine
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
+- [master-file-guards](decisions/master-file-guards.md): Each source of the master file has a guard
 - [merging](decisions/merging.md): Merging while a run is collected
 - [migration](decisions/migration.md): Old archives and exports are converted once
 - [mutations](decisions/mutations.md): Mutations: evidence that the checks can fail

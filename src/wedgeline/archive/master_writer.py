@@ -9,12 +9,19 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from pathlib import Path
 
 import msgspec
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.archive.virtual_dataset import WEDGES_PATH, get_link_path, write_virtual_dataset
+from wedgeline.archive.virtual_dataset import (
+    GUARDS_PATH,
+    SOURCES_PATH,
+    WEDGES_PATH,
+    get_link_path,
+    write_virtual_dataset,
+)
 from wedgeline.archive.wedge_union import WedgeSummary
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import append_checksum
@@ -33,6 +40,7 @@ from wedgeline.protocol.status import DISCARDED_REASON, Gap
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 
+LAYOUT_VERSION = 2  # A master file of another layout is not current, so the next job replaces it.
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
 WEDGE_CHECKSUM_DTYPE = np.dtype([("wedge_index", "<u4"), ("checksum", "<u8")])
 
@@ -67,7 +75,7 @@ class MasterWriter:
         wedges = [
             (index, each.root_path, each.rows_checksum, len(each.stub_frames)) for index, each in self.summaries.items()
         ]
-        sources = self.manifest, wedges, list(self.corrupt_frames), self.start is not None
+        sources = LAYOUT_VERSION, self.manifest, wedges, list(self.corrupt_frames), self.start is not None
         return compute_checksum(msgspec.json.encode(sources))
 
     def is_master_current(self) -> bool:
@@ -88,8 +96,10 @@ class MasterWriter:
         contents, temporary_path = self.describe_contents(), staging.get_temporary_path(self.layout.master_path)
         with create_file(temporary_path) as file:
             self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
+        self._write_images(temporary_path, contents)
+        with create_file(temporary_path, "r+") as file:
             if contents.channels:
-                self._write_images(file, contents)
+                self._describe_images(file, contents)
             self._write_metadata(file, contents)
             write_entry(file, self.manifest.descriptor.name, contents.channels, self.start, is_master=True)
             self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents)
@@ -104,16 +114,19 @@ class MasterWriter:
         staging.publish_file(self.layout.master_path)
         return contents
 
-    def _write_images(self, file: h5py.File, contents: MasterContents) -> None:
-        """Write the image datasets with their times, and add to `contents.warnings`."""
+    def _write_images(self, path: Path, contents: MasterContents) -> None:
         wedge_frames, master_name = self._list_image_wedges(contents), self.layout.master_path.name
         masked_frames = get_gap_frames(contents.gaps) | contents.unexported_frames | contents.other_format_frames
         masked_frames |= contents.discarded_frames
-        unmapped_frames = masked_frames[:1] | self.corrupt_frames  # dxtbx counts available images up to the first.
+        # A wedge file masks its own absent frames, but dxtbx must find the first one to count the available images.
+        masked_frames = masked_frames[:1] | self.corrupt_frames
         for index, channel in enumerate(contents.channels):
-            write_virtual_dataset(
-                file, master_name, index, channel, contents.frame_count, wedge_frames, unmapped_frames
-            )
+            write_virtual_dataset(path, master_name, index, channel, contents.frame_count, wedge_frames, masked_frames)
+
+    def _describe_images(self, file: h5py.File, contents: MasterContents) -> None:
+        """Write the times and the NeXus classes that the image datasets need, and add to `contents.warnings`."""
+        for group_path in (SOURCES_PATH, GUARDS_PATH):
+            create_group(file, group_path, "NXcollection")
         creation_date = datetime.fromtimestamp(self.manifest.descriptor.creation_time, UTC)
         write_times(file, self.start, range(contents.frame_count), creation_date)
         contents.warnings.extend(list_warnings(contents.channels, self.start))

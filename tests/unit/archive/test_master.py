@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 from pyroaring import BitMap
 
+from tests.support import flip_master_bits
 from tests.support.run_directories import create_descriptor
 from wedgeline.archive.master_writer import MasterWriter
 from wedgeline.archive.wedge_union import WedgeSummary
@@ -45,11 +46,15 @@ print(json.dumps([read_values(*selection) for selection in selections]))
 
 
 @pytest.fixture(params=["installed HDF5", "HDF5 1.x"])
-def read_values(request):
+def python(request):
     python = sys.executable if request.param == "installed HDF5" else os.environ.get("WEDGELINE_HDF5_1_PYTHON")
     if python is None:
         pytest.skip("WEDGELINE_HDF5_1_PYTHON is not set")
+    return python
 
+
+@pytest.fixture
+def read_values(python):
     def run_reader(directory, selections, keeps_dataset=True):
         output = subprocess.check_output(
             [python, "-c", READER_PROGRAM, json.dumps([str(directory.master_path), selections, keeps_dataset])],
@@ -61,14 +66,18 @@ def read_values(request):
 
 
 def write_export(path, wedge_indexes, dtype="uint16", start_fields=None, user_data=None, warnings=None):
-    """Every pixel of frame `n` is `n`. `user_data` is by frame number. `warnings` gets those of the master file."""
+    """Every pixel of frame `n` is `n` in the first channel, and `n + 100` in the second.
+
+    `user_data` is by frame number. `warnings` gets those of the master file.
+    """
     directory, series = ExportLayout(path, "run"), SyntheticSeries(1, SHAPE, channels=("one", "two"))
     start = None if start_fields is None else parse_start(series.encode_start(**start_fields))
     summaries = {}
     for wedge_index in wedge_indexes:
         numbers, frames = range(wedge_index * WEDGE_SIZE, (wedge_index + 1) * WEDGE_SIZE), []
         for number in numbers:
-            data = dict.fromkeys(series.channels, encode_array(np.full(SHAPE, number, dtype), None))
+            values = {"one": number, "two": number + 100}
+            data = {name: encode_array(np.full(SHAPE, value, dtype), None) for name, value in values.items()}
             frames.append((number, series.encode_image(number, data=data, user_data=(user_data or {}).get(number))))
         wedge_contents = write_wedge_file(path := directory.get_wedge_path(wedge_index), "run", numbers, frames, start)
         summaries[wedge_index] = WedgeSummary.create(path, (0, 0, 0), wedge_contents)
@@ -119,9 +128,9 @@ def test_wedges_without_a_file_are_masked(tmp_path, read_values):
 @pytest.mark.parametrize("dtype", ["uint8", "uint16", "int32", "float32", "float64"])
 def test_fill_value_of_an_intermediate_dataset_is_unreadable(tmp_path, monkeypatch, dtype):
     """This is what HDF5 1.x reads in place of a file that it cannot open, so it is checked with any version."""
-    monkeypatch.setattr("wedgeline.archive.virtual_dataset.MAX_SOURCE_COUNT", 1)
+    monkeypatch.setattr("wedgeline.archive.virtual_dataset.MAX_SOURCE_COUNT", 2)
     with h5py.File(write_export(tmp_path, [0, 2]).master_path) as file:
-        dataset = file["/entry/frames/sources/channel_0_000000"].astype(dtype)
+        dataset = file["/entry/frames/sources/channel_0_000002%"].astype(dtype)
         assert (dataset[4] == 4).all()
         with pytest.raises(OSError, match="normalization"):
             dataset[2]
@@ -140,13 +149,31 @@ def test_each_source_name_is_an_external_link_to_its_images(tmp_path, monkeypatc
     monkeypatch.setattr("wedgeline.archive.virtual_dataset.MAX_SOURCE_COUNT", max_source_count)
     frame_numbers = []
     with h5py.File(write_export(tmp_path, [0, 1, 3, 4]).master_path) as file:
-        for source in file["/entry/data/data"].virtual_sources():
+        sources = file["/entry/data/data"].virtual_sources()
+        for source, guard in zip(sources[::2], sources[1::2], strict=True):
             link = file.get(source.dset_name, getlink=True)
+            assert vars(file.get(guard.dset_name, getlink=True)) == vars(link)
+            assert guard.vspace.get_select_bounds() == source.vspace.get_select_bounds()
             (first_frame, *_), (last_frame, *_) = source.vspace.get_select_bounds()
-            images = slice(None) if max_source_count == 128 else slice(first_frame, last_frame + 1)
+            images = slice(first_frame, last_frame + 1) if link.filename == "run_master.h5" else slice(None)
             with h5py.File(tmp_path / link.filename) as source_file:
                 frame_numbers += source_file[link.path].astype("u2")[images, 0, 0].tolist()
-    assert frame_numbers == [0, 1, 2, 3, 6, 7, 8, 9]
+                if first_frame == 4:  # dxtbx ends its count at a source without chunks.
+                    assert source_file[link.path].id.get_num_chunks() == 0
+    assert frame_numbers == [0, 1, 2, 3, MASK_VALUE, MASK_VALUE, 6, 7, 8, 9]
+
+
+def test_flipped_bit_in_a_master_file_gives_right_pixels_or_an_error(tmp_path, python):
+    path = write_export(tmp_path, [0, 2]).master_path
+    counts = json.loads(subprocess.check_output([python, flip_master_bits.__file__, path, "0", "601"]))
+    assert "wrong" not in counts
+    assert counts["error"] > 20
+
+
+def test_guards_share_no_global_heap_collection_with_their_sources(tmp_path):
+    data = write_export(tmp_path, [0, 2]).master_path.read_bytes()
+    patterns = [b"000000/entry/data/data", b"/guards/channel_0", b"000000/entry/channels", b"/guards/channel_1"]
+    assert len({data.rindex(b"GCOL", 0, data.index(pattern)) for pattern in patterns}) == len(patterns)
 
 
 def test_required_items_of_nxmx_are_in_every_file(tmp_path):

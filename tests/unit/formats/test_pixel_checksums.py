@@ -1,7 +1,6 @@
 """No flipped bit of a wedge file reaches an HDF5 reader as a wrong pixel."""
 
 import io
-import os
 import random
 import shutil
 import subprocess
@@ -10,7 +9,6 @@ import h5py
 import numpy as np
 import pytest
 
-from tests.compatibility.old_directories import migrate_directory, unpack_fixture
 from wedgeline.formats.fletcher32 import MODULUS, compute_fletcher32
 from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import parse_image, parse_start
@@ -101,15 +99,3 @@ def test_hdf5_of_the_system_verifies_the_checksum(tmp_path):
         chunk = file[PIXEL_PATHS[0]].id.get_chunk_info(0)
     path.write_bytes(flip_bit(path.read_bytes(), chunk.byte_offset, 0))
     assert subprocess.run(command, capture_output=True).returncode != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HDF5 1.x fills in a source that it cannot look up")
-@pytest.mark.skipif("WEDGELINE_HDF5_1_PYTHON" not in os.environ, reason="WEDGELINE_HDF5_1_PYTHON is not set")
-def test_flipped_bit_in_a_master_file_masks_no_image_in_hdf5_1(tmp_path):
-    migrate_directory(unpack_fixture("exports/0.3.3", tmp_path))
-    with h5py.File(path := tmp_path / "released_master.h5") as file:
-        address = h5py.h5o.get_info(file["/entry/frames"].id).addr
-    path.write_bytes(flip_bit(path.read_bytes(), address + 20, 0))
-    program = "import h5py, sys; print(h5py.File(sys.argv[1])['/entry/data/data'][0].min())"
-    result = subprocess.run([os.environ["WEDGELINE_HDF5_1_PYTHON"], "-c", program, path], capture_output=True)
-    assert result.stdout.strip() != b"65535"
