@@ -8,6 +8,7 @@ import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import probes
+from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.errors import StaleTokenError
 
 
@@ -129,3 +130,70 @@ def test_rollback_halts_until_the_newest_disks_return(create_cluster, tmp_path, 
         assert client.get_run("run", timeout=60).read_frame(0) == b"frame"
         client.create_run("next", None)
     members.wait_for_voters()
+
+
+def signal_receivers(cluster, signal_number):
+    for receiver in cluster.config.receivers:
+        cluster.signal_node(receiver.name, signal_number)
+
+
+def serve_rolled_back_disks(cluster, tmp_path):
+    """Store a run, and roll all disks back to before it. Return when they serve, while the receivers are paused."""
+    members, coordinator_names = EtcdMembers(cluster), [f"coordinator-{index}" for index in range(3)]
+    for index in range(3):
+        members.copy_disk(index, tmp_path / f"old-{index}")
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("run", None)
+    wait_for_receiver_positions(cluster)
+    signal_receivers(cluster, signal.SIGSTOP)
+    for name in coordinator_names:
+        cluster.signal_node(name, signal.SIGKILL)
+    members.kill(0, 1, 2)
+    for index in range(3):
+        members.nodes[index].data_directory.rename(tmp_path / f"newest-{index}")
+        (tmp_path / f"old-{index}").rename(members.nodes[index].data_directory)
+    members.start(0, 1, 2)
+    members.wait_for_voters()
+    cluster.start_node("coordinator-0")
+    with wedgeline.connect(cluster.config_path) as client:
+        assert client.list_runs() == []
+        wait_until(lambda: (head := members.read_log(2).head) and head.position >= client.registry.seen_position)
+    return members
+
+
+def restore_newest_disks(members, tmp_path):
+    members.cluster.signal_node("coordinator-0", signal.SIGKILL)
+    members.kill(0, 1)
+    for index in (0, 1):
+        members.restore_disk(index, tmp_path / f"newest-{index}")
+    members.start(0, 1, 2)
+    members.cluster.start_node("coordinator-0")
+    with wedgeline.connect(members.cluster.config_path) as client:
+        assert [run.name for run in client.list_runs()] == ["run"]
+
+
+def test_member_that_misses_the_halt_is_stopped_and_rejoins_the_newest_disks(create_cluster, tmp_path):
+    members = serve_rolled_back_disks(create_cluster(receiver_count=2), tmp_path)
+    members.cluster.signal_node("etcd-2", signal.SIGSTOP)
+    lagging_log = members.read_log(2)
+    signal_receivers(members.cluster, signal.SIGCONT)
+    wait_until(lambda: not any(report.etcd_pid for report in members.get_reports()))
+    members.wait_for_refusal(2, "lost confirmed writes")
+    (kept_directory,) = members.nodes[2].data_directory.glob("etcd-kept-*")
+    assert read_log_summary(kept_directory) == lagging_log and not lagging_log.halt_reason
+    restore_newest_disks(members, tmp_path)
+    members.wait_for_voters()
+
+
+def test_rolled_back_log_without_a_halt_does_not_outrank_the_newest_disks(create_cluster, tmp_path):
+    members = serve_rolled_back_disks(create_cluster(receiver_count=2), tmp_path)
+    members.kill(2)
+    signal_receivers(members.cluster, signal.SIGCONT)
+    for index in (0, 1):
+        members.wait_for_refusal(index, "lost confirmed writes")
+    rolled_back_log, newest_log = members.read_log(2), read_log_summary(tmp_path / "newest-0/etcd")
+    assert not rolled_back_log.halt_reason and rolled_back_log.position > newest_log.position
+    assert rolled_back_log.head.position > newest_log.newest_head.position
+    restore_newest_disks(members, tmp_path)
+    members.wait_for_refusal(2, "is a rolled-back copy")
+    assert members.read_log(2) == rolled_back_log

@@ -41,13 +41,16 @@ class EtcdMembers:
     def count_keys(self, index):
         return self.call(index, "Range", rpc_pb2.RangeRequest(key=b"test/", range_end=b"test0", count_only=True)).count
 
+    def read_log(self, index):
+        return read_log_summary(get_etcd_directory(self.nodes[index]))
+
     def kill(self, *indexes):
         for index in indexes:
             self.cluster.signal_node(f"etcd-{index}", signal.SIGKILL)
 
     def remove_voter(self, index, peer_index):
         """Kill member `index` and remove it through `peer_index`, as a rejoin that is interrupted does."""
-        member_id = read_log_summary(get_etcd_directory(self.nodes[index])).member_id
+        member_id = self.read_log(index).member_id
         peer = EtcdMember(self.config, self.nodes[peer_index])
         self.kill(index)
 

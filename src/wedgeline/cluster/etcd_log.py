@@ -165,23 +165,25 @@ def _decode_head(value: bytes) -> Head | None:
         return None
 
 
-def _find_last_heads(transactions: Iterable[_Transaction]) -> tuple[Head | None, Head | None]:
-    """Return the heads that the last successful one of `transactions` expects and writes.
+def _find_last_heads(transactions: Iterable[_Transaction]) -> tuple[Head | None, Head | None, list[Head]]:
+    """Return the heads that the last successful transaction expects and writes, and each epoch's last confirmed head.
 
     The log does not record outcomes, and it also has refused transactions: those of deposed coordinators, and those of
     another registry, whose coordinators use the same addresses. But each successful one expects the head that the
     previous one wrote, so they form one chain. A coordinator stops at its first refusal, so that chain is the longest.
     """
-    # This maps the head at the end of a chain to the length and the last transaction of that chain.
-    chains: dict[bytes, tuple[int, _Transaction]] = {}
+    chains: dict[bytes, list[_Transaction]] = {}  # Each chain is keyed by the head that it writes last.
     for transaction in transactions:
-        length, _ = chains.pop(transaction.expected_head, (0, None))
-        if length >= chains.get(transaction.new_head, (0, None))[0]:  # A late duplicate must not shorten it.
-            chains[transaction.new_head] = length + 1, transaction
+        chain = chains.pop(transaction.expected_head, [])
+        if len(chain) >= len(chains.get(transaction.new_head, [])):  # A late duplicate must not shorten a chain.
+            chain.append(transaction)
+            chains[transaction.new_head] = chain
     if not chains:
-        return None, None
-    _, transaction = max(chains.values(), key=lambda chain: chain[0])
-    return _decode_head(transaction.expected_head), _decode_head(transaction.new_head)
+        return None, None, []
+    chain = max(chains.values(), key=len)
+    confirmed_heads = [_decode_head(transaction.expected_head) for transaction in chain]
+    heads_by_epoch = {head.position.epoch: head for head in confirmed_heads if head}
+    return confirmed_heads[-1], _decode_head(chain[-1].new_head), list(heads_by_epoch.values())
 
 
 def read_log_summary(etcd_directory: Path) -> LogSummary | None:
@@ -195,7 +197,7 @@ def read_log_summary(etcd_directory: Path) -> LogSummary | None:
 def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     member_id = commit_index = 0
     transactions = deque[_Transaction](maxlen=_EXAMINED_TRANSACTION_COUNT)
-    first_index, last_position = 1, (0, 0)  # The WAL holds every entry from the one to the other.
+    first_index, last_position = 1, (0, 0)  # The WAL holds every entry in this range.
     snapshots: list[tuple[int, int]] = []
     changes: list[tuple[int, Any]] = []
     versions: dict[int, Version] = {}  # Each version is keyed by the index of the entry that sets it.
@@ -204,6 +206,7 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
             entry = _Entry.FromString(record.data)
             if not first_index <= entry.index <= last_position[1] + 1:
                 first_index = entry.index
+                transactions.clear()  # The leader has sent a snapshot, so their chain does not lead to the last head.
             last_position = (entry.term, entry.index)
             while changes and changes[-1][0] >= entry.index:  # An entry replaces those at and after its index.
                 changes.pop()
@@ -234,7 +237,9 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
         if index <= commit_index and (snapshot := _read_snapshot(path)):
             members, versions[index] = snapshot
             snapshot_index = index
-            last_position = max(last_position, (term, index))
+            if (term, index) > last_position:
+                last_position = (term, index)
+                transactions.clear()
             break
     if first_index > snapshot_index + 1 or commit_index > last_position[1]:
         return None  # Entries are missing, so the voters are unknown.

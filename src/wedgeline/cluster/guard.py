@@ -4,7 +4,8 @@ If a quorum runs without this member, the guard removes it, sets its log aside, 
 it once it has caught up. It refuses if that quorum lacks a write which the log shows as confirmed, or has no intact
 database to copy. Without a quorum, `launch_policy` decides. Each attempt starts from what etcd and the other guards
 report, so the guard can be killed at any step. A voter's records are verified periodically, and replaced in the same
-way if they are corrupt. A member is stopped if its registry has halted, or if another guard knows of a later reset.
+way if they are corrupt. A member is stopped if its registry has halted, if it has no quorum and the logs show a
+rollback that forbids its launch, or if another guard knows of a later reset.
 
 It changes neither the log nor the membership before the executable has passed a trial launch, and has a version that
 fits the data. Otherwise it ends with a `ConfigurationError`.
@@ -63,6 +64,9 @@ from wedgeline.cluster.launch_policy import (
     decide_launch,
     describe_lost_history,
     find_newest_log,
+    find_rollback_reason,
+    has_missed_halt,
+    select_logs,
 )
 from wedgeline.cluster.node_files import NodeFiles
 from wedgeline.cluster.private_etcd import create_log, read_log_dump
@@ -257,11 +261,16 @@ class LaunchGuard:
         }
         quorum = await find_quorum(peer for peer in self._peers if peer.node.name not in idle_names)
         if quorum and not await self._has_replaced_registry(quorum[0]):
+            if (head := await quorum[0].read_head()) and head.halt_reason:  # Its guards are about to stop it.
+                self._set_wait_reason(head.halt_reason, needs_operator=True)
+                return None
             return await self._rejoin_as_learner(*quorum, reports)
 
-        reports = await self._get_peer_reports(include_log=True)
-        states = {url: reports[name].state for url, name in self._names.items() if name in reports}
-        states[get_peer_url(self._node)] = await self._get_state(include_log=True)
+        own_url, states = get_peer_url(self._node), await self._collect_states()
+        if (own_log := states[own_url].log) and has_missed_halt(own_log, states):
+            logger.warning("setting the log aside, because another log shows that its history has halted")
+            self._files.set_log_aside(is_kept=True)  # The halted logs are gone once the newest disks are back.
+            return None
         decision = await self._decide_launch(states)
         if decision.action != Action.WAIT_FOR_OPERATOR and (newest_log := find_newest_log(states)):
             reason = describe_lost_history(newest_log, await asyncio.to_thread(probe_receivers, self._config))
@@ -282,10 +291,15 @@ class LaunchGuard:
         if decision.action == Action.START_EMPTY:
             nodes = [self._config.get_registry_node(self._names[url]) for url in decision.peer_urls]
             peer_urls = await asyncio.to_thread(read_peer_urls, self._config, nodes)
-            own_log = states[get_peer_url(self._node)].log
-            self._files.set_log_aside(is_kept=bool(own_log and own_log.halt_reason))
+            self._files.set_log_aside(is_kept=own_log is not None and own_url not in select_logs(states))
             return self._build_command(peer_urls)
         return self._build_command(self._names, is_new=decision.action == Action.BOOTSTRAP)
+
+    async def _collect_states(self) -> dict[str, MemberState]:
+        """Return the state and the log of this node and of each peer that answers, by peer URL."""
+        reports = await self._get_peer_reports(include_log=True)
+        states = {url: reports[name].state for url, name in self._names.items() if name in reports}
+        return states | {get_peer_url(self._node): await self._get_state(include_log=True)}
 
     async def _has_replaced_registry(self, peer: EtcdMember) -> bool:
         """Return whether `peer` still runs a registry from before the latest reset, as it does if its guard hangs."""
@@ -363,7 +377,9 @@ class LaunchGuard:
         self._binary.check_compatible(min(versions), "the running quorum")
 
     async def _supervise_member(self, process: "subprocess.Popen[bytes]") -> None:
-        await run_until_first_ends(self._maintain_member(), self._wait_for_halt(), self._wait_for_later_reset())
+        await run_until_first_ends(
+            self._maintain_member(), self._wait_for_halt(), self._wait_for_rollback(), self._wait_for_later_reset()
+        )
         self._is_stopping_etcd = True
         process.kill()
 
@@ -389,6 +405,27 @@ class LaunchGuard:
                     logger.critical("stopping etcd, because the registry has halted", extra={"error": head.halt_reason})
                     await asyncio.sleep(WATCH_INTERVAL)  # The standbys read the halt meanwhile.
                     return
+
+    async def _wait_for_rollback(self) -> None:
+        """Return when no quorum runs, and the logs show a rollback that forbids a launch of this member.
+
+        A member that lags, or has only just joined, never receives the halt once the others have stopped.
+        """
+        own_url = get_peer_url(self._node)
+        while True:
+            await asyncio.sleep(WATCH_INTERVAL)
+            with contextlib.suppress(UnavailableError):
+                await self._member.get_status()
+                continue
+            if await find_quorum(self._peers):
+                continue
+            with contextlib.suppress(UnavailableError):
+                states = await self._collect_states()
+                if reason := find_rollback_reason(states):
+                    is_excluded = states[own_url].log is not None and own_url not in select_logs(states)
+                    if is_excluded or (await self._decide_launch(states)).action == Action.WAIT_FOR_OPERATOR:
+                        logger.critical("stopping etcd, because the logs show a rollback", extra={"error": reason})
+                        return
 
     async def _wait_for_later_reset(self) -> None:
         nodes = [peer.node for peer in self._peers]

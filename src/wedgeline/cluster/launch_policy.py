@@ -10,6 +10,10 @@ Any one disk may be empty or old, and nothing on that disk shows it. The rules:
   voter in it. So every configured node must be present, unless a voter has kept running, or two voters have a log and
   the receivers exclude such a reset.
 - A log that ends in a halt counts as an empty disk, so the newest disks serve again once a majority of them is back.
+  So does a log that ends in the epoch of a halt, because its member has merely missed the last entries.
+- Raft's positions order only the logs of one history. Two logs conflict if the more advanced one lacks a write that the
+  other shows as confirmed, which takes a rollback. A log counts as an empty disk unless it has fewer conflicts than
+  each log that it conflicts with. So the logs that start have one history, and none overwrites another history.
 - No log starts that a receiver proves to be rolled back, or to be replaced by a reset.
 - A log from which etcd cannot start counts as an empty disk, if the others suffice without it.
 - Members with a less advanced log start only as far as a majority needs them. They are then too few to elect a leader
@@ -18,15 +22,17 @@ Any one disk may be empty or old, and nothing on that disk shows it. The rules:
 """
 
 import enum
+import itertools
 from collections.abc import Collection, Mapping
 
 import msgspec
 
 from wedgeline.protocol.data import ReceiverReport
+from wedgeline.protocol.messages import Position
 from wedgeline.registry.election import describe_rollback
 from wedgeline.registry.schema import RESET_HINT, Head
 
-_BOOTSTRAP_TERM = 1  # The term of the initial membership entries. The first leader has a higher one.
+_BOOTSTRAP_TERM = 1  # The initial membership entries have this term. The first leader has a higher one.
 MAX_FAILURE_COUNT = 3  # After this many launches, the database is taken to be corrupt.
 LOST_REGISTRY_REASON = (
     f"no registry node has a log, and this cluster was bootstrapped before; put back the data directories, "
@@ -35,21 +41,40 @@ LOST_REGISTRY_REASON = (
 INCOMPLETE_RESET_REASON = (
     "no registry node has a log of the latest reset; if that is not running, repeat `wedgeline registry reset --force`"
 )
+CONFLICT_REASON = (
+    "the registry has lost confirmed writes: the logs of its nodes have different histories, as after a rollback; "
+    f"put back the newest data directories of the registry nodes, or {RESET_HINT}"
+)
 
 
 class LogSummary(msgspec.Struct, frozen=True):
     member_id: int
     # The position is the term and the index of the last entry. Raft compares logs in this order.
     position: tuple[int, int]
-    # Member ids by peer URL: the committed voters, then the voters after each change that may have been committed.
+    # Each configuration maps peer URLs to member ids. The first has the committed voters, and each further one has the
+    # voters after a change that may have been committed.
     configurations: list[dict[str, int]]
-    cluster_version: tuple[int, ...] = ()  # The version of etcd that the data is committed to. Empty in a new log.
+    # The data is committed to this version of etcd. The tuple is empty in a new log.
+    cluster_version: tuple[int, ...] = ()
     head: Head | None = None  # This is the last head that the log shows as confirmed.
-    newest_head: Head | None = None  # The head after its last entry. None if it has no transaction.
+    newest_head: Head | None = None  # This is the head after the last entry, or None if the log has no transaction.
+    epoch_heads: list[Head] = []  # These are the last confirmed heads of the epochs in the log's recent transactions.
 
     @property
     def halt_reason(self) -> str | None:
         return self.newest_head.halt_reason if self.newest_head else None
+
+    def lacks_position(self, registry_id: str | None, position: Position) -> bool:
+        """Return whether the log proves that its history lacks `position` of the registry `registry_id`."""
+        newest_head = self.newest_head
+        if newest_head is None or newest_head.registry_id != registry_id:
+            return False
+        if position.epoch < newest_head.first_intact_epoch:
+            return False
+        for head in (newest_head, *self.epoch_heads):
+            if head.position.epoch == position.epoch:
+                return not head.first_batch <= position.batch <= head.position.batch
+        return position > newest_head.position
 
 
 class MemberState(msgspec.Struct, frozen=True):
@@ -87,18 +112,56 @@ class Decision(msgspec.Struct, frozen=True):
     peer_urls: list[str] = []  # For `START_EMPTY`, these are the running voters, in the order in which etcd asks them.
 
 
-def _select_logs(states: Mapping[str, MemberState]) -> dict[str, LogSummary]:
-    """Return the logs that are not halted, and that no reset has replaced."""
+def has_missed_halt(log: LogSummary, states: Mapping[str, MemberState]) -> bool:
+    """Return whether `log` has no halt, but a halted log in `states` continues it in the same epoch."""
+    head = log.newest_head
+    if head is None or head.halt_reason:
+        return False
+    heads = [state.log.newest_head for state in states.values() if state.log and state.log.newest_head]
+    return any(
+        other.halt_reason and other.writer_id == head.writer_id and other.position > head.position for other in heads
+    )
+
+
+def _find_conflicts(states: Mapping[str, MemberState]) -> dict[str, set[str]]:
+    """Return the URLs of the conflicting logs by URL, for each log that neither a halt nor a reset has ended."""
     generation = max((state.generation for state in states.values()), default=0)
+    logs = {
+        url: state.log
+        for url, state in states.items()
+        if state.log and state.log_generation >= generation
+        if not state.log.halt_reason and not has_missed_halt(state.log, states)
+    }
+    conflicts: dict[str, set[str]] = {url: set() for url in logs}
+    for (url, log), (other_url, other_log) in itertools.permutations(logs.items(), 2):
+        head = other_log.head
+        if head and log.position >= other_log.position and log.lacks_position(head.registry_id, head.position):
+            conflicts[url].add(other_url)
+            conflicts[other_url].add(url)
+    return conflicts
+
+
+def select_logs(states: Mapping[str, MemberState]) -> dict[str, LogSummary]:
+    """Return the logs that etcd may run on, by peer URL. Every other log counts as an empty disk."""
+    conflicts = _find_conflicts(states)
     return {
         url: state.log
         for url, state in sorted(states.items())
-        if state.log and not state.log.halt_reason and state.log_generation >= generation
+        if state.log and url in conflicts
+        if all(len(conflicts[url]) < len(conflicts[other_url]) for other_url in conflicts[url])
     }
 
 
+def find_rollback_reason(states: Mapping[str, MemberState]) -> str | None:
+    """Return the reason of a halt or a conflict among the logs in `states`, or None if they show no rollback."""
+    for state in states.values():
+        if state.log and state.log.halt_reason:
+            return state.log.halt_reason
+    return CONFLICT_REASON if any(_find_conflicts(states).values()) else None
+
+
 def find_newest_log(states: Mapping[str, MemberState]) -> LogSummary | None:
-    return max(_select_logs(states).values(), key=lambda log: log.position, default=None)
+    return max(select_logs(states).values(), key=lambda log: log.position, default=None)
 
 
 def describe_lost_history(log: LogSummary | None, reports: Mapping[str, ReceiverReport]) -> str | None:
@@ -114,7 +177,7 @@ def describe_lost_history(log: LogSummary | None, reports: Mapping[str, Receiver
                 f"a reset has replaced the registry in these logs, because {name} belongs to registry "
                 f"{report.registry_id}; start the registry nodes that hold that one, or {RESET_HINT}"
             )
-        if report.registry_id == head.registry_id and report.seen_position > head.position:
+        if log.lacks_position(report.registry_id, report.seen_position):
             return describe_rollback(name, report.seen_position)
     return None
 
@@ -130,14 +193,14 @@ def decide_launch(
 
     `lost_urls` are the nodes that an operator has declared lost. One that answers counts like any other.
     """
-    logs, newest_log = _select_logs(states), find_newest_log(states)
+    logs, newest_log = select_logs(states), find_newest_log(states)
     if ending_urls := {url for url, state in states.items() if state.log and url not in logs and state.is_running}:
         return Decision(Action.WAIT_FOR_ELECTION, f"waiting for {_join_names(names, ending_urls)} to stop etcd")
-    halt_reason = next(filter(None, (state.log and state.log.halt_reason for state in states.values())), None)
+    rollback_reason = find_rollback_reason(states)
     lost_urls = set(lost_urls) - states.keys()
     states = {url: MemberState() for url in lost_urls} | dict(states)
-    if newest_log is None and halt_reason:
-        return Decision(Action.WAIT_FOR_OPERATOR, halt_reason)
+    if newest_log is None and rollback_reason:
+        return Decision(Action.WAIT_FOR_OPERATOR, rollback_reason)
     if newest_log is None and any(state.generation for state in states.values()):
         return Decision(Action.WAIT_FOR_OPERATOR, INCOMPLETE_RESET_REASON)
     if newest_log is None or newest_log.position[0] <= _BOOTSTRAP_TERM:
@@ -158,7 +221,7 @@ def decide_launch(
     if absent_urls := (voter_urls if is_current else voter_urls | names.keys()) - states.keys():
         return Decision(
             Action.WAIT_FOR_OPERATOR,
-            halt_reason
+            rollback_reason
             or f"no quorum runs, and the newest writes may be on {_join_names(names, absent_urls)}; "
             "start every registry node, or to continue without those, run `wedgeline registry recover`",
         )
@@ -174,7 +237,7 @@ def decide_launch(
                 f"half of the voters have no log ({_join_names(names, empty_urls)}), and the others have every "
                 "confirmed write but no quorum; start each lost node or its replacement, whose disk may be empty"
             )
-        return Decision(Action.WAIT_FOR_OPERATOR, halt_reason or reason)
+        return Decision(Action.WAIT_FOR_OPERATOR, rollback_reason or reason)
     if not _find_empty_voters(configurations, usable_positions):
         positions = usable_positions
 

@@ -62,7 +62,8 @@ def describe_refusal(relation: LogRelation, name: str, directory: Path) -> str |
     if relation == LogRelation.AHEAD:
         return (
             f"the running quorum lacks confirmed writes that {name} holds; put back the newest data directories of the "
-            f"other registry nodes, or {RESET_HINT}"
+            f"other registry nodes, or if they are back and {directory} is a rolled-back copy, move that elsewhere; "
+            f"otherwise {RESET_HINT}"
         )
     if relation == LogRelation.FOREIGN:
         return f"the running quorum is another registry than the one in {directory}; to join it, move that elsewhere"

@@ -1,5 +1,6 @@
 """Damaged etcd directories. The tests of the launch guard cover those that a real etcd writes."""
 
+import itertools
 import json
 
 import google_crc32c
@@ -177,3 +178,21 @@ def test_transaction_that_a_later_leader_has_replaced_does_not_count(log):
     log.last_index -= 1
     log.append_transaction(create_head(1, 2), create_head(2, 0))
     assert read_log_summary(log.directory).newest_head == create_head(2, 0)
+
+
+def test_summary_has_the_last_confirmed_head_of_each_epoch(log):
+    heads = [create_head(*position) for position in [(1, 1), (1, 2), (2, 0), (3, 0), (3, 1), (3, 2)]]
+    for expected_head, new_head in itertools.pairwise(heads):
+        log.append_transaction(expected_head, new_head)
+    assert read_log_summary(log.directory).epoch_heads == [heads[1], heads[2], heads[4]]
+
+
+def test_transactions_before_a_snapshot_from_the_leader_do_not_count(log):
+    for batch in range(3):
+        log.append_transaction(create_head(1, batch), create_head(1, batch + 1))
+    log.last_index = 5000
+    log.save_snapshot()
+    log.append_entries(0)
+    assert read_log_summary(log.directory).newest_head is None
+    log.append_transaction(create_head(1, 4990), create_head(1, 4991))
+    assert read_log_summary(log.directory).newest_head == create_head(1, 4991)

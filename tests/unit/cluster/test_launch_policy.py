@@ -4,7 +4,14 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from wedgeline.cluster.launch_policy import Action, LogSummary, MemberState, decide_launch, describe_lost_history
+from wedgeline.cluster.launch_policy import (
+    CONFLICT_REASON,
+    Action,
+    LogSummary,
+    MemberState,
+    decide_launch,
+    describe_lost_history,
+)
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.schema import Head
 
@@ -156,6 +163,41 @@ def test_halted_log_yields_to_a_majority_of_other_logs_although_its_term_is_high
     assert list(decide_actions(states).values()) == [Action.START_FROM_DISK] * 2 + [Action.WAIT_FOR_ELECTION]
     states["c"] = replace(states["c"], is_running=True)
     assert set(decide_actions(states).values()) == {Action.WAIT_FOR_ELECTION}
+
+
+def create_branch_state(url, position, *epochs, halt_reason=None):
+    """Each of `epochs` is the first and the last batch of an epoch, from epoch 1 on."""
+    heads = [
+        Head("registry", Position(epoch, last_batch), first_batch, f"writer-{first_batch}", None)
+        for epoch, (first_batch, last_batch) in enumerate(epochs, start=1)
+    ]
+    state, newest_head = create_state(url, position), replace(heads[-1], halt_reason=halt_reason)
+    return replace(state, log=replace(state.log, head=heads[-1], newest_head=newest_head, epoch_heads=heads))
+
+
+@pytest.mark.parametrize("newest_term", [2, 3, 4])
+@pytest.mark.parametrize("newest_epochs", [[(100, 150)], [(100, 120), (300, 310)], [(100, 120), (300, 310), (0, 9)]])
+def test_logs_of_two_histories_never_start_together(newest_term, newest_epochs):
+    states = {url: create_branch_state(url, (newest_term, 50), *newest_epochs) for url in "ab"}
+    states["c"] = create_branch_state("c", (3, 50), (100, 120), (700, 710))
+    assert list(decide_actions(states).values()) == [Action.START_FROM_DISK] * 2 + [Action.WAIT_FOR_ELECTION]
+    for state in (MemberState(), create_branch_state("b", (2, 20), (100, 120))):
+        assert {decide_launch(url, NAMES, states | {"b": state}).reason for url in "abc"} == {CONFLICT_REASON}
+
+
+def test_log_that_has_missed_a_halt_counts_as_empty_but_a_longer_log_of_that_epoch_does_not():
+    states = {"a": create_branch_state("a", (3, 50), (100, 150), halt_reason="a rollback")}
+    lagging_states = states | {url: create_branch_state(url, (3, 49), (100, 149)) for url in "bc"}
+    assert {decide_launch(url, NAMES, lagging_states).reason for url in "abc"} == {"a rollback"}
+    newest_states = states | {url: create_branch_state(url, (2, 90), (100, 190)) for url in "bc"}
+    assert decide_actions(newest_states)["b"] == Action.START_FROM_DISK
+
+
+def test_receiver_forbids_a_start_from_a_rolled_back_log_that_has_begun_a_later_epoch():
+    log = create_branch_state("a", (3, 50), (100, 120), (700, 710)).log
+    for position, is_lost in [((1, 120), False), ((1, 121), True), ((2, 300), True), ((2, 705), False), ((), False)]:
+        report = SimpleNamespace(registry_id="registry", generation=0, seen_position=Position(*position))
+        assert bool(describe_lost_history(log, {"receiver": report})) == is_lost
 
 
 def test_no_log_starts_after_any_node_has_stored_a_later_generation():
