@@ -4,6 +4,7 @@ import contextlib
 import multiprocessing
 import os
 import py_compile
+import re
 import shlex
 import shutil
 import sys
@@ -14,6 +15,8 @@ import pytest
 
 from tests.unit.test_program_run import create_wedge
 from wedgeline.config import Credential, Role
+from wedgeline.errors import WedgelineError
+from wedgeline.worker import path_watcher
 from wedgeline.worker.child import load_processor
 from wedgeline.worker.code_identity import CodeTracker
 from wedgeline.worker.file_digests import ChangedCodeError, StaleCodeError
@@ -457,11 +460,13 @@ def test_optional_import_of_an_installed_package_has_no_digest():
     assert "module local_settings" not in digests
 
 
-def test_module_that_is_built_after_a_failed_import_has_no_conflict():
+def test_module_that_is_built_after_a_failed_import_fails_only_that_attempt():
     Path("build.py").write_text(
         "import importlib\ntry:\n    import built\nexcept ImportError:\n"
         "    open('built.py', 'w').close()\n    importlib.invalidate_caches()\n    import built\n"
     )
+    with pytest.raises(StaleCodeError, match="module built was created or removed"):
+        process_wedge(CommandProcessor("python build.py"))
     with start_slot(CommandProcessor("python build.py")) as process:
         assert process() == process()
 
@@ -478,20 +483,134 @@ def test_missing_module_that_failed_an_attempt_has_no_digest():
         assert "module missing" not in process()[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A load of a name hides its absence in another process")
-def test_optional_module_that_only_a_later_process_finds_is_reported():
+@pytest.mark.parametrize(
+    "change",
+    [
+        ": > local_settings.py",
+        "mkdir local_settings; : > local_settings/__init__.py",
+        ": > local_settings.py; cp optional.py beam; cd beam; ln -s .. link; PYTHONPATH=$PYTHONPATH:link",
+    ],
+    ids=["module", "package", "through a link"],
+)
+def test_optional_module_that_only_a_later_process_finds_is_reported(change):
     Path("optional.py").write_text(OPTIONAL_IMPORT)
-    Path("steps").write_text(
-        "python optional.py; [ -e local_settings.py ] || : > local_settings.py; python optional.py"
+    Path("steps").write_text(f"python optional.py; {change}; python optional.py")
+    with pytest.raises(StaleCodeError, match="module local_settings was created or removed"):
+        process_wedge(CommandProcessor("sh steps"))
+
+
+def test_optional_module_that_only_an_earlier_process_finds_is_reported():
+    Path("optional.py").write_text(OPTIONAL_IMPORT)
+    Path("local_settings.py").touch()
+    Path("steps").write_text("python optional.py; rm local_settings.py; python optional.py")
+    with pytest.raises(StaleCodeError, match="module local_settings was created or removed"):
+        process_wedge(CommandProcessor("sh steps"))
+
+
+def test_optional_module_that_the_slot_has_missed_and_a_subprocess_finds_is_reported():
+    Path("optional.py").write_text(
+        OPTIONAL_IMPORT + "import os\ndef process(wedge):\n    return os.popen('python optional.py').read().encode()\n"
     )
-    with start_slot(CommandProcessor("sh steps")) as process:
-        assert has_conflict(process()[1], process()[1])
+    with start_slot(FunctionProcessor("optional:process")) as process:
+        Path("local_settings.py").touch()
+        with pytest.raises(StaleCodeError, match="module local_settings was created or removed"):
+            process()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The file is absent before and after the attempt")
-def test_named_file_that_is_created_and_removed_within_the_attempt_fails_it():
+@pytest.mark.parametrize("steps", ["hits index", "index hits"])
+def test_absence_of_a_module_counts_beside_the_module_of_another_step(steps):
+    settings = create_two_steps(f"for step in {steps}; do python $step/main.py; done")
+    Path("hits/main.py").write_text(OPTIONAL_IMPORT)
+    Path("index/main.py").write_text(OPTIONAL_IMPORT)
+    Path("index/local_settings.py").touch()
+    with start_slot(settings) as process:
+        assert process()[1] == (digests := process()[1])
+        Path("hits/local_settings.py").touch()
+        assert has_conflict(digests, process()[1])
+
+
+def test_module_that_is_found_after_an_extension_of_the_search_path_has_no_absence():
+    Path("extend.py").write_text(
+        "import sys\ntry:\n    import helper\nexcept ImportError:\n    sys.path.append('pipeline')\n    import helper\n"
+    )
+    digests = process_wedge(CommandProcessor("python extend.py"))[1]
+    assert [bool(digests[name]) for name in digests if name.startswith("module helper")] == [True]
+
+
+@pytest.mark.parametrize(
+    ("name", "script"),
+    [
+        ("override", "echo 9 > override; rm override"),
+        ("override", "mv run.cell override; mv override run.cell"),
+        ("a[*]", "echo 9 > 'a[*]'; rm 'a[*]'"),
+        ("pipeline/../beam/override", "echo 9 > beam/override; rm beam/override"),
+        ("$PWD/new/sub/override", "mkdir -p new/sub; echo 9 > new/sub/override; rm -r new"),
+        ("dangling", "echo 9 > pipeline/target; rm pipeline/target"),
+        ("current/cell.py", "ln -sfn pipeline current; ln -sfn beam current"),
+        ("beam/cell.py", "mv beam old; mv pipeline beam; mv beam pipeline; mv old beam"),
+    ],
+)
+@pytest.mark.parametrize("is_dependency", [False, True])
+def test_named_file_that_is_created_and_removed_within_the_attempt_fails_it(name, script, is_dependency):
+    name = name.replace("$PWD", os.getcwd())
+    Path("dangling").symlink_to("pipeline/target")
+    Path("current").symlink_to("beam")
+    Path("steps").write_text(f"if [ -e hit ]; then {script}; fi")
+    settings = CommandProcessor("sh steps", dependencies=(name,))
+    with start_slot(settings if is_dependency else CommandProcessor(f"sh steps '{name}'")) as process:
+        _, digests = process()
+        Path("hit").touch()
+        with pytest.raises(ChangedCodeError, match=re.escape(os.path.basename(name))):
+            process()
+        Path("hit").unlink()
+        assert process()[1] == digests
+
+
+@pytest.mark.parametrize(
+    ("settings", "path"),
+    [
+        (create_shell("sh steps *.geom"), "new.geom"),
+        (create_shell("sh steps */new.geom"), "beam/new.geom"),
+        (CommandProcessor("sh steps", dependencies=(".",)), "beam/new"),
+    ],
+)
+def test_temporary_match_of_a_pattern_fails_the_attempt(settings, path):
+    Path("steps").write_text(f": > {path}; rm {path}")
     with pytest.raises(ChangedCodeError):
-        process_wedge(create_shell("echo 9 > override.phil; cat override.phil; rm override.phil"))
+        process_wedge(settings)
+
+
+def test_other_temporary_files_and_those_between_attempts_fail_no_attempt():
+    Path("steps").write_text(
+        ": > other; : > beam/.hidden; mkdir hits beam/__pycache__; rm -r other hits beam/.h* beam/__py*"
+    )
+    with start_slot(CommandProcessor("sh steps override hits", dependencies=("beam",))) as process:
+        _, digests = process()
+        Path("override").touch()
+        Path("override").unlink()
+        assert process()[1] == digests
+
+
+@pytest.mark.parametrize("last_statement", ["return b''", "raise ValueError"])
+def test_processor_that_may_have_cached_a_temporary_dependency_is_loaded_again(last_statement):
+    Path("caching.py").write_text(
+        f"import os\ndef process(wedge):\n    os.system(': > mask; rm mask')\n    {last_statement}\n"
+    )
+    with start_slot(FunctionProcessor("caching:process", dependencies=("mask",))) as process:
+        with pytest.raises((ChangedCodeError, ValueError)):
+            process()
+        with pytest.raises(StaleCodeError, match="dependency mask has changed"):
+            process()
+
+
+def test_without_inotify_only_a_change_of_the_directory_fails_the_attempt(monkeypatch):
+    monkeypatch.setattr(path_watcher._libc, "inotify_init1", lambda flags: -1)
+    Path("steps").write_text("[ ! -e hit ] || { sleep 0.02; : > other; rm other; }")
+    with start_slot(CommandProcessor("sh steps override")) as process:
+        process()
+        Path("hit").touch()
+        with pytest.raises(WedgelineError, match=r"may have changed.*inotify cannot report which"):
+            process()
 
 
 def test_new_output_directory_changes_no_digest():

@@ -10,7 +10,7 @@ from wedgeline.worker.messages import FileSet
 from wedgeline.worker.python_hook.wedgeline_module_recorder import ABSENT_DIGEST, DIGEST_SIZE, compute_digest
 
 MAX_CACHED_DIGEST_COUNT = 100_000
-_WILDCARD = re.compile(rb"(?<!\[)[*?]")  # `glob.escape` puts a literal character in brackets.
+WILDCARD = re.compile(rb"(?<!\[)[*?]")  # `glob.escape` puts a literal character in brackets.
 
 Signature = tuple[int, int, int, int]  # The inode, the size and the two times of change.
 Signatures = dict[tuple[bytes, bytes], Signature]  # A signature is keyed by the pattern and the path that matches it.
@@ -52,7 +52,7 @@ def _read_signature(descriptor: int) -> Signature:
 
 def _combine_matches(pattern: bytes, digests: dict[bytes, bytes]) -> bytes:
     """Return one digest for the contents in `digests`, and for their paths from the first wildcard of `pattern` on."""
-    wildcard = _WILDCARD.search(pattern)
+    wildcard = WILDCARD.search(pattern)
     if wildcard is None or not digests:
         return next(iter(digests.values()), ABSENT_DIGEST)
     depth = pattern.count(b"/", 0, wildcard.start())

@@ -4,8 +4,10 @@ Rules:
 - A module counts for the attempt that loads it, and for every later one while the process that loaded it lives.
 - Every load counts, even from a temporary file. Two contents of one path fail the attempt, under any names.
 - A module has the same name in the slot's process and in its descendants.
-- The absence of a module is its digest, unless a load of that name counts too, as after an extension of `sys.path`.
-  An absence in a failed attempt does not count, because the user may then supply the missing module.
+- A module that one import has loaded from a directory in which another has missed it has two contents too.
+- Otherwise, the absence of a module is the digest of one more file of that name, which comes last. It does not count
+  if the same process has loaded that name, as after an extension of `sys.path`.
+- An absence in a failed attempt does not count, because the user may then supply the missing module.
 - Only a later attempt's load of a name in the same process replaces an earlier one, and a run keeps what was loaded
   during its own attempts.
 - A name has no directory, so that a copy of the code elsewhere is compared with the original. Several files with one
@@ -34,7 +36,7 @@ REPORT_FIELD_COUNT = 4
 class _Load(NamedTuple):
     pid: int
     name: str
-    path: bytes
+    path: bytes  # For an absent module, this is the search that `install_recorder` describes.
     digest: bytes
     is_from_failed_attempt: bool = False
 
@@ -82,7 +84,7 @@ class LoadedModules:
         """Return the loads that count for the attempt that has just ended. `run_name` is None for the first import."""
         loads = self._take_loads()
         if has_failed:
-            loads = [load._replace(is_from_failed_attempt=True) for load in loads if load.path]
+            loads = [load._replace(is_from_failed_attempt=True) for load in loads if load.digest]
         new_loads: _ResidentLoads = defaultdict(list)
         for load in loads:
             new_loads[load.pid, load.name].append(load)
@@ -114,20 +116,43 @@ def create_module_digests(loads: list[_Load], is_excluded: Callable[[bytes], boo
     loads_by_name: dict[str, dict[bytes, list[_Load]]] = defaultdict(lambda: defaultdict(list))
     digests_by_path: dict[bytes, set[bytes]] = defaultdict(set)
     for load in loads:
-        if load.path:
+        if load.digest:
             loads_by_name[load.name][load.path].append(load)
             digests_by_path[load.path].add(load.digest)
     live_pids = _select_live_pids({load.pid for load in loads})
-    digests = {load.name: CodeDigest(recorder.ABSENT_DIGEST) for load in loads if load.name not in loads_by_name}
+    digests = {}
     for name, loads_by_path in loads_by_name.items():
         for index, path in enumerate(path for path in loads_by_path if not is_excluded(path)):
             if len(digests_by_path[path]) > 1:
                 raise create_change_error(name)
             is_resident = any(load.pid in live_pids and not load.is_from_failed_attempt for load in loads_by_path[path])
             files = None if is_resident or not os.path.exists(path) else FileSet((glob.escape(path),))
-            numbered_name = f"{name} (file {index + 1} of that name)" if index else name
-            digests[numbered_name] = CodeDigest(loads_by_path[path][0].digest, files)
+            digests[_number_name(name, index)] = CodeDigest(loads_by_path[path][0].digest, files)
+    loaded_keys = {(load.pid, load.name) for load in loads if load.digest}
+    for absence in dict.fromkeys(load for load in loads if not load.digest):
+        paths = [path for path in loads_by_name.get(absence.name, ()) if not is_excluded(path)]
+        if any(_was_searched(absence, path) for path in paths):
+            raise StaleCodeError(
+                f"the {absence.name} was created or removed between two imports, so the result is discarded and the "
+                "slot restarts; if the processor generates it each time, do so before the first import"
+            )
+        if (absence.pid, absence.name) not in loaded_keys and (paths or absence.name not in loads_by_name):
+            digests[_number_name(absence.name, len(paths))] = CodeDigest(recorder.ABSENT_DIGEST)
     return digests
+
+
+def _number_name(name: str, index: int) -> str:
+    return f"{name} (file {index + 1} of that name)" if index else name
+
+
+def _was_searched(absence: _Load, path: bytes) -> bool:
+    """Return whether the import that has recorded `absence` would have found a file at `path`."""
+    suffixes, *directories = os.fsdecode(absence.path).split(recorder.SEARCH_SEPARATOR)
+    module_name = absence.name.removeprefix("module ").rpartition(".")[2]
+    for ending in (f"/{module_name}{stem}{suffix}" for stem in ("", "/__init__") for suffix in suffixes.split()):
+        if (text := os.fsdecode(path)).endswith(ending):
+            return os.path.realpath(text.removesuffix(ending) + "/") in map(os.path.realpath, directories)
+    return False
 
 
 def _select_live_pids(pids: set[int]) -> set[int]:

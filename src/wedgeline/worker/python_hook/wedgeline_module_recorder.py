@@ -12,7 +12,7 @@ from __future__ import annotations
 import hashlib
 import os
 import sys
-from importlib.machinery import ExtensionFileLoader, SourceFileLoader, SourcelessFileLoader
+from importlib.machinery import ExtensionFileLoader, SourceFileLoader, SourcelessFileLoader, all_suffixes
 from importlib.util import MAGIC_NUMBER
 
 TYPE_CHECKING = False  # Importing `typing` would delay the start of each subprocess.
@@ -27,6 +27,7 @@ ABSENT_DIGEST = b""
 CHECKED_HASH_FLAGS = b"\3\0\0\0"
 VIRTUAL_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/", "/sys/")  # These paths differ from one process to the next.
 IMPORT_SYSTEM_PREFIXES = ("importlib", "_frozen_importlib")
+SEARCH_SEPARATOR = "\1"
 PACKAGE_DIRECTORY_NAMES = frozenset(("site-packages", "dist-packages"))
 # The standard library, the launchers of installed packages, and wedgeline even as an editable installation.
 INSTALLED_PREFIXES = (
@@ -60,7 +61,8 @@ def append_record(report_path: str, name: str, path: str, digest: bytes) -> None
 def install_recorder(add_record: Callable[[str, str, bytes], None], own_package: str | None = None) -> None:
     """Call `add_record` with the name, path and digest of each module. `own_package` counts even if it is installed.
 
-    A module that recorded code imports and no finder finds has an empty path and `ABSENT_DIGEST`.
+    A module that recorded code imports and no finder finds has `ABSENT_DIGEST`, and its path is the search: this
+    interpreter's module suffixes with spaces between them, and then each searched directory after `SEARCH_SEPARATOR`.
     """
 
     def is_recorded(name: str, path: str) -> bool:
@@ -75,7 +77,9 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
             while frame.f_back and str(frame.f_globals.get("__name__")).startswith(IMPORT_SYSTEM_PREFIXES):
                 frame = frame.f_back
             if is_recorded(str(frame.f_globals.get("__name__")), frame.f_globals.get("__file__") or ""):
-                add_record(f"module {name}", "", ABSENT_DIGEST)
+                entries = [entry for entry in (sys.path if path is None else path) if isinstance(entry, str)]
+                search = SEARCH_SEPARATOR.join([" ".join(all_suffixes()), *_resolve_directories(entries)])
+                add_record(f"module {name}", search, ABSENT_DIGEST)
 
     def record_content(loader: Any, content: bytes) -> None:
         add_record(f"module {loader.name}", os.path.abspath(loader.path), compute_digest(content))
@@ -126,6 +130,13 @@ def record_subprocess() -> None:
         with open(script_path, "rb") as script:
             digest = compute_digest(script.read())
         append_record(report_path, f"script {os.path.basename(script_path)}", script_path, digest)
+
+
+def _resolve_directories(entries: list[str]) -> list[str]:
+    try:
+        return [os.path.abspath(entry) for entry in entries]
+    except FileNotFoundError:  # The working directory was removed, so a relative entry finds nothing.
+        return [entry for entry in entries if os.path.isabs(entry)]
 
 
 def _read_checked_bytecode(path: str) -> bytes:
