@@ -13,6 +13,8 @@ from wedgeline.protocol.control import HostPath
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.archive.generations import compute_version
+from wedgeline.registry.model.run import Run
+from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
 
@@ -68,11 +70,15 @@ def decode_summary_frames(summary: schema.FrameSummaryRecord) -> BitMap:
     )
 
 
-def migrate_records(state: State, converted_records: list[schema.Record], records: list[schema.Record]) -> None:
+def migrate_records(
+    state: State, scheduler: Scheduler, converted_records: list[schema.Record], records: list[schema.Record]
+) -> None:
     """`records` are those of `OLD_RECORD_TYPES`, in that order. All others are loaded into `state`."""
     for record in converted_records:  # First, so that an interrupted migration repeats it.
         if isinstance(record, schema.FrameSetRecord):
             _mark_wedges_as_linked(state, record.frame_set_id)
+        elif isinstance(record, schema.RunRecord):
+            _clear_pin_without_result(state, scheduler, state.runs[record.run_id])
     for record in converted_records:
         state.batches.put_record(record)
         state.batches.end_group()
@@ -88,6 +94,20 @@ def migrate_records(state: State, converted_records: list[schema.Record], record
                 _migrate_directory(state, record, versions.get(record.run_id))
         state.batches.delete_key(record.key)
         state.batches.end_group()
+
+
+def _clear_pin_without_result(state: State, scheduler: Scheduler, run: Run) -> None:
+    """Move the fingerprint to the open leases, because version 0.1.0 pinned a run at its first grant.
+
+    The caller stores the run's record afterwards.
+    """
+    if run.completed or run.record.fingerprint is None:
+        return
+    for lease in scheduler.list_leases(run, run.leased):
+        lease.terms = lease.wedge.lease = msgspec.structs.replace(lease.terms, fingerprint=run.record.fingerprint)
+        state.batches.put_record(lease.wedge)
+        state.batches.end_group()
+    run.record.fingerprint = None
 
 
 def _mark_wedges_as_linked(state: State, frame_set_id: int) -> None:

@@ -275,7 +275,7 @@ class StateMachine:
     def finish_restore(self) -> None:
         state, damaged_records = self.state, self.state.damaged_records
         damaged_records.validate_load(state.frame_sets)
-        registry_state.migrate_records(state, self._converted_records, self._old_records)
+        registry_state.migrate_records(state, self.scheduler, self._converted_records, self._old_records)
         for frame_set in state.frame_sets.values():
             state.restore_releases(frame_set)
         for run in state.runs.values():
@@ -309,7 +309,6 @@ class StateMachine:
         for group in group_objects(itertools.filterfalse(state.locations.is_object_released, pointers)):
             state.locations.require_records(*group, state.batches.position)
         run.advance_watermark()
-        self.scheduler.clear_pin_without_result(run)
 
     def has_position(self, position: Position) -> bool:
         """Whether `position` is in this registry's history, or precedes the part of it that is recorded."""

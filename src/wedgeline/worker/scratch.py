@@ -24,12 +24,12 @@ LINK_PARENT_DIRECTORY = Path("/tmp")
 
 @contextlib.contextmanager
 def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
-    legacy_prefix = f"wedgeline-{os.getuid()}@{socket.gethostname()}@"  # Up to version 0.3.0.
-    prefix = "wl-" + base64.b32encode(hashlib.sha256(os.fsencode(legacy_prefix)).digest()[:5]).decode().lower()
+    owner = f"wedgeline-{os.getuid()}@{socket.gethostname()}@"
+    prefix = "wl-" + base64.b32encode(hashlib.sha256(os.fsencode(owner)).digest()[:5]).decode().lower()
     with contextlib.ExitStack() as stack:
         try:
             parent_directory.mkdir(parents=True, exist_ok=True)
-            _remove_unlocked_directories(parent_directory, (prefix, legacy_prefix))
+            _remove_unlocked_directories(parent_directory, prefix)
             name = prefix + base64.b32encode(secrets.token_bytes(5)).decode().lower()
             # It gets its final name only when it is locked, so that no other worker takes it for a stale one.
             new_directory = parent_directory.absolute() / f".{name}"
@@ -57,9 +57,9 @@ def _remove_directory(directory: Path) -> None:
     shutil.rmtree(directory, ignore_errors=True)
 
 
-def _remove_unlocked_directories(parent_directory: Path, prefixes: tuple[str, ...]) -> None:
+def _remove_unlocked_directories(parent_directory: Path, prefix: str) -> None:
     for directory in parent_directory.iterdir():
-        if directory.name.startswith(prefixes):
+        if directory.name.startswith(prefix):
             with contextlib.suppress(OSError), _lock_directory(directory):
                 _remove_directory(directory)
 

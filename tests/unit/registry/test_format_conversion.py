@@ -7,7 +7,7 @@ import xxhash
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
 from tests.unit.registry.test_retention import overfill_receivers
-from wedgeline.errors import InvalidRequestError, PreconditionError
+from wedgeline.errors import InvalidRequestError, PreconditionError, StaleTokenError
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series
@@ -34,6 +34,25 @@ def test_first_takeover_stores_the_converted_records(harness, admin, run):
     harness.restart_coordinator()
     assert harness.store.values[key][0] == schema.FORMAT_VERSION
     assert schema.decode_stored(harness.store.values[key], schema.FrameSetRecord) == expected_record
+
+
+def test_pin_without_a_result_is_cleared_by_the_conversion(harness, admin, run):
+    admin.save_frames(run, range(60))
+    worker, key = harness.create_client("worker"), schema.RunRecord.format_key(run.run_id)
+    old_grant = worker.claim_wedge(fingerprint="mistyped")
+    wedge_key = schema.WedgeRecord.format_key(run.run_id, 0)
+    wedge = schema.decode_stored(harness.store.values[wedge_key], schema.WedgeRecord)
+    wedge.lease = msgspec.structs.replace(wedge.lease, fingerprint=None)
+    harness.store.values[wedge_key] = schema.encode_stored(wedge)
+    harness.store.values[key] = encode_format_3(run.run_id, run, 0.0, 1, "mistyped")
+    harness.store.values = update_digest(harness.store.values)
+    harness.nodes.remove(node := harness.active_node)
+    harness.start_node(node.name)
+    assert schema.decode_stored(harness.store.values[key], schema.RunRecord).fingerprint is None
+    assert schema.decode_stored(harness.store.values[wedge_key], schema.WedgeRecord).lease.fingerprint == "mistyped"
+    worker.commit_result(worker.claim_wedge(fingerprint="v1"))
+    with pytest.raises(StaleTokenError):
+        worker.commit_result(old_grant)
 
 
 @pytest.mark.parametrize(("recovery_epoch", "expected_epoch"), [(0, 1), (RESTORE_EPOCH, RESTORE_EPOCH)])

@@ -12,6 +12,7 @@ from wedgeline.errors import PreconditionError, RunExistsError, RunNotFoundError
 from wedgeline.protocol import control
 from wedgeline.registry import schema
 from wedgeline.registry.machine import HandlerError
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import Reconciler
@@ -157,7 +158,7 @@ def test_exception_while_a_run_is_completed_at_the_load_costs_that_run(monkeypat
     admin = harness.create_client()
     admin.create_run("damaged")
     intact_run = admin.create_run("intact")
-    monkeypatch.setattr(Scheduler, "clear_pin_without_result", lambda _, run: run.info.name == "damaged" and 1 / 0)
+    monkeypatch.setattr(Run, "advance_watermark", lambda run: run.info.name == "damaged" and 1 / 0)
     reload_registry(harness)
     admin.save_frames(intact_run, range(10))
     assert any("ZeroDivisionError" in detail and "Runs damaged are" in detail for detail in list_details(admin))

@@ -202,19 +202,6 @@ def test_first_result_pins_the_fingerprint_and_revokes_the_leases_of_others(harn
     assert (retry.wedge_index, retry.failure_count) == (other_grant.wedge_index, 0)
 
 
-def test_stored_pin_without_a_result_is_cleared_at_a_takeover(harness, admin, run, worker):
-    node = harness.active_node
-    state = node.core.machine.state
-    state.runs[run.run_id].record.fingerprint = "mistyped"
-    state.batches.put_record(state.runs[run.run_id].record)
-    old_grant = worker.claim_wedge(fingerprint="mistyped")
-    harness.nodes.remove(node)
-    harness.start_node(node.name)
-    worker.commit_result(worker.claim_wedge(fingerprint="v1"))
-    with pytest.raises(StaleTokenError):
-        worker.commit_result(old_grant)
-
-
 def test_hit_frames_are_stored_with_the_result_and_must_be_in_the_wedge(harness, admin, run, worker):
     def commit_hits(grant, numbers):
         worker.call(msgspec.structs.replace(worker.format_commit(grant), hit_frames=BitMap(numbers).serialize()))

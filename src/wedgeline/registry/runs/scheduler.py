@@ -336,18 +336,6 @@ class Scheduler:
         run.record.fingerprint = fingerprint
         self._state.batches.put_record(run.record)
 
-    def clear_pin_without_result(self, run: Run) -> None:
-        """Version 0.1.0 pinned a run at its first grant."""
-        if run.completed or run.record.fingerprint is None:
-            return
-        for lease in self.list_leases(run, run.leased):
-            lease.terms = lease.wedge.lease = msgspec.structs.replace(lease.terms, fingerprint=run.record.fingerprint)
-            self._state.batches.put_record(lease.wedge)
-            self._state.batches.end_group()
-        run.record.fingerprint = None
-        self._state.batches.put_record(run.record)
-        self._state.batches.end_group()
-
     def list_leases(self, run: Run, wedge_indexes: BitMap) -> list[Lease]:
         return [self.leases[terms.token] for index in wedge_indexes & run.leased if (terms := run.wedges[index].lease)]
 
