@@ -200,6 +200,24 @@ def test_second_interrupt_ends_the_wait_for_the_cluster(cluster, start_gateway, 
     assert gateway.list_events("unsaved")[0]["image_ids"] == "0-11"
 
 
+def test_restart_does_not_pause_a_run_whose_saved_images_are_unreadable(cluster, start_gateway, detector):
+    gateway, series = start_gateway(cluster), create_series(6)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(3)))
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run(gateway.wait_for_events("run_created")[0]["run"])
+        wait_until(lambda: run.get_status().saved_frame_count == 3)
+        gateway.stop()
+        signal_nodes(cluster, "receiver", signal.SIGSTOP)
+        gateway = start_gateway(cluster)
+        detector.send_images(series, range(3, 6))
+        gateway.wait_for_events("late_frames")  # The gateway has resumed the run.
+        signal_nodes(cluster, "receiver", signal.SIGCONT)
+        detector.send_messages(series.encode_end())
+        gateway.wait_for_events("run_finished")
+        assert_images(run, series, range(6))
+        assert run.get_status().pause_reason is None
+
+
 def test_no_gap_when_a_receiver_and_the_coordinator_are_killed(cluster, start_gateway, detector):
     gateway, series = start_gateway(cluster), create_series(600, shape=(256, 256))
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(200)))

@@ -8,7 +8,7 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.errors import WedgelineError
 from wedgeline.formats.continuation import IMPORTED_KEY, get_first_image_id
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
@@ -52,8 +52,9 @@ class RunIndex:
         self.client, self._settings = client, settings
         self._own_clients: list[Client] = []  # They have replaced the caller's client.
         self._lock = threading.Lock()
-        self._used_keys: set[str] | None = None  # As text, because metadata can hold unhashable values.
-        # Those of the latest run of an earlier gateway. The first lookup sets them, before any run is created.
+        self._used_keys: set[str] | None = None  # The keys are text, because metadata can hold unhashable values.
+        # The latest run of an earlier gateway records these endpoints. The first lookup sets them, before any run is
+        # created.
         self.earlier_joined_endpoints: list[str] | None = None
 
     def replace_client(self, stale_client: Client) -> None:
@@ -115,19 +116,24 @@ def get_saved_ids(status: RunStatus) -> BitMap:
     return saved_ids
 
 
-def find_constant_date(run: Run, saved_ids: BitMap) -> str | None:
-    """Return the `series_date` that the first and the last image of `run` share, or None if there is no such date.
+def find_series_dates(run: Run, status: RunStatus, saved_ids: BitMap) -> list[str] | None:
+    """Return the recorded `series_dates` of `run` or, if those are incomplete, the dates of its first and last image.
 
-    Raise `WedgelineError` if either image cannot be read within `COMPARISON_TIMEOUT`.
+    The list is empty if an image has no date. Return None if one cannot be read within `COMPARISON_TIMEOUT`.
     """
-    if len(saved_ids) < 2:
-        return None
-    dates = set()
+    if len(status.series_dates) == 2 or len(saved_ids) < 2:
+        return status.series_dates
+    dates = []
     for image_id in (saved_ids.min(), saved_ids.max()):
-        if (payload := run.read_frame(image_id, COMPARISON_TIMEOUT)) is None:
-            raise UnavailableError(f"frame {image_id} of run {run.name} is no longer saved")
-        dates.add(parse_image(payload).series_date)
-    return dates.pop() if len(dates) == 1 else None
+        try:
+            if (payload := run.read_frame(image_id, COMPARISON_TIMEOUT)) is None:
+                return None
+            if (date := parse_image(payload).series_date) is None:
+                return []
+        except WedgelineError:
+            return None
+        dates.append(date)
+    return dates
 
 
 def has_other_image(run: Run, saved_ids: BitMap, images: Iterable[tuple[int, ImagePayload]]) -> bool:

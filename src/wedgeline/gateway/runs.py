@@ -7,9 +7,10 @@ Rules:
 - The images that the run refuses go to a *refusal run*, which has no processor. A run refuses the images past its
   declared frame count, and all images while another sender holds it.
 - A run is *ambiguous* if its constant `series_date` changes, if its series is not ordered and its ids repeat, or if it
-  is resumed by images with a `series_date` and its saved one is unreadable. It is paused with a reason, which status
-  shows, before it gets a further image. A run that is ambiguous at its creation has no processor. A series that only
-  repeats saved images of a resumed run does not make that run ambiguous.
+  is resumed by images with a `series_date` and its own is neither recorded nor readable. It is paused with a reason,
+  which status shows, before it gets a further image. A run that is ambiguous at its creation has no processor. A series
+  that only repeats saved images of a resumed run does not make that run ambiguous.
+- The registry records the `series_date` of a run, so a successor needs none of its images. No image waits for that.
 - The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
   proof of repeated ids flags that run, whichever gateway has written it.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
@@ -18,7 +19,7 @@ Rules:
 import contextlib
 import logging
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
@@ -34,7 +35,7 @@ from wedgeline.gateway.earlier_runs import (
     NO_TIMEOUT,
     RunIndex,
     find_armed_count,
-    find_constant_date,
+    find_series_dates,
     find_start_fingerprint,
     get_saved_ids,
     has_other_image,
@@ -44,7 +45,7 @@ from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import RunStatus
 from wedgeline.sender.api import Sender
@@ -72,8 +73,9 @@ class _Destination:
     stop_image_id: int = MAX_FRAME_COUNT  # The run refuses this image id and all higher ones.
     is_flagged: bool = False  # It has been paused as ambiguous.
     start_fingerprint: str | None = None  # Of its start message, or of that of a run over its frames.
-    stored_date: str | None = None  # The constant `series_date` of the images that it had when it was resumed.
-    is_date_unreadable: bool = False  # The read of `stored_date` has failed.
+    # The run had these `series_dates` when it was resumed. None means that they were neither recorded nor readable.
+    stored_dates: list[str] | None = field(default_factory=list)
+    recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
     is_resumed: bool = False
     is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
 
@@ -141,17 +143,14 @@ class SeriesRuns:
         may_resume = is_start_compatible and not series.follows_open_series
         saved_ids = get_saved_ids(status)
         if may_resume and not has_other_image(latest, saved_ids, self._buffer.list_images(series.queue)):
-            try:
-                stored_date, is_date_unreadable = find_constant_date(latest, saved_ids), False
-            except WedgelineError:
-                stored_date, is_date_unreadable = None, True
+            stored_dates = find_series_dates(latest, status, saved_ids)
+            stored_date = _get_constant_date(stored_dates)
             if stored_date is None or not series.dates.values or stored_date in series.dates.values:
                 self._main = _Destination(
                     latest,
                     is_flagged=status.pause_reason is not None,
                     start_fingerprint=stored_fingerprint,
-                    stored_date=stored_date,
-                    is_date_unreadable=is_date_unreadable,
+                    stored_dates=stored_dates,
                     is_resumed=True,
                     is_marked_unordered=status.has_unordered_frames,
                 )
@@ -180,6 +179,19 @@ class SeriesRuns:
                 destination.is_flagged = True
         else:
             self.mark_unordered_run()
+        self._record_series_dates()
+
+    def _record_series_dates(self) -> None:
+        """Request the record without waiting. The client repeats the call until the registry answers."""
+        main, series = self._main, self._series
+        if main is None or main.stored_dates is None or not series.dates.values:
+            return
+        values = [*main.stored_dates, *series.dates.values, *filter(None, [series.dates.constant_value])]
+        values = [values[0], next((date for date in values if date != values[0]), values[0])][: len(values)]
+        is_duplicate = main.is_resumed and series.received_ids.issubset(series.stored_ids)
+        if values != main.recorded_dates and not is_duplicate and max(map(len, values)) <= MAX_TEXT_LENGTH:
+            main.recorded_dates = values
+            self.client.registry.start_call(control.RecordSeriesFacts(main.run.info.run_id, series_dates=values))
 
     def mark_unordered_run(self) -> None:
         """Record in the registry that the run is unordered, if it is.
@@ -193,7 +205,8 @@ class SeriesRuns:
                 return
             with contextlib.suppress(UnavailableError):
                 timeout = MARK_TIMEOUT if main.sender else NO_TIMEOUT
-                self.client.registry.call(control.MarkUnordered(main.run.info.run_id), control.Done, timeout)
+                request = control.RecordSeriesFacts(main.run.info.run_id, has_unordered_frames=True)
+                self.client.registry.call(request, control.Done, timeout)
                 main.is_marked_unordered = True
 
     def store_late_start(self) -> None:
@@ -296,12 +309,14 @@ class SeriesRuns:
         return self._has_conflict or not (series.is_ordered or adds_nothing)
 
     def _is_ambiguous(self) -> bool:
-        is_date_unchecked = (main := self._main) is not None and main.is_date_unreadable and self._series.dates.values
+        is_date_unchecked = (main := self._main) is not None and main.stored_dates is None and self._series.dates.values
         return self._has_evidence_of_two_series() or (bool(is_date_unchecked) and self._is_unordered())
 
     def _has_evidence_of_two_series(self) -> bool:
         series = self._series
-        has_other_date = series.dates.has_other_date(main.stored_date if (main := self._main) else None)
+        has_other_date = series.dates.has_other_date(
+            _get_constant_date(self._main.stored_dates) if self._main else None
+        )
         return has_other_date or ((series.are_ids_repeated or self._are_ids_repeated) and self._is_unordered())
 
     def _list_runs_to_flag(self) -> list[_Destination]:
@@ -347,6 +362,10 @@ class SeriesRuns:
     ) -> None:
         images = cast(list[ImagePayload], payloads)  # They are those that the writer has sent.
         self._on_outcome(ImageBatch(list(frame_numbers), images), error)
+
+
+def _get_constant_date(series_dates: list[str] | None) -> str | None:
+    return series_dates[0] if series_dates and series_dates.count(series_dates[0]) == 2 else None
 
 
 def _close_sender(destination: _Destination) -> None:

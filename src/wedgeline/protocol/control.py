@@ -296,13 +296,18 @@ class SetPaused(Message, frozen=True):
     reason: Text | None = None
 
 
-class MarkUnordered(Message, frozen=True):
-    """Reply: `Done`. Records that only their ids have assigned frames to the run, so they may be of several series.
+class RecordSeriesFacts(Message, frozen=True):
+    """Reply: `Done`. Records what a gateway has learned about the frames of a run, and its successors need.
 
-    The mark is permanent, and `RunStatus.has_unordered_frames` shows it for every run over those frames.
+    The facts are permanent, and `RunStatus` shows them for every run over those frames.
     """
 
     run_id: Identifier
+    # Only their ids have assigned frames to the run, so they may be of several series.
+    has_unordered_frames: bool = False
+    # The list has the `series_date` of the first frame, and then the first other date or, if every further frame has
+    # the same date, that one again. It replaces only a list with fewer values, or with fewer distinct values.
+    series_dates: Annotated[list[Text], msgspec.Meta(max_length=2)] = []
 
 
 class SetPriority(Message, frozen=True):
@@ -1129,7 +1134,7 @@ AdminRequest = (
     | FinishRun
     | ExcludeFrames
     | SetPaused
-    | MarkUnordered
+    | RecordSeriesFacts
     | SetPriority
     | OpenExport
     | PlanDeletion

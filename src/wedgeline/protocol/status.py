@@ -185,6 +185,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
     pause_reason: str | None = None
     has_unordered_frames: bool = False  # A gateway must pause the run if the ids of its series repeat.
+    series_dates: list[str] = []  # A gateway has recorded these. `control.RecordSeriesFacts` describes them.
     excluded_frame_count: int = 0
     # This counts the excluded frames that are not hits of the parent, or of the source run.
     non_hit_frame_count: int = 0

@@ -167,7 +167,7 @@ class StateMachine:
             control.ListRuns: run_requests.list_runs,
             control.ExcludeFrames: self.excluder.exclude_frames,
             control.SetPaused: run_requests.set_paused,
-            control.MarkUnordered: run_requests.mark_unordered,
+            control.RecordSeriesFacts: run_requests.record_series_facts,
             control.SetPriority: run_requests.set_priority,
             control.OpenExport: archive.open_export,
             control.ReportFiles: destinations.report_files,

@@ -181,7 +181,9 @@ class FrameSetRecord(Record):
     unconfirmed_session_ids: list[int] = []
     # This count is set while a finish is in effect that has declared no count.
     provisional_frame_count: int | None = None
-    has_unordered_frames: bool = False  # See `control.MarkUnordered`.
+    # `control.RecordSeriesFacts` describes `has_unordered_frames` and `series_dates`.
+    has_unordered_frames: bool = False
+    series_dates: list[str] = []
 
 
 class ArchiveRecord(Record):

@@ -14,6 +14,7 @@ class FrameSet:
     def __init__(self):
         self.frames = {}
         self.reported_gaps = set()
+        self.series_dates = []
         self.is_finished = self.is_uncertain = self.has_unordered_frames = False
         self.final_count = self.finish_reason = None
         self.withdrawn_reasons = []  # Of the undeclared finishes that a new frame has followed.
@@ -88,6 +89,7 @@ class FakeRun:
             is_frame_count_provisional=frame_set.is_uncertain,
             pause_reason=self.pause_reason,
             has_unordered_frames=frame_set.has_unordered_frames,
+            series_dates=frame_set.series_dates,
             finish_reason=frame_set.finish_reason,
             frame_count=extent if frame_set.is_finished else None,
             saved_frame_count=len(frame_set.frames),
@@ -112,12 +114,17 @@ class FakeClient:
         return "an outage"
 
     def call(self, request, *_):
-        """Answer `MarkUnordered` and `SetPaused`, which are the only requests that the gateway sends itself."""
+        """Answer `RecordSeriesFacts` and `SetPaused`, which are the only requests that the gateway sends itself."""
         run = next(run for run in self.runs if run.info.run_id == request.run_id)
-        if isinstance(request, control.MarkUnordered):
-            run.frame_set.has_unordered_frames = True
+        if isinstance(request, control.RecordSeriesFacts):
+            run.frame_set.has_unordered_frames |= request.has_unordered_frames
+            run.frame_set.series_dates = max(
+                run.frame_set.series_dates, request.series_dates, key=lambda dates: (len(dates), len(set(dates)))
+            )
         else:
             run.pause_reason = request.reason
+
+    start_call = call
 
     def list_runs(self, *_):
         return list(self.runs)

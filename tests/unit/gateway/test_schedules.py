@@ -122,8 +122,30 @@ def raise_read_timeout(*_):
 
 
 @pytest.mark.parametrize("read_frame", [raise_read_timeout, lambda *_: None], ids=["timeout", "not-saved"])
+@pytest.mark.parametrize("date_kind", ["series", "image"])
+@pytest.mark.parametrize("first_images", ["0:A0 0:A1", "0:A0 wait=1 kill 0:A1", "0:A0 stop 0:A1 0:A2"])
+def test_restart_does_not_flag_a_correct_run_whose_images_are_unreadable(
+    monkeypatch, read_frame, date_kind, first_images
+):
+    monkeypatch.setattr(FakeRun, "read_frame", read_frame)
+    schedule = f"0:As {first_images} wait=1 kill 0:A2 0:A3 0:Ae"
+    assert describe_runs(schedule, 4, date_kind=date_kind) == ["As A0 A1 A2 A3 of 4"]
+
+
+@pytest.mark.parametrize("is_recorded", [True, False])
+def test_recorded_or_readable_series_date_separates_two_series(monkeypatch, is_recorded):
+    if is_recorded:
+        monkeypatch.setattr(FakeRun, "read_frame", raise_read_timeout)
+    else:
+        monkeypatch.setattr(FakeClient, "start_call", lambda *_: None)
+    descriptions = describe_runs(f"0:As 0:A0 0:A1 0:A2 wait=1 kill 0:?Ae {MISSED_START}", 6, has_repeated_ids=True)
+    assert descriptions == ["As A0 A1 A2 of ?", "B3 B4 B5 of 6 stored flagged"]
+
+
+@pytest.mark.parametrize("read_frame", [raise_read_timeout, lambda *_: None], ids=["timeout", "not-saved"])
 @pytest.mark.parametrize("delay", ["", "0:Ae wait=3"], ids=["image-first", "end-first"])
-def test_resumed_run_is_flagged_if_its_saved_series_date_is_unreadable(monkeypatch, read_frame, delay):
+def test_resumed_run_is_flagged_if_its_series_date_is_neither_recorded_nor_readable(monkeypatch, read_frame, delay):
+    monkeypatch.setattr(FakeClient, "start_call", lambda *_: None)
     monkeypatch.setattr(FakeRun, "read_frame", read_frame)
     schedule = f"0:As 0:A0 0:A1 0:A2 wait=1 kill {delay} {MISSED_START}"
     run = Simulation(Scenario(schedule, {"A": 6}, has_repeated_ids=True)).run_schedule().runs[0]
@@ -138,6 +160,7 @@ def test_resumed_run_is_flagged_if_its_saved_series_date_is_unreadable(monkeypat
 def test_unreadable_image_does_not_flag_a_run_that_gains_no_image_with_a_date(
     monkeypatch, messages, date_kind, expected_description
 ):
+    monkeypatch.setattr(FakeClient, "start_call", lambda *_: None)
     monkeypatch.setattr(FakeRun, "read_frame", raise_read_timeout)
     assert describe_runs(f"0:As 0:A0 0:A1 stop {messages}", 3, date_kind=date_kind) == [expected_description]
 

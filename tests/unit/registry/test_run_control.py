@@ -158,10 +158,13 @@ def test_store_only_run_completes_without_results_and_can_be_reprocessed(harness
     assert admin.get_status(admin.create_run("second", source=run)).backlog_wedge_count == 2
 
 
-def test_unordered_mark_outlives_a_takeover_and_the_original_run(harness, admin, run):
+def test_series_facts_outlive_a_takeover_and_the_original_run(harness, admin, run):
     second_run = admin.create_run("second", source=run)
     assert not admin.get_status(second_run).has_unordered_frames
-    admin.call(control.MarkUnordered(run.run_id))
+    admin.call(control.RecordSeriesFacts(run.run_id, has_unordered_frames=True))
+    for dates in (["first"], ["first", "first"], ["first", "second"], ["first", "first"], ["first"]):
+        admin.call(control.RecordSeriesFacts(run.run_id, series_dates=dates))
     admin.call(control.DeleteRun(run.run_id, force=True))
     harness.restart_coordinator()
     assert admin.get_status(second_run).has_unordered_frames
+    assert admin.get_status(second_run).series_dates == ["first", "second"]

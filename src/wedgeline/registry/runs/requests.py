@@ -152,9 +152,12 @@ class RunRequests:
         self._state.notify_run_waiters(run)
         return control.Done()
 
-    def mark_unordered(self, _: PendingCall, request: control.MarkUnordered) -> control.Reply:
+    def record_series_facts(self, _: PendingCall, request: control.RecordSeriesFacts) -> control.Reply:
         record = self._state.get_run(request.run_id).frame_set.record
-        record.has_unordered_frames = True
+        record.has_unordered_frames |= request.has_unordered_frames
+        record.series_dates = max(
+            record.series_dates, request.series_dates, key=lambda dates: (len(dates), len(set(dates)))
+        )
         self._state.batches.put_record(record)
         return control.Done()
 

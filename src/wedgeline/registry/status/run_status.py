@@ -167,6 +167,7 @@ class RunReporter:
             is_finish_pending=frame_set.record.finish is not None and not frame_set.is_finished,
             pause_reason=run.record.pause_reason,
             has_unordered_frames=frame_set.record.has_unordered_frames,
+            series_dates=frame_set.record.series_dates,
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_gaps(exclusions, 0, gap_limit),
