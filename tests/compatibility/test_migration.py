@@ -25,7 +25,7 @@ from tests.compatibility.old_directories import (
 from tests.compatibility.stored_data import create_result
 from tests.support import WEDGELINE_COMMAND
 from wedgeline.formats.export_layout import MARKER_NAME
-from wedgeline.formats.result_file import ResultFile, format_checksum
+from wedgeline.formats.result_file import ResultFile, format_checksum, get_version_directory, list_result_files
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import read_contents
 from wedgeline.protocol.records import ObjectPointer
@@ -75,8 +75,14 @@ def test_manifest_has_the_count_and_the_exclusions(tmp_path, version):
         assert file["/entry/data/data"].fletcher32
 
 
-def test_index_of_results_of_0_1_gets_checksums(tmp_path):
-    migrate_directory(unpack_fixture("exports/0.1.0-0490d7a", tmp_path))
+@pytest.mark.parametrize("version", ["0.1.0-0490d7a", "0.2.0", "0.3.0"])
+def test_index_of_exported_results_gets_checksums(tmp_path, version):
+    unpack_fixture(f"exports/{version}", tmp_path)
+    assert not ResultFile(tmp_path / RESULTS_FILE, 0.0).has_intact_index()
+    (partial_path := tmp_path / f".{RESULTS_FILE}.partial").write_text("left by a killed export of 0.1.0")
+    migrate_directory(tmp_path)
+    assert not partial_path.exists()
+    assert len(list_result_files(get_version_directory(tmp_path / RESULTS_FILE))) == 1
     [(manifest, _, _, _)] = read_records(tmp_path).values()
     file = ResultFile(tmp_path / RESULTS_FILE, manifest.descriptor.creation_time)
     assert file.has_intact_index()

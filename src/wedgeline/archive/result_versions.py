@@ -52,7 +52,7 @@ def _read_verified_index(path: Path) -> ResultIndex | None:
     """Return None unless `path` is an intact output of `export results`."""
     with contextlib.suppress(FileNotFoundError):
         if (index := read_index(path)) and index.generation is None:
-            has_intact_index = ResultFile(path, index.creation_time or 0.0).has_intact_index()
+            has_intact_index = ResultFile(path, index.creation_time).has_intact_index()
             return index if has_intact_index and _has_indexed_bytes(path, index) else None
     return None
 
@@ -136,9 +136,17 @@ def save_result_version(path: Path) -> None:
         update_file(path, publish_version)
 
 
+def list_output_files(directory: Path) -> list[Path]:
+    """Return the result files in `directory`, except hidden files, superseded files and symbolic links."""
+    return [
+        path
+        for path in list_result_files(directory)
+        if not (path.name.startswith(".") or SUPERSEDED_INFIX in path.name or path.is_symlink())
+    ]
+
+
 def update_result_versions(directory: Path) -> None:
-    """Restore, and then save, each output of `export results` in `directory`. Hidden and kept files are not outputs."""
-    for path in list_result_files(directory):
-        if not (path.name.startswith(".") or SUPERSEDED_INFIX in path.name or path.is_symlink()):
-            restore_result_file(path)
-            save_result_version(path)
+    """Restore, and then save, each output of `export results` in `directory`."""
+    for path in list_output_files(directory):
+        restore_result_file(path)
+        save_result_version(path)

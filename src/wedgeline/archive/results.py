@@ -154,9 +154,10 @@ class ResultExporter:
         self._format = output_format
         self._report_progress = report_progress
         self._joiner = StreamJoiner()
-        self._index = ResultIndex(run_name=run.name)  # Of the file that this exporter wrote last.
-        self._inode = 0  # Of that file.
-        self._entries: list[AcceptedResult] = []  # In commit order.
+        # These are the index and the inode number of the file that this exporter wrote last. They start empty.
+        self._index = ResultIndex(run_name=run.name, creation_time=0.0)
+        self._inode = 0
+        self._entries: list[AcceptedResult] = []  # The entries are in commit order.
         self._unlisted_wedges = BitMap()
         self._awaits_receivers = False
 

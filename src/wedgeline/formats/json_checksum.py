@@ -1,4 +1,4 @@
-"""A checksum in a JSON object, under a key that readers of earlier versions ignore.
+"""A checksum in a JSON object, under the key `CHECKSUM_KEY`.
 
 It is the XXH3-64 of the object without that key and without whitespace. The other values keep their stored encoding,
 so the checksum depends neither on the fields that a version knows nor on how it formats numbers.
@@ -12,13 +12,13 @@ from wedgeline.formats.file_checksum import ChecksumState
 CHECKSUM_KEY = "file_checksum"
 
 
-def encode_with_checksum(value: msgspec.Struct) -> bytes:
+def encode_with_checksum(value: msgspec.Struct | dict[str, msgspec.Raw]) -> bytes:
     payload = msgspec.json.encode(value)
     return b'%b,"%b":%b}\n' % (payload[:-1], CHECKSUM_KEY.encode(), _encode_checksum(payload))
 
 
 def verify_json_checksum(payload: bytes) -> ChecksumState:
-    """The files of version 0.3.0 and earlier give `ABSENT`."""
+    """Return `ABSENT` for a JSON object without `CHECKSUM_KEY`. Only `VALID` confirms the content."""
     try:
         fields = msgspec.json.decode(payload, type=dict[str, msgspec.Raw])
     except (msgspec.DecodeError, UnicodeDecodeError):

@@ -37,7 +37,7 @@ class ResultIndex(msgspec.Struct, kw_only=True):
     """Ranges of wedges are pairs of first and last, inclusive."""
 
     run_name: str
-    creation_time: float | None = None
+    creation_time: float
     generation: int | None = None  # The generation is set only in the archive.
     is_finished: bool = False
     wedge_count: int = 0
@@ -110,7 +110,7 @@ class ResultFile:
     def has_intact_index(self) -> bool:
         """Verify the checksum that covers the lists of the whole run. `read_part` does not depend on it."""
         try:
-            return verify_json_checksum(self._index_path.read_bytes()) is not ChecksumState.INVALID
+            return verify_json_checksum(self._index_path.read_bytes()) is ChecksumState.VALID
         except FileNotFoundError:
             return False
 
@@ -132,7 +132,7 @@ class ResultFile:
             return file.read(part.size)
 
     def has_intact_result(self, result: AcceptedResult, frame_count: int | None = None) -> bool:
-        """Also compare the index entry of `result` with the registry's values, because 0.3.0 wrote no checksum.
+        """Return whether the file has the bytes of `result`, and an index entry with the registry's values.
 
         An entry from before the finish can list excluded frames from `frame_count` on, which the registry omits.
         """

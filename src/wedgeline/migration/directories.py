@@ -20,11 +20,11 @@ from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from wedgeline.archive.pool import disable_blas_threads
-from wedgeline.archive.result_versions import update_result_versions
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.migration import old_layout
 from wedgeline.migration.planning import DirectoryPlan, RunPlan, plan_directory
+from wedgeline.migration.results import update_exported_results
 from wedgeline.migration.runs import complete_run
 from wedgeline.migration.wedges import OldWedge, convert_wedge, get_inode
 from wedgeline.protocol.gaps import format_gaps
@@ -207,7 +207,7 @@ class _Migration:
 
     def update_exported_results(self, directories: list[Path]) -> None:
         """Undo what a backup has done to the outputs of `export results` in `directories`."""
-        for directory, future in [(each, self._executor.submit(update_result_versions, each)) for each in directories]:
+        for directory, future in [(each, self._executor.submit(update_exported_results, each)) for each in directories]:
             try:
                 future.result()
             except WedgelineError as error:

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_version import is_present_format
+from wedgeline.formats.result_file import get_index_path
 from wedgeline.migration.kept_files import KEPT_INFIX
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 
@@ -72,7 +73,9 @@ def list_result_paths(layout: ExportLayout) -> list[Path]:
 def remove_partial_files(directory: Path) -> None:
     """Version 0.1.0 wrote a file `.NAME.partial`, where later versions create a directory."""
     for path in directory.glob(".*.partial"):
-        if re.fullmatch(rf"\.({_WEDGE_NAME}|.+_(run\.json|master\.h5))\.partial", path.name) and path.is_file():
+        name = path.name.removeprefix(".").removesuffix(".partial")
+        is_known_name = re.fullmatch(rf"{_WEDGE_NAME}|.+_(run\.json|master\.h5)|.+\.index\.json", name)
+        if (is_known_name or get_index_path(directory / name).exists()) and path.is_file():
             path.unlink()
 
 

@@ -16,19 +16,27 @@ from typing import Any
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.archive.result_versions import list_output_files, update_result_versions
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.write_once import write_staged_file
-from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.export_layout import ExportLayout, is_run_directory
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
-from wedgeline.formats.result_file import INDEX_SUFFIX, ExportedResult, ResultIndex, format_checksum, get_index_path
+from wedgeline.formats.result_file import (
+    INDEX_SUFFIX,
+    ExportedResult,
+    ResultIndex,
+    format_checksum,
+    get_index_path,
+    read_index,
+)
 from wedgeline.migration.kept_files import keep_file
 from wedgeline.migration.old_layout import list_result_paths
 from wedgeline.migration.old_run_files import JSON_ERRORS
 from wedgeline.protocol.gaps import get_interval_numbers
 from wedgeline.protocol.records import format_numbers
 from wedgeline.protocol.status import Gap
-from wedgeline.storage.fenced_file import Staging, update_file
+from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
 
 
 class OldResultIndex(msgspec.Struct, frozen=True):
@@ -172,3 +180,29 @@ def upgrade_exported_indexes(layout: ExportLayout, creation_time: float) -> None
                     for entry, checksum in zip(index.results, checksums, strict=True)
                 ]
                 update_file(path, partial(write_index, path, index))
+
+
+def update_exported_results(directory: Path) -> None:
+    """Add the checksum that indexes up to version 0.3.0 lack, and then update the versions of the result files.
+
+    The directory can have the present format, because a backup can bring such an index back at any time.
+    """
+
+    def read_unchecked_fields(path: Path) -> dict[str, msgspec.Raw] | None:
+        if read_index(path) is None:
+            return None
+        payload = get_index_path(path).read_bytes()
+        if verify_json_checksum(payload) is not ChecksumState.ABSENT:
+            return None
+        return msgspec.json.decode(msgspec.json.format(payload, indent=-1), type=dict[str, msgspec.Raw])
+
+    def add_checksum(path: Path, staging: Staging) -> None:
+        if fields := read_unchecked_fields(path):
+            write_staged_file(get_index_path(path), encode_with_checksum(fields), staging)
+            staging.publish_file(get_index_path(path))
+
+    with name_path_in_errors("read", directory):
+        for path in list_output_files(directory) if is_run_directory(directory) else []:
+            if read_unchecked_fields(path):
+                update_file(path, partial(add_checksum, path))
+    update_result_versions(directory)

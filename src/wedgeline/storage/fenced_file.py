@@ -74,7 +74,7 @@ def _get_staging_root(path: Path) -> Path:
 
 
 def has_writer(path: Path) -> bool:
-    """Tell whether a writer of `path` is at work or has left files behind, which `update_file` would remove."""
+    """Return whether a writer of `path` is active or has left files behind, which `update_file` would remove."""
     return _get_staging_root(path).exists()
 
 
@@ -85,7 +85,7 @@ def update_file(path: Path, update: Callable[[Staging], _Value]) -> _Value:
         while True:
             staging = Staging(root / secrets.token_hex(8))
             if root.is_file():
-                root.unlink(missing_ok=True)  # The temporary file of a killed export of version 0.1.0.
+                raise StorageError(f"could not write {path}: {root} is a file, expected a directory; remove it")
             _wait_for_writers(root, idle_timeout)
             with contextlib.suppress(FileExistsError):
                 root.mkdir()

@@ -50,10 +50,11 @@ def test_absent_directory_is_not_created_and_the_error_names_the_path(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-def test_temporary_file_of_version_0_1_0_is_removed(tmp_path):
-    (tmp_path / ".file.partial").write_text("half")
-    append_line(tmp_path / "file", "line")
-    assert list(tmp_path.iterdir()) == [tmp_path / "file"]
+def test_file_at_the_staging_path_is_kept_and_named_in_the_error(tmp_path):
+    (path := tmp_path / ".file.partial").write_text("half")
+    with pytest.raises(StorageError, match=f"{path} is a file, expected a directory; remove it"):
+        append_line(tmp_path / "file", "line")
+    assert list(tmp_path.iterdir()) == [path]
 
 
 @pytest.mark.timeout(30)
