@@ -108,7 +108,10 @@ class ReadRecords(Message, frozen=True):
 
 
 class Queued(Message, frozen=True):
-    """Sent a few times a second before `Records`, so that a reader can tell a busy receiver from a hung one."""
+    """Sent a few times a second before a reply, so that a client can tell a busy receiver from a hung one.
+
+    For `WriteObject`, it is sent while the payload arrives, and then while the disk completes other writes.
+    """
 
 
 class Records(Message, frozen=True):

@@ -1,23 +1,14 @@
 """What the parts of one receiver share."""
 
-import itertools
-import operator
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from contextlib import contextmanager
 
-import numpy as np
-import xxhash
-
-from wedgeline.config import IS_FREE_THREADED, ClusterConfig, ReceiverConfig
-from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
-from wedgeline.protocol.columns import list_checksums, list_numbers, split_payloads
+from wedgeline.config import ClusterConfig, ReceiverConfig
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, MAX_FRAME_SIZE, validate_range
-from wedgeline.protocol.records import ROW, Series, compute_checksum
-from wedgeline.protocol.tables import RecordArray, get_numbers, view_table
+from wedgeline.protocol.tables import RecordArray, view_table
 from wedgeline.receiver.admission import Admission
 from wedgeline.receiver.cache import RecentEntries
 from wedgeline.receiver.inventory import InventoryChanges
@@ -25,9 +16,9 @@ from wedgeline.receiver.scheduling import SchedulerDriver
 from wedgeline.receiver.senders import SenderActivity
 from wedgeline.storage import layout, watchdog
 from wedgeline.storage.binding import compute_cluster_id
-from wedgeline.storage.store import EntryLocation, Store
+from wedgeline.storage.store import Store
 from wedgeline.transport.buffer_pool import Buffer, BufferPool
-from wedgeline.transport.connection import Connection, is_local_host
+from wedgeline.transport.connection import is_local_host
 from wedgeline.transport.memory import read_memory_limit
 
 MINIMUM_POOL_SIZE = 16 << 20
@@ -108,65 +99,3 @@ def parse_table(table: bytes) -> tuple[RecordArray, int]:
     validate_range("the number of records in a batch", len(rows), 1, MAX_BATCH_RECORD_COUNT)
     validate_range("the size of a batch", payload_size, 0, MAX_FRAME_SIZE)
     return rows, payload_size
-
-
-def receive_payloads(connection: Connection, table: bytes, buffer: memoryview) -> int | None:
-    """Fill `buffer`, and return the number of the first record that does not match its checksum."""
-    if len(table) == ROW.size and IS_FREE_THREADED:  # With a GIL, the handovers cost more than the cache saves.
-        connection.receive_into(buffer, (hasher := xxhash.xxh3_64()).update)
-        number, _, checksum = ROW.unpack(table)
-        return None if hasher.intdigest() == checksum else int(number)
-    connection.receive_into(buffer)
-    mismatches = map(operator.ne, map(compute_checksum, split_payloads(table, buffer)), list_checksums(table))
-    return next(itertools.compress(list_numbers(table), mismatches), None)
-
-
-class IncomingEntry:
-    """The payload of one batch, received directly into the buffer from which it is written to disk.
-
-    The creator owns one reference to `buffer`.
-    """
-
-    def __init__(self, connection: Connection, pool: BufferPool, series: Series, table: bytes) -> None:
-        self.series = series
-        self.table = table
-        self.rows, self.size = parse_table(table)
-        self.buffer: Buffer = pool.allocate(layout.get_entry_size(len(self.rows), self.size))
-        try:
-            self._corrupt_number = receive_payloads(connection, table, self.create_payload_view())
-        except BaseException:
-            self.buffer.release()
-            raise
-
-    def create_payload_view(self) -> memoryview:
-        start = layout.get_payload_offset(len(self.rows))
-        return self.buffer.view[start : start + self.size]
-
-    def check_checksums(self) -> WedgelineError | None:
-        if self._corrupt_number is None:
-            return None
-        return InvalidRequestError(
-            f"record {self._corrupt_number} does not match its checksum: it was damaged in "
-            "transit, or a payload that was sent with copy=False has changed"
-        )
-
-    def store_and_wait(self, context: ReceiverContext, is_repair: bool) -> EntryLocation:
-        """Verify and store the entry, and release its buffer."""
-        try:
-            if error := context.admission.check_write(self.series, is_repair) or self.check_checksums():
-                raise error
-            held_rows = view_table(context.store.describe(self.series, get_numbers(self.rows), len(self.rows)))
-            if len(held_rows) and len(conflicts := np.setdiff1d(held_rows, self.rows)):
-                raise InvalidRequestError(f"record {conflicts['number'][0]} is already stored with different bytes")
-            outcome: Future[EntryLocation | StorageError] = Future()
-            context.store.append(
-                self.series, self.table, self.buffer.view, outcome.set_result, is_repair=is_repair, owner=self.buffer
-            )
-            if isinstance(location := outcome.result(), StorageError):
-                raise location
-        finally:
-            self.buffer.release()
-        context.add_total("written_bytes", self.size)
-        if error := context.admission.check_write(self.series, is_repair):
-            raise error
-        return location

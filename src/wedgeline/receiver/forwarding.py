@@ -13,7 +13,8 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import ReceiverInfo
-from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.incoming import IncomingEntry
 from wedgeline.rpc.data_channel import WriteStream
 from wedgeline.transport.connection import Connection
 from wedgeline.transport.shared_memory import send_without_copy

@@ -10,16 +10,17 @@ from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.columns import list_numbers
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE, MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Failure
-from wedgeline.protocol.records import pack_rows
-from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.disk_space import MINIMUM_FREE_BYTES, SpaceRequirement
 from wedgeline.receiver.forwarding import Forwarder
+from wedgeline.receiver.incoming import IncomingEntry
 from wedgeline.storage import layout
 from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.connection import Connection
 from wedgeline.units import format_size
 
 MAX_CREDIT = 128 << 20
+BATCH_STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a batch loses its connection.
 
 
 class _InboundStream:
@@ -101,17 +102,6 @@ class Ingest:
             self._streams.discard(stream)
             stream.mark_closed()
 
-    def write_object(self, connection: Connection, request: data.WriteObject) -> None:
-        context, pointer = self._context, request.pointer
-        if pointer.series.holds_frames or pointer.size >> 32:
-            raise ProtocolError(f"object {pointer.object_id} of {pointer.size} bytes is out of range")
-        entry = IncomingEntry(connection, context.object_pool, pointer.series, pack_rows([pointer.row]))
-        try:
-            outcome = data.CopyOutcome(0, context.name, entry.store_and_wait(context, is_repair=False).disk_id)
-        except WedgelineError as error:
-            outcome = data.CopyOutcome(0, context.name, failure=Failure.create(error))
-        connection.send_message(outcome)
-
     def _update_credits(self) -> None:
         space = self._context.store.get_space()
         self._context.scheduler.core.used_disk_share = space.used_bytes / max(space.used_bytes + space.free_bytes, 1)
@@ -137,7 +127,7 @@ class Ingest:
         if not batch.series.holds_frames:
             raise ProtocolError(f"origin {batch.series.origin} is not a sender session")
         pool = context.copy_pool if stream.is_copy else context.ingest_pool
-        entry = IncomingEntry(stream.connection, pool, batch.series, batch.table)
+        entry = IncomingEntry(context, stream.connection, pool, batch.series, batch.table, BATCH_STALL_TIMEOUT)
         if (highest_number := max(list_numbers(batch.table))) >= MAX_FRAME_COUNT:
             entry.buffer.release()
             raise ProtocolError(f"frame number {highest_number} is not below {MAX_FRAME_COUNT}")

@@ -1,6 +1,7 @@
 """The read path: from the cache of recent entries, or from the disk with verification."""
 
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -53,8 +54,12 @@ def serve_records(
     connection: Connection,
     request: data.ReadRecords,
     operation: ScheduledOperation | None = None,
+    on_read: Callable[[], object] = int,
 ) -> bool:
-    """Return False, having sent nothing, if a record is not in the cache and `operation` may not use the disk."""
+    """Return False, having sent nothing, if a record is not in the cache and `operation` may not use the disk.
+
+    `on_read` is called when the records are in memory, before they are sent.
+    """
     locations = context.store.locate(request.collection_id, request.origin, parse_table(request.table)[0])
     spans, bounds = _split_into_spans(locations)
     with ExitStack() as buffers:
@@ -79,6 +84,7 @@ def serve_records(
             for first, offset, span in zip(indexes[firsts].tolist(), offsets[firsts].tolist(), spans, strict=True):
                 payloads[first], spans_by_index[first] = buffer.view[offset : offset + span.size], span
             locations = np.delete(locations, indexes[~is_valid]) if not is_valid.all() else locations
+        on_read()
         size = sum(map(len, payloads.values()))
         if operation:
             operation.moved_bytes = size

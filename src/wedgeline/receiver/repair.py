@@ -14,7 +14,8 @@ from wedgeline.protocol import data
 from wedgeline.protocol.control import Copy, Drop, ReplicaTask, Verify
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import RecordSet, Row, Series, pack_rows, unpack_rows
-from wedgeline.receiver.context import IncomingEntry, ReceiverContext
+from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.incoming import IncomingEntry
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.connection_pool import ConnectionPool, receive_reply
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -97,7 +98,7 @@ class Repairer:
                 fetch = partial(self._fetch_entry, series, batch_rows)
                 with self._run_operation(Resource.INBOUND_LINK, batch_rows):
                     if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch, registry_id):
-                        entry.store_and_wait(self._context, is_repair=True)
+                        entry.store_and_wait(is_repair=True)
                         self._context.add_total("repaired_bytes", entry.size)
             numbers -= BitMap(row[0] for row in rows)
 
@@ -107,7 +108,9 @@ class Repairer:
     def _fetch_entry(self, series: Series, rows: list[Row], connection: Connection) -> IncomingEntry | None:
         connection.send_message(data.ReadRecords(series.collection_id, series.origin, pack_rows(rows), is_repair=True))
         table = receive_reply(connection, data.Records, SOURCE_QUEUE_TIMEOUT).table
-        return IncomingEntry(connection, self._context.copy_pool, series, table) if table else None
+        if not table:
+            return None
+        return IncomingEntry(self._context, connection, self._context.copy_pool, series, table, SOURCE_SILENCE_TIMEOUT)
 
 
 def _describe_records(records: RecordSet, connection: Connection) -> list[Row]:

@@ -29,6 +29,7 @@ from wedgeline.receiver import reads
 from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.ingest import Ingest
 from wedgeline.receiver.interpreter import replace_interpreter, restart_process
+from wedgeline.receiver.objects import ObjectServer
 from wedgeline.receiver.registry_link import RegistryLink
 from wedgeline.receiver.request_queue import RequestQueue
 from wedgeline.receiver.scrub import run_flushes, run_retries, run_scrub
@@ -41,12 +42,12 @@ from wedgeline.transport.usage import sample_usage
 
 logger = logging.getLogger(__name__)
 
-MESSAGE_STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection, and so its buffer.
+MESSAGE_STALL_TIMEOUT = 2.0  # A peer that stops in the middle of a message loses its connection.
 MAINTENANCE_INTERVAL = 0.1
 # An idle reader keeps its thread for this long, because a pass through the event loop takes the GIL 15 times.
 READER_IDLE_TIMEOUT = 0.25
 MAX_STREAM_COUNT = 1024
-OBJECT_THREAD_COUNT = 32
+REQUEST_THREAD_COUNT = 32
 
 _REQUESTS_WITHOUT_REGISTRY = data.GetReceiverReport | data.StoredDataRequest
 
@@ -57,15 +58,17 @@ class Receiver:
         self._listener = Listener(name, config.bind_host, config.port, credential, self._serve_connection)
         self._context = ReceiverContext(cluster, name, create_store)
         self._ingest = Ingest(self._context)
+        self._objects = ObjectServer(self._context)
         self._link = RegistryLink(cluster, self._context, self._get_health)
         self._sender_streams = RequestQueue("stream", MAX_STREAM_COUNT)
         self._copy_streams = RequestQueue("copy-stream", MAX_STREAM_COUNT)  # Senders must not lock other receivers out.
-        self._object_reads = RequestQueue("object-read", OBJECT_THREAD_COUNT)
-        self._short_requests = RequestQueue("request", OBJECT_THREAD_COUNT)
+        self._object_reads = RequestQueue("object-read", MAX_STREAM_COUNT)
+        self._object_writes = RequestQueue("object-write", MAX_STREAM_COUNT)
+        self._short_requests = RequestQueue("request", REQUEST_THREAD_COUNT)
         self._frame_reads = RequestQueue("read", MAX_STREAM_COUNT)  # Most of them wait for the scheduler.
         self._repair_reads = RequestQueue("repair-read", MAX_STREAM_COUNT)
         self._verifications = RequestQueue("verify", 2)
-        self._stored_data_requests = RequestQueue("stored-data", OBJECT_THREAD_COUNT)
+        self._stored_data_requests = RequestQueue("stored-data", REQUEST_THREAD_COUNT)
         self._version = importlib.metadata.version("wedgeline")
         start_metrics_server(config.bind_host, config.metrics_port, self._get_metrics)
 
@@ -155,7 +158,7 @@ class Receiver:
             case data.ReadRecords(origin=None):
                 return self._frame_reads, partial(reads.schedule_read, context, connection, request)
             case data.ReadRecords():  # Results and attachments come before every frame read.
-                return self._object_reads, partial(reads.serve_records, context, connection, request)
+                return self._object_reads, partial(self._objects.read_objects, connection, request)
             case data.WriteObject():
                 if role != Role.ADMIN and not is_write_permitted(
                     context.credential.key, context.store.binding.registry_id or "", request.pointer, request.permit
@@ -163,7 +166,7 @@ class Receiver:
                     raise AuthenticationError(
                         "the worker credential can write only the result of a lease that it holds"
                     )
-                return self._short_requests, partial(self._ingest.write_object, connection, request)
+                return self._object_writes, partial(self._objects.write_object, connection, request)
             case data.OpenWriteStream():
                 if role != Role.ADMIN:
                     raise AuthenticationError("the worker credential cannot write frames; use the admin credential")
@@ -223,7 +226,8 @@ class Receiver:
     def _get_metrics(self) -> dict[str, float]:
         health = self._get_health()
         total_names = (
-            "written_bytes written_frames read_bytes disk_read_bytes repaired_bytes scrubbed_bytes refused_batches"
+            "written_bytes written_frames read_bytes disk_read_bytes repaired_bytes scrubbed_bytes refused_batches "
+            "spooled_bytes"
         )
         return {
             **{f"receiver_{name}_total": self._context.totals[name] for name in total_names.split()},

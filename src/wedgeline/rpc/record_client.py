@@ -13,14 +13,7 @@ from msgspec.structs import replace
 
 from wedgeline.backoff import compute_backoff
 from wedgeline.config import Credential
-from wedgeline.errors import (
-    AuthenticationError,
-    InvalidRequestError,
-    ProtocolError,
-    RegistryResetError,
-    RunNotFoundError,
-    UnavailableError,
-)
+from wedgeline.errors import ProtocolError, RegistryResetError, UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.columns import list_checksums, list_numbers, list_sizes, split_payloads
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, convert_timeout, validate_range
@@ -43,7 +36,8 @@ from wedgeline.protocol.records import (
 )
 from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
 from wedgeline.rpc.daemon_executor import DaemonExecutor
-from wedgeline.rpc.futures import InterruptSafeFuture, wait_for_any
+from wedgeline.rpc.futures import InterruptSafeFuture
+from wedgeline.rpc.object_upload import Exchange, ObjectUpload
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -53,7 +47,6 @@ PREFETCH_REQUEST_COUNT = 6
 READ_SILENCE_TIMEOUT = 1.0  # `READ_SILENCE_TIMEOUT` and `QUEUE_TIMEOUT` double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
 QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
-OBJECT_HEDGE_DELAY = 0.25
 AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
 RETRY_DELAY = 0.1
 MAX_WRITE_RETRY_DELAY = 1.0
@@ -132,34 +125,38 @@ class RecordClient:
         timeout: float = DEFAULT_TIMEOUT,
         permit: bytes = b"",
     ) -> ObjectPointer:
-        """Return once `payload` is synced in two failure domains. One `object_id` must never get two payloads."""
+        """Return once `payload` is synced in two failure domains. One `object_id` must never get two payloads.
+
+        `timeout` limits the time without progress, so a slow link can carry an object of any size.
+        """
         validate_range("the size of a result or attachment", len(payload), 0, MAX_OBJECT_SIZE)
         pointer = ObjectPointer.create(collection_id, object_id, payload)
-        deadline = time.monotonic() + convert_timeout(timeout)
-        problems: dict[str, str] = {}
-        confirmed_domains: set[str] = set()
-        failure_count = 0
+        start_exchange = partial(self._start_exchange, self._get_membership().registry_id)
         request = data.WriteObject(pointer, permit)
-        write = partial(self._write_two_copies, self._get_membership().registry_id, request, payload, primaries)
-        while not write(deadline, problems, confirmed_domains):
-            if time.monotonic() + RETRY_DELAY > deadline or self.connections.is_closed:
+        upload = ObjectUpload(request, payload, convert_timeout(timeout), start_exchange, self._record_failure)
+        failure_count = 0
+        while not upload.run_pass(self._list_write_candidates(pointer, primaries)):
+            if time.monotonic() + RETRY_DELAY > upload.deadline or self.connections.is_closed:
                 raise UnavailableError(
                     f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
-                    f"({_format_problems(problems)})"
+                    f"({_format_problems(upload.problems)})"
                 )
             self._check_membership()
             failure_count += 1
             delay = compute_backoff(failure_count, RETRY_DELAY, MAX_WRITE_RETRY_DELAY)
-            time.sleep(max(min(delay, deadline - time.monotonic() - RETRY_DELAY), RETRY_DELAY))
+            time.sleep(max(min(delay, upload.deadline - time.monotonic() - RETRY_DELAY), RETRY_DELAY))
         return pointer
 
     def close(self) -> None:
         self.connections.close()
         self._executor.shutdown(wait=False)
 
-    def _submit_task(self, function: Callable[..., _Value], *arguments: object) -> InterruptSafeFuture[_Value]:
+    def _start_exchange(
+        self, registry_id: str, receiver: ReceiverInfo, timeout: float, exchange: Exchange
+    ) -> InterruptSafeFuture[None]:
+        run_exchange = self.connections.run_exchange
         try:
-            return self._executor.submit(function, *arguments)
+            return self._executor.submit(run_exchange, receiver, max(timeout, RETRY_DELAY), exchange, registry_id)
         except RuntimeError:
             if self.connections.is_closed:
                 raise UnavailableError("the client is closed") from None
@@ -249,61 +246,13 @@ class RecordClient:
             receivers = {receiver.name: receiver for receiver in (*(attempt[0] for attempt in attempts), *current)}
             attempts = [(receiver, None) for receiver in self._sort_by_health(receivers.values())]
 
-    def _write_two_copies(
-        self,
-        registry_id: str,
-        request: data.WriteObject,
-        payload: Payload,
-        primaries: Sequence[str],
-        deadline: float,
-        problems: dict[str, str],
-        confirmed_domains: set[str],
-    ) -> bool:
-        """Make one pass over the preference list, adding a receiver whenever one fails or is late.
-
-        `confirmed_domains` is the domain that stored the object in the last pass that reached one. It gets the payload
-        again only once another domain has it: its copy may have been lost in the meantime, so it must confirm anew.
-        """
-        pointer = request.pointer
+    def _list_write_candidates(self, pointer: ObjectPointer, primaries: Sequence[str]) -> list[ReceiverInfo]:
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
         preferred = placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)
-        candidates = self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
-        exchange = partial(_write_object, request, payload)
-        hedge_delay = OBJECT_HEDGE_DELAY + pointer.size / 100e6
-        running: dict[InterruptSafeFuture[None], ReceiverInfo] = {}
-        late: set[InterruptSafeFuture[None]] = set()
-        stored_domains: set[str] = set()
-        while len(stored_domains) < 2:
-            domains = stored_domains | {running[future].failure_domain for future in running.keys() - late}
-            deferred_domains = set() if stored_domains else confirmed_domains
-            for receiver in list(candidates):
-                if len(domains) < 2 and receiver.failure_domain not in domains | deferred_domains:
-                    domains.add(receiver.failure_domain)
-                    candidates.remove(receiver)
-                    timeout = max(deadline - time.monotonic(), RETRY_DELAY)
-                    writing = self._submit_task(self.connections.run_exchange, receiver, timeout, exchange, registry_id)
-                    running[writing] = receiver
-            if not running or time.monotonic() > deadline:
-                if stored_domains:
-                    confirmed_domains.clear()
-                    confirmed_domains.update(stored_domains)
-                return False
-            done = wait_for_any(running, hedge_delay)
-            for future in done or running.keys() - late:
-                receiver = running.pop(future) if done else running[future]
-                error = future.exception() if done else TimeoutError()
-                if error is None:
-                    stored_domains.add(receiver.failure_domain)
-                    problems.pop(receiver.name, None)
-                elif isinstance(
-                    error, RunNotFoundError | InvalidRequestError | AuthenticationError | RegistryResetError
-                ):
-                    raise error
-                else:
-                    late.add(future)
-                    problems[receiver.name] = describe_error(error)
-                    self._failure_times[receiver.name] = time.monotonic()
-        return True
+        return self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
+
+    def _record_failure(self, receiver: ReceiverInfo) -> None:
+        self._failure_times[receiver.name] = time.monotonic()
 
 
 def _format_problems(problems: dict[str, str]) -> str:
@@ -325,9 +274,3 @@ def _read_records(request: data.ReadRecords, queue_timeout: float, connection: C
     payloads = list(split_payloads(table, body))  # Does not copy a body that is a single record.
     is_valid = map(operator.eq, map(compute_checksum, payloads), list_checksums(table))
     return dict(itertools.compress(zip(list_numbers(table), payloads, strict=True), is_valid))
-
-
-def _write_object(request: data.WriteObject, payload: Payload, connection: Connection) -> None:
-    connection.send_message(request, [payload])
-    if failure := receive_reply(connection, data.CopyOutcome).failure:
-        raise failure.to_error()

@@ -21,11 +21,10 @@ from wedgeline.protocol.records import ROW, Series
 from wedgeline.protocol.tables import get_offsets, view_table
 from wedgeline.storage import files, layout
 from wedgeline.storage.catalog import Catalog, Collection
-from wedgeline.storage.directory import DataDirectory, describe_problems
+from wedgeline.storage.directory import DataDirectory, describe_full_disk, describe_problems
 from wedgeline.storage.reader import RecordReader
 from wedgeline.storage.segment import Entry
 from wedgeline.storage.writer import Append, BufferOwner, DirectoryWriter, DoneCallback, EntryLocation
-from wedgeline.units import format_size
 
 REPEAT_THREAD_COUNT = 4
 
@@ -150,12 +149,7 @@ class Appender:
         if not writers:
             on_done(StorageError(describe_problems(self._directories) or "the disk did not respond"))
             return
-        on_done(
-            DiskFullError(
-                f"the disk is full: no data directory has {format_size(entry.used_bytes)} free"
-                f"{'' if may_use_reserve else ' outside result_reserve'}; delete a run or add space"
-            )
-        )
+        on_done(DiskFullError(describe_full_disk(entry.used_bytes, may_use_reserve)))
 
 
 def _validate_write(write: Write) -> BitMap:

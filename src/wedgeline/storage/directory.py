@@ -20,6 +20,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.storage import files, layout
 from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
 from wedgeline.storage.watchdog import DISK_TIMEOUT, DiskExecutor, Watchdog
+from wedgeline.units import format_size
 
 logger = logging.getLogger(__name__)
 
@@ -240,6 +241,13 @@ class DataDirectory:
 
 def describe_problems(directories: Iterable[DataDirectory]) -> str | None:
     return "; ".join(filter(None, map(DataDirectory.describe_problem, directories))) or None
+
+
+def describe_full_disk(size: int, may_use_reserve: bool) -> str:
+    return (
+        f"the disk is full: no data directory has {format_size(size)} free"
+        f"{'' if may_use_reserve else ' outside result_reserve'}; delete a run or add space"
+    )
 
 
 def describe_missing_disk(path: Path) -> str | None:

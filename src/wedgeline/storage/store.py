@@ -11,20 +11,21 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from wedgeline.errors import ConfigurationError
+from wedgeline.errors import ConfigurationError, DiskFullError, StorageError
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.tables import IndexArray, Mask, RecordArray
 from wedgeline.storage import files
 from wedgeline.storage.appender import Appender, Write
 from wedgeline.storage.binding import RegistryBinding
 from wedgeline.storage.catalog import Catalog, ChangeCallback
-from wedgeline.storage.directory import DataDirectory, describe_problems
+from wedgeline.storage.directory import DataDirectory, describe_full_disk, describe_problems
 from wedgeline.storage.duplicates import resolve_duplicates
 from wedgeline.storage.reader import ReadPlan, RecordReader, ScanResult
 from wedgeline.storage.reclaimer import Reclaimer
 from wedgeline.storage.recovery import RecoveredPage, SegmentRecovery
 from wedgeline.storage.segment import DROPPED_SUFFIX, QUARANTINED_SUFFIX, SEGMENT_SUFFIX, Segment, parse_segment_name
 from wedgeline.storage.segment_files import SegmentFiles
+from wedgeline.storage.spool_file import SpoolFile
 from wedgeline.storage.writer import BufferOwner, DoneCallback, EntryLocation, handle_write_error
 
 __all__ = ["EntryLocation", "ReadPlan", "ScanResult", "Space", "Store"]
@@ -172,6 +173,15 @@ class Store:
         `on_done`: an aborted write retains it until the disk responds.
         """
         self._appender.submit_write(Write(series, table, buffer, is_repair, owner), on_done)
+
+    def create_spool_file(self, size: int, may_use_reserve: bool) -> SpoolFile:
+        """Return a temporary file in the writable directory that has the most free space."""
+        if not (directories := self._get_responsive_directories()):
+            raise StorageError(describe_problems(self._directories) or "the disk did not respond")
+        directory = max(directories, key=lambda directory: directory.get_free_bytes(may_use_reserve))
+        if directory.get_free_bytes(may_use_reserve) < size:
+            raise DiskFullError(describe_full_disk(size, may_use_reserve))
+        return SpoolFile(directory, size)
 
     def abort_hung_appends(self) -> None:
         """Fail the appends of each hung directory, if another directory can take their retries. Never blocks."""

@@ -1,6 +1,7 @@
 """An arena of page-aligned buffers, which `O_DIRECT` requires and which never page-fault on the data path."""
 
 import bisect
+import mmap
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -42,6 +43,28 @@ class Buffer:
         self._pool.mark_buffer_stalled(self)
 
 
+class UnpooledBuffer(Buffer):
+    """A mapping that belongs to no pool. It is unmapped with its last view, so it counts no references."""
+
+    __slots__ = ("_mapping",)
+
+    def __init__(self, mapping: mmap.mmap) -> None:
+        self._mapping, self.offset, self.size = mapping, None, len(mapping)
+
+    @property
+    def view(self) -> memoryview:
+        return memoryview(self._mapping)
+
+    def retain(self) -> "Buffer":
+        return self
+
+    def release(self) -> None:
+        pass
+
+    def mark_stalled(self) -> None:
+        pass
+
+
 class BufferPool:
     """First fit, with waiters served in order.
 
@@ -54,6 +77,7 @@ class BufferPool:
     def __init__(self, size: int, size_limit: int = 0) -> None:
         self.size = max(size // PAGE_SIZE, 1) * PAGE_SIZE
         self.resident_size = 0  # The part of `size` that is faulted in.
+        self.refusal_count = 0  # `try_allocate` has returned None this often for a size that the pool can hold.
         self.lock = threading.RLock()
         self._changed = threading.Condition(self.lock)
         self.reclaim: Callable[[], bool] = lambda: False
@@ -105,6 +129,15 @@ class BufferPool:
                 self._waiters.remove(ticket)
                 self._notify_waiters()
         return self._allocate_oversize(size)
+
+    def try_allocate(self, size: int) -> Buffer | None:
+        """Return a buffer of the arena if one is free now and no allocation waits."""
+        size = -(-max(size, 1) // PAGE_SIZE) * PAGE_SIZE
+        with self.lock:
+            if self._waiters or (offset := self._take_range(size)) is None:
+                self.refusal_count += size <= self.size
+                return None
+            return Buffer(self, self._arena, offset, size)
 
     def mark_buffer_stalled(self, buffer: Buffer) -> None:
         with self.lock:

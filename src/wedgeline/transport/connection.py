@@ -6,13 +6,11 @@ which costs a system call and a GIL round trip for each few hundred kilobytes in
 
 import contextlib
 import ctypes
-import math
 import select
 import signal
 import socket
 import struct
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -28,8 +26,6 @@ from wedgeline.transport.resolver import resolve_host
 
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
-MINIMUM_BYTES_PER_SECOND = 500_000
-PIECE_SIZE = 512 << 10
 _IOV_MAX = 1024
 _HUGE_PAGE_THRESHOLD = 4 << 20
 
@@ -47,7 +43,6 @@ _RECEIVE_FLAGS, _PEEK_FLAGS, _MORE_FLAG = map(int, (socket.MSG_DONTWAIT, socket.
 CONNECTION_ERRORS = (OSError, WedgelineError)
 
 _Message = TypeVar("_Message")
-PieceCallback = Callable[[Payload], object]  # Gets each part of a payload while that is in the CPU's cache.
 
 
 class Endpoint(Protocol):
@@ -135,15 +130,22 @@ class Connection:
         for option, timeout in ((socket.SO_RCVTIMEO, receive_timeout), (socket.SO_SNDTIMEO, send_timeout)):
             self.socket.setsockopt(socket.SOL_SOCKET, option, _pack_timeout(timeout))
 
-    @contextlib.contextmanager
-    def limit_send_time(self, timeout: float) -> Iterator[None]:
+    def limit_send_time(self, timeout: float) -> contextlib.AbstractContextManager[None]:
         """Make each `send_part` wait for at most `timeout` seconds."""
-        previous = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, len(packed := _pack_timeout(timeout)))
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, packed)
+        return self._override_timeout(socket.SO_SNDTIMEO, timeout)
+
+    def limit_receive_time(self, timeout: float) -> contextlib.AbstractContextManager[None]:
+        """Make each system call that receives wait for at most `timeout` seconds."""
+        return self._override_timeout(socket.SO_RCVTIMEO, timeout)
+
+    @contextlib.contextmanager
+    def _override_timeout(self, option: int, timeout: float) -> Iterator[None]:
+        previous = self.socket.getsockopt(socket.SOL_SOCKET, option, len(packed := _pack_timeout(timeout)))
+        self.socket.setsockopt(socket.SOL_SOCKET, option, packed)
         try:
             yield
         finally:
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, previous)
+            self.socket.setsockopt(socket.SOL_SOCKET, option, previous)
 
     def try_send(self, data: bytes, flags: int = 0) -> int:
         """Return how many bytes the socket took without waiting: 0 after an error."""
@@ -198,7 +200,7 @@ class Connection:
         if size >= _HUGE_PAGE_THRESHOLD:
             content, view = allocate_bytes(size)
             with view:
-                self._fill_buffer(view, math.inf, None)
+                self._fill_buffer(view)
             return content
         chunks = []
         while size:
@@ -208,21 +210,10 @@ class Connection:
             size -= len(chunks[-1])
         return b"".join(chunks)  # Does not copy a single chunk.
 
-    def receive_into(self, buffer: memoryview, on_piece: PieceCallback | None = None) -> None:
-        """Fill `buffer`, which is pooled: a peer that trickles bytes times out like one that is silent."""
-        self._fill_buffer(buffer, time.monotonic() + CONNECT_TIMEOUT + len(buffer) / MINIMUM_BYTES_PER_SECOND, on_piece)
-
-    def _fill_buffer(self, buffer: memoryview, deadline: float, on_piece: PieceCallback | None) -> None:
+    def _fill_buffer(self, buffer: memoryview) -> None:
         while buffer:
-            if time.monotonic() > deadline:
-                raise TimeoutError
-            received_size = self.socket.recv_into(
-                buffer, min(len(buffer), PIECE_SIZE) if on_piece else 0, socket.MSG_WAITALL
-            )
-            if not received_size:
+            if not (received_size := self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)):
                 raise ConnectionResetError("connection closed by the peer")
-            if on_piece:
-                on_piece(buffer[:received_size])
             buffer = buffer[received_size:]
 
     def shutdown(self) -> None:

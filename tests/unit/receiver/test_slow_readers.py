@@ -1,4 +1,4 @@
-"""A reader that takes its reply slowly holds no buffer that another reader needs."""
+"""A reader that takes its reply slowly holds no buffer or slot that another reader needs."""
 
 import contextlib
 import socket
@@ -10,8 +10,9 @@ import pytest
 from tests.unit.storage.harness import FRAMES, TIMEOUT, RecordingStore, create_records, get_rows
 from wedgeline.protocol import data
 from wedgeline.protocol.records import pack_rows
+from wedgeline.receiver import objects
 from wedgeline.receiver.cache import RecentEntries
-from wedgeline.receiver.reads import serve_records
+from wedgeline.receiver.objects import ObjectServer
 from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.transport.buffer_pool import BufferPool
 from wedgeline.transport.connection import Connection
@@ -22,7 +23,7 @@ PIECE_SIZE = 64 << 10
 
 
 @pytest.fixture
-def start_reply(tmp_path):
+def start_reply(tmp_path, monkeypatch):
     """A function that requests `RECORDS`, and returns the reader's connection once the header has arrived."""
     with RecordingStore(tmp_path / "data") as store, ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
         for number, payload in RECORDS.items():
@@ -30,12 +31,14 @@ def start_reply(tmp_path):
         cache, pool = RecentEntries(BufferPool(1 << 20)), BufferPool(1 << 20)
         context = SimpleNamespace(store=store, cache=cache, read_pool=pool, add_total=lambda *_: None)
         context.watch_disk_read = contextlib.nullcontext
+        monkeypatch.setattr(objects, "DISK_READ_COUNT", 1)
+        serve_read = ObjectServer(context).read_objects
 
         def start_reply():
             server, reader = (Connection(stack.enter_context(end)) for end in socket.socketpair())
             stack.callback(server.shutdown)
             reader.set_timeouts(TIMEOUT, TIMEOUT)
-            executor.submit(serve_records, context, server, data.ReadRecords(FRAMES.collection_id, None, TABLE))
+            executor.submit(serve_read, server, data.ReadRecords(FRAMES.collection_id, None, TABLE))
             assert receive_reply(reader, data.Records).table == TABLE
             return reader
 
