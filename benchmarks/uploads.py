@@ -154,7 +154,7 @@ def measure_other_client(client):
 
 
 def measure_interference(site, slot_count, is_paused=False):
-    run = create_run(site.client, PROCESSOR, 100, 30_000_000)
+    run = create_run(site.client, PROCESSOR, 100, 15_000_000)
     with site.run_worker(slot_count, SLOW_RATE):
         time.sleep(2)  # Every slot has started its upload by then.
         if is_paused:
@@ -172,6 +172,7 @@ def measure_hung_receiver(site, result_size):
     placement = Placement(run.info.run_id, run.info.primaries, client.registry.get_membership())
     name = placement.get_preference_list(lease.token // OBJECT_STRIPE_SIZE)[0].name
     (receiver := site.receivers[RECEIVERS.index(name)]).send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, receiver.pid, os.WSTOPPED)
     start_time = time.monotonic()
     lease.commit(payload)
     seconds = time.monotonic() - start_time
@@ -188,7 +189,7 @@ def run_benchmark(directory: Path, *, buffer_pool: str = "512MiB", has_slow_link
         measurements = {
             "10 MB results, 5 slots, 1 Gbit/s": lambda: measure_transfers(site, GIGABIT_RATE, 5, 40, 10_000_000),
             "another client, alone": lambda: measure_other_client(site.client),
-            "beside 1 slow slot": lambda: measure_interference(site, 1),
+            "beside 5 slow slots": lambda: measure_interference(site, 5),
             "beside 20 slow slots": lambda: measure_interference(site, 20),
             "beside 20 paused slots": lambda: measure_interference(site, 20, is_paused=True),
             "a hung receiver, 20 kB": lambda: measure_hung_receiver(site, 20_000),

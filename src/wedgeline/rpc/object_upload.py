@@ -2,8 +2,8 @@
 
 1. Two transfers run at a time. Another one starts, as a hedge, only in place of one that has failed or is late.
 2. A transfer is late if it makes no progress, or if a new one would be faster. Its size does not make it late.
-3. A late transfer continues, because it may still finish first. The slowest transfer is cancelled as soon as more of
-   them make progress than copies are missing, and all are cancelled when the upload ends.
+3. A late transfer continues, because it may still finish first. As soon as more transfers make progress than copies
+   are missing, the one that has sent the least is cancelled. All are cancelled when the upload ends.
 
 Progress is what the kernel has counted on the connection: bytes that the receiver's TCP has acknowledged, and `Queued`
 messages, which the receiver sends while it consumes the payload and while its disk completes writes.
@@ -165,7 +165,7 @@ class ObjectUpload:
         self._extend_deadline(now)
         round_trip = max((transfer.round_trip for transfer in transfers), default=0)
         stall_timeout = max(STALL_TIMEOUT, STALL_ROUND_TRIP_COUNT * round_trip)
-        for future, transfer in sorted(self._running.items(), key=lambda item: item[1].estimate_remaining_seconds(now)):
+        for future, transfer in sorted(self._running.items(), key=lambda item: -item[1].sent_size):
             receiver = transfer.receiver
             if self._is_late(transfer, now, stall_timeout):
                 self._record_problem(receiver, TimeoutError())
