@@ -78,6 +78,7 @@ class _Destination:
     recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
     is_resumed: bool = False
     is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
+    is_mark_requested: bool = False  # The client repeats that request until the registry answers.
 
 
 class SeriesRuns:
@@ -197,15 +198,18 @@ class SeriesRuns:
         """Record in the registry that the run is unordered, if it is.
 
         An open sender works without the registry, so its images wait for the mark only up to `FALLBACK_OCCUPANCY`.
-        Call this again after the sender has closed.
+        The request is then sent without waiting for it. Call this again after the sender has closed.
         """
         main = self._main
         while main and not main.is_marked_unordered and not main.is_flagged and self._is_unordered():
+            request = control.RecordSeriesFacts(main.run.info.run_id, has_unordered_frames=True)
             if main.sender and self._buffer.get_occupancy() > FALLBACK_OCCUPANCY:
+                if not main.is_mark_requested:
+                    self.client.registry.start_call(request)
+                    main.is_mark_requested = True
                 return
             with contextlib.suppress(UnavailableError):
                 timeout = MARK_TIMEOUT if main.sender else NO_TIMEOUT
-                request = control.RecordSeriesFacts(main.run.info.run_id, has_unordered_frames=True)
                 self.client.registry.call(request, control.Done, timeout)
                 main.is_marked_unordered = True
 

@@ -207,6 +207,13 @@ def test_images_wait_for_the_unordered_mark_only_while_the_buffer_has_room(
     assert (frame_counts, run.frame_set.has_unordered_frames) == (expected_frame_counts, True)
 
 
+def test_unordered_mark_outlives_a_gateway_that_is_killed_with_a_full_buffer(monkeypatch):
+    monkeypatch.setattr(ImageBuffer, "get_occupancy", lambda _: 0.6)
+    monkeypatch.setattr(SeriesWriter, "_close_senders", lambda _: None)  # A real writer keeps its sender while idle.
+    (run,) = Simulation(Scenario("0:As 0:A0 wait=1 0:!A1 0:A2 wait=1 kill", {"A": 9})).run_schedule().runs
+    assert len(run.frame_set.frames) == 2 and run.frame_set.has_unordered_frames
+
+
 def test_ordered_run_is_not_flagged_if_its_ids_repeat_after_a_restart():
     descriptions = describe_runs("0:As 0:A0 0:Ae stop 0:Bs 0:B0 0:Be", 1, has_repeated_ids=True)
     assert descriptions == ["As A0 of 1", "Bs B0 of 1"]
