@@ -3,12 +3,14 @@
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 import wedgeline
 from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_log import read_log_summary
+from wedgeline.cluster.recovery import recover_registry
 from wedgeline.errors import StaleTokenError
 
 
@@ -74,6 +76,16 @@ def test_recover_refuses_a_minority_of_the_logs_and_changes_nothing(create_clust
     members.start(0, *empty_indexes)
     assert "`wedgeline registry reset --force`" in run_recover(members.cluster, expected_status=1)
     assert [report.etcd_pid for report in members.get_reports() if report] == [None] * (1 + len(empty_indexes))
+
+
+def test_recover_needs_no_key_of_etcd(create_cluster, tmp_path):
+    """The roles other than `registry` have the admin credential, but not the TLS directory."""
+    members = EtcdMembers(create_cluster(receiver_count=0))
+    config = members.config
+    config = replace(config, etcd=replace(config.etcd, tls_directory=tmp_path / "absent"))
+    members.kill(1, 2)
+    members.start(1)
+    assert "continues without registry-2" in recover_registry(config)
 
 
 def test_open_sender_outlasts_a_refused_recovery_and_continues_when_the_disks_return(create_cluster, tmp_path):

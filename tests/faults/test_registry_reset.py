@@ -79,7 +79,7 @@ def test_reset_starts_a_stopped_local_cluster_whose_disks_are_lost(members):
     cluster.stop()
     for index in range(3):
         members.wipe(index)
-    assert "No registry node had a log to dump" in run_reset(cluster)
+    assert "No registry node that answered had a log to dump" in run_reset(cluster)
     cluster.start()
     assert describe_registry(cluster)[1] == []
 

@@ -31,7 +31,7 @@ def recover_quorum(*, cluster: ClusterFile = None, lost: list[str] | None = None
     """Continue the registry without nodes that are lost. It needs a majority of the etcd logs.
 
     It loses nothing, provided that no survivor's disk is an older copy.
-    First run `registry serve` on every node that has survived. Run this command on a registry host.
+    First run `registry serve` on every node that has survived.
 
     Parameters
     ----------

@@ -43,6 +43,7 @@ from wedgeline.cluster.etcd_member import (
 from wedgeline.cluster.etcd_trial import run_etcd_trial
 from wedgeline.cluster.files import find_existing_ancestor
 from wedgeline.cluster.guard_messages import (
+    CheckQuorum,
     CreateRegistry,
     DeclareLost,
     EndLog,
@@ -528,6 +529,10 @@ class LaunchGuard:
             elif isinstance(request, CreateRegistry):
                 async with self._suspend_for_reset():
                     await self._create_registry(request)
+            elif isinstance(request, CheckQuorum):
+                await self._member.list_members()
+                if (head := await self._member.read_head()) and head.halt_reason:
+                    raise PreconditionError(head.halt_reason)
             elif isinstance(request, DeclareLost):
                 self._lost_urls = request.peer_urls
             elif isinstance(request, GetGuardSummary):

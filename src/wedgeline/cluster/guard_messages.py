@@ -43,6 +43,12 @@ class GuardSummary(Message, frozen=True):
     generation: int  # This is the generation of the latest reset that the node knows of.
 
 
+class CheckQuorum(Message, frozen=True):
+    """Reply: `Done` if this node's etcd serves in a quorum, `PreconditionError` if that registry has halted, or else
+    `UnavailableError`.
+    """
+
+
 class DeclareLost(Message, frozen=True):
     """Reply: `Done`. Until its etcd is next a voter, the guard counts the members at `peer_urls` as empty."""
 
@@ -65,7 +71,7 @@ class SavedDump(msgspec.Struct, frozen=True):
 
 
 class LogEnded(Message, frozen=True):
-    dumps: list[SavedDump]  # All that the node has, also from earlier resets.
+    dumps: list[SavedDump]  # The list has every dump of the node, also from earlier resets.
     problem: str | None  # The problem says why the log has no dump, or a corrupt one.
 
 
@@ -73,7 +79,7 @@ class CreateRegistry(Message, frozen=True):
     """Reply: `Done`, or `PreconditionError` unless the last `EndLog` had the generation of `head`."""
 
     head: Head
-    receivers: list[ReceiverInfo]  # The first membership.
+    receivers: list[ReceiverInfo]  # These receivers are the first membership.
 
 
 class GuardEndpoint(NamedTuple):
@@ -87,7 +93,7 @@ class GuardEndpoint(NamedTuple):
 
 
 guard_request_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
-    GetGuardReport | GetGuardSummary | DeclareLost | EndLog | CreateRegistry
+    GetGuardReport | GetGuardSummary | CheckQuorum | DeclareLost | EndLog | CreateRegistry
 )
 guard_reply_decoder: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(
     GuardReport | GuardSummary | LogEnded | Done | Failure

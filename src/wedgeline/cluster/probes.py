@@ -9,6 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from wedgeline.cluster.guard_messages import (
+    CheckQuorum,
     CreateRegistry,
     DeclareLost,
     EndLog,
@@ -47,6 +48,10 @@ def get_guard_report(
 
 def get_guard_summary(node: RegistryNodeConfig, credential: Credential) -> GuardSummary:
     return unwrap_reply(_call_guard(node, credential, GetGuardSummary(), PROBE_TIMEOUT, PROBE_TIMEOUT), GuardSummary)
+
+
+def check_quorum(node: RegistryNodeConfig, credential: Credential, timeout: float) -> None:
+    unwrap_reply(_call_guard(node, credential, CheckQuorum(), COMMAND_TIMEOUT, timeout), Done)
 
 
 def declare_members_lost(node: RegistryNodeConfig, credential: Credential, peer_urls: list[str]) -> None:

@@ -5,19 +5,19 @@ The command changes no log and no record. It tells each launch guard to count th
 of those logs has it, and Raft elects a leader that has it.
 """
 
-import asyncio
 import functools
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from wedgeline.cluster import probes
-from wedgeline.cluster.etcd_member import EtcdMember, find_quorum, get_peer_url
+from wedgeline.cluster.etcd_member import get_peer_url
 from wedgeline.cluster.launch_policy import Action, decide_launch, describe_lost_history, find_newest_log
-from wedgeline.config import ClusterConfig
+from wedgeline.config import ClusterConfig, Credential, RegistryNodeConfig
 from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.registry.schema import RESET_HINT
 
-ELECTION_TIMEOUT = 3.0  # Seconds that a registry between two leaders gets to show that it has a quorum.
+ELECTION_TIMEOUT = 3.0  # A registry that is between two leaders gets this many seconds to show its quorum.
 START_TIMEOUT = 60.0
 POLL_INTERVAL = 0.1
 
@@ -26,12 +26,12 @@ def recover_registry(config: ClusterConfig, lost_names: Sequence[str] = ()) -> s
     """Return a sentence that says what was done. Without `lost_names`, each node that does not answer is lost."""
     credential, nodes = config.load_credential(), config.registry_nodes
     lost_nodes = [config.get_registry_node(name) for name in lost_names]
-    members = [EtcdMember(config, node) for node in nodes]
-    if asyncio.run(_wait_for_quorum(members, ELECTION_TIMEOUT)):
+    if _wait_for_quorum(nodes, credential, ELECTION_TIMEOUT):
         return "The registry has a quorum, so there is nothing to recover."
-    receiver_reports = probes.probe_receivers(config, probes.COMMAND_TIMEOUT)
     get_report = functools.partial(probes.get_guard_report, include_log=True, timeout=probes.COMMAND_TIMEOUT)
-    reports = probes.probe_nodes(get_report, nodes, credential)
+    with ThreadPoolExecutor() as executor:
+        receiver_probe = executor.submit(probes.probe_receivers, config, probes.COMMAND_TIMEOUT)
+        reports = probes.probe_nodes(get_report, nodes, credential)
     if any(report.is_resetting for report in reports.values()):
         raise PreconditionError("`wedgeline registry reset` is running; see `wedgeline cluster check`")
     absent_nodes = [node for node in nodes if node.name not in reports]
@@ -50,11 +50,12 @@ def recover_registry(config: ClusterConfig, lost_names: Sequence[str] = ()) -> s
     decision = decide_launch(min(states), names, states, lost_urls=lost_urls)
     if decision.action == Action.WAIT_FOR_OPERATOR:
         raise PreconditionError(decision.reason)
-    if reason := describe_lost_history(find_newest_log(states), receiver_reports):
+    if reason := describe_lost_history(find_newest_log(states), receiver_probe.result()):
         raise PreconditionError(reason)
     declare_lost = functools.partial(probes.declare_members_lost, peer_urls=lost_urls)
-    probes.probe_nodes(declare_lost, [node for node in nodes if node.name in reports], credential)
-    if not asyncio.run(_wait_for_quorum(members, START_TIMEOUT)):
+    present_nodes = [node for node in nodes if node.name in reports]
+    probes.probe_nodes(declare_lost, present_nodes, credential)
+    if not _wait_for_quorum(present_nodes, credential, START_TIMEOUT):
         raise UnavailableError(f"etcd has no quorum after {START_TIMEOUT:g} s; see `wedgeline cluster check`")
     if not absent_nodes:
         return "Every registry node answers, and the registry has started by itself."
@@ -65,13 +66,24 @@ def recover_registry(config: ClusterConfig, lost_names: Sequence[str] = ()) -> s
     )
 
 
-async def _wait_for_quorum(members: list[EtcdMember], timeout: float) -> bool:
-    """Raise `PreconditionError` if the quorum holds a halted registry."""
+def _wait_for_quorum(nodes: Sequence[RegistryNodeConfig], credential: Credential, timeout: float) -> bool:
+    """Return whether a guard reports a quorum within `timeout`. Raise `PreconditionError` if its registry has halted.
+
+    The guards ask etcd, so that this command needs only the admin credential, and not etcd's keys.
+    """
+
+    def find_halt(node: RegistryNodeConfig, credential: Credential) -> PreconditionError | None:
+        try:
+            probes.check_quorum(node, credential, ELECTION_TIMEOUT)
+        except PreconditionError as error:
+            return error
+        return None
+
     deadline = time.monotonic() + timeout
-    while not (quorum := await find_quorum(members)):
+    while not (halts := probes.probe_nodes(find_halt, nodes, credential)):
         if time.monotonic() > deadline:
             return False
-        await asyncio.sleep(POLL_INTERVAL)
-    if (head := await quorum[0].read_head()) and head.halt_reason:
-        raise PreconditionError(head.halt_reason)
+        time.sleep(POLL_INTERVAL)
+    if halt := next(filter(None, halts.values()), None):
+        raise halt
     return True

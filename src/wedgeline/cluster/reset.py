@@ -118,4 +118,4 @@ def _describe_dumps(nodes: list[RegistryNodeConfig], replies: list[LogEnded]) ->
         for dump, node in {dump.registry_id: (dump, node) for dump, node in dumps}.values()
     ]
     lines += [reply.problem for reply in replies if reply.problem]
-    return lines or ["No registry node had a log to dump."]
+    return lines or ["No registry node that answered had a log to dump."]

@@ -94,7 +94,10 @@ def load_tls_credentials(config: ClusterConfig) -> Any:
             *[(directory / name).read_bytes() for name in ("ca.pem", "member.key", "member.pem")]
         )
     except OSError as error:
-        raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from None
+        raise ConfigurationError(
+            f"cannot read {error.filename}: {error.strerror}; this command needs etcd's keys, so run it on a registry "
+            "host, with roles/registry/cluster.toml"
+        ) from None
 
 
 class Member:
