@@ -1,6 +1,7 @@
 """A replicated frame pipeline for serial crystallography."""
 
 import importlib
+import sys
 from typing import TYPE_CHECKING
 
 from wedgeline.errors import (
@@ -51,9 +52,24 @@ if TYPE_CHECKING:
     from wedgeline.sender.api import Sender
 else:
 
+    def _import_thread_pool_after_shutdown() -> None:
+        """Allow the import of `concurrent.futures.thread`, which uvloop needs, after the main thread has ended.
+
+        That module registers a shutdown handler, which `threading` then refuses. Calling the handler at once gives the
+        state that an earlier import would have by now. The client itself uses no `ThreadPoolExecutor`.
+        """
+        threading = sys.modules.get("threading")
+        if getattr(threading, "_SHUTTING_DOWN", False) and "concurrent.futures.thread" not in sys.modules:
+            register_handler, threading._register_atexit = threading._register_atexit, lambda handler: handler()
+            try:
+                importlib.import_module("concurrent.futures.thread")
+            finally:
+                threading._register_atexit = register_handler
+
     def __getattr__(name: str) -> object:
         for module_name, names in _LAZY_NAMES.items():
             if name in names:
+                _import_thread_pool_after_shutdown()
                 globals()[name] = value = getattr(importlib.import_module(f"{__name__}.{module_name}"), name)
                 return value
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

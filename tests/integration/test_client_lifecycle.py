@@ -177,8 +177,33 @@ def test_senders_of_one_client_share_their_threads(client):
         assert run.read_frame(0) == run.name.encode()
 
 
-@pytest.mark.xfail(strict=True, reason="a dependency registers a handler in `threading`, which has shut down")
 @pytest.mark.timeout(120)
 def test_first_import_in_an_exit_handler_succeeds():
     script = "import atexit, threading; atexit.register(lambda: print(__import__('wedgeline').connect.__name__))"
     assert subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stdout == b"connect\n"
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param(
+            "atexit.register(send_frame)",
+            marks=pytest.mark.skipif(sys.version_info >= (3, 12), reason="An exit handler cannot start a thread"),
+        ),
+        "threading.Thread(target=lambda: (threading.main_thread().join(), send_frame())).start()",
+    ],
+)
+def test_first_use_after_the_end_of_the_main_thread_saves_a_frame(shared_cluster, statement):
+    script = (
+        "import atexit, secrets, sys, threading\n"
+        "def send_frame():\n"
+        "    import wedgeline\n"
+        "    run = wedgeline.connect(sys.argv[1]).create_run(secrets.token_hex(8), None)\n"
+        "    with run.open_sender() as sender:\n"
+        "        sender.send_frame(0, b'frame')\n"
+        "    print(bytes(run.read_frame(0)).decode())\n"
+    )
+    command = [sys.executable, "-c", script + statement, shared_cluster.config_path]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (process.returncode, process.stdout, process.stderr) == (0, "frame\n", "")
