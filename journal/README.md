@@ -15,6 +15,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [capacity](decisions/capacity.md): Measuring capacity
 - [checkpoints](decisions/checkpoints.md): Checkpoints, and lost parts
 - [cluster-export](decisions/cluster-export.md): Exporting and purging the records of a lost registry
+- [code-identity-absences](decisions/code-identity-absences.md): Files and modules that are absent for part of an attempt
+- [code-identity-cost](decisions/code-identity-cost.md): The cost of code identity for each attempt
 - [code-identity](decisions/code-identity.md): Code identity from what was really loaded
 - [congestion-control](decisions/congestion-control.md): Keeping background traffic from refusing frames
 - [dashboard](decisions/dashboard.md): Status and dashboard
@@ -151,7 +153,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [hung-earlier-archive](bugs/archive/hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
 - [import-drops-settings](bugs/archive/import-drops-settings.md): `run import` dropped the gap policy and the stages
 - [import-drops-uncertain-count](bugs/archive/import-drops-uncertain-count.md): An import was complete although the original may have lost its last frames
-- [import-in-exit-handler](bugs/archive/import-in-exit-handler.md): A first import inside an exit handler fails (open)
+- [import-in-exit-handler](bugs/archive/import-in-exit-handler.md): A first import inside an exit handler failed
 - [import-of-renamed-run](bugs/archive/import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-omits-file-with-corrupt-number](bugs/archive/import-omits-file-with-corrupt-number.md): A corrupt frame number made `run import` omit a whole file of 0.2.0
 - [import-omits-file-with-corrupt-row](bugs/archive/import-omits-file-with-corrupt-row.md): `run import` omitted a whole file of 0.2.0 because of one corrupt row

@@ -8,6 +8,7 @@ import re
 import shlex
 import shutil
 import sys
+import textwrap
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -16,7 +17,7 @@ import pytest
 from tests.unit.test_program_run import create_wedge
 from wedgeline.config import Credential, Role
 from wedgeline.errors import WedgelineError
-from wedgeline.worker import path_watcher
+from wedgeline.worker import inotify
 from wedgeline.worker.child import load_processor
 from wedgeline.worker.code_identity import CodeTracker
 from wedgeline.worker.file_digests import ChangedCodeError, StaleCodeError
@@ -276,6 +277,17 @@ def test_alternative_steps_may_have_modules_of_one_name():
         assert not has_conflict(digests, process()[1])
 
 
+def test_switch_to_another_version_between_attempts_conflicts():
+    """Up to the names of its directories, this is the program of the test above."""
+    settings = create_two_steps("if [ -e hit ]; then cd v2; else cd v1; fi; python -m main")
+    Path("hits").rename("v1")
+    Path("index").rename("v2")
+    with start_slot(settings) as process:
+        _, digests = process()
+        Path("hit").touch()
+        assert has_conflict(digests, process()[1])
+
+
 def test_switch_of_directories_within_an_attempt_counts_only_as_a_dependency():
     settings = create_two_steps("for step in index hits; do ln -sfn $step current; (cd current; python -m main); done")
     assert "module utils (file 2 of that name)" in process_wedge(settings)[1]
@@ -480,7 +492,34 @@ def test_missing_module_that_failed_an_attempt_has_no_digest():
         with pytest.raises(ModuleNotFoundError):
             process()
         Path("hit").unlink()
-        assert "module missing" not in process()[1]
+        with pytest.raises(StaleCodeError, match="which failed, found no module missing"):
+            process()
+    assert "module missing" not in process_wedge(FunctionProcessor("lazy:process"))[1]
+
+
+def test_module_in_memory_that_missed_an_optional_module_in_a_failed_attempt_gives_no_result():
+    Path("optional.py").write_text(OPTIONAL_IMPORT)
+    Path("lazy.py").write_text(
+        "import os\ndef process(wedge):\n    import optional\n    os.stat('hit')\n    return b''\n"
+    )
+    with start_slot(FunctionProcessor("lazy:process")) as process:
+        with pytest.raises(FileNotFoundError):
+            process()
+        Path("hit").touch()
+        with pytest.raises(StaleCodeError, match="which failed, found no module local_settings"):
+            process()
+
+
+def test_absence_that_is_recorded_in_each_attempt_survives_a_failure():
+    body = textwrap.indent(OPTIONAL_IMPORT + "assert not os.path.exists('hit')\nreturn b''\n", "    ")
+    Path("lazy.py").write_text("import os\ndef process(wedge):\n" + body)
+    with start_slot(FunctionProcessor("lazy:process")) as process:
+        for _ in range(2):
+            Path("hit").touch()
+            with pytest.raises(AssertionError):
+                process()
+            Path("hit").unlink()
+            assert process()[1]["module local_settings"] == b""
 
 
 @pytest.mark.parametrize(
@@ -604,7 +643,7 @@ def test_processor_that_may_have_cached_a_temporary_dependency_is_loaded_again(l
 
 
 def test_without_inotify_only_a_change_of_the_directory_fails_the_attempt(monkeypatch):
-    monkeypatch.setattr(path_watcher._libc, "inotify_init1", lambda flags: -1)
+    monkeypatch.setattr(inotify._libc, "inotify_init1", lambda flags: -1)
     Path("steps").write_text("[ ! -e hit ] || { sleep 0.02; : > other; rm other; }")
     with start_slot(CommandProcessor("sh steps override")) as process:
         process()

@@ -1,5 +1,6 @@
 """The digests of files, and the signatures that show whether a file was written without reading it again."""
 
+import errno
 import glob
 import hashlib
 import os
@@ -11,6 +12,7 @@ from wedgeline.worker.python_hook.wedgeline_module_recorder import ABSENT_DIGEST
 
 MAX_CACHED_DIGEST_COUNT = 100_000
 WILDCARD = re.compile(rb"(?<!\[)[*?]")  # `glob.escape` puts a literal character in brackets.
+_UNREADABLE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENXIO, errno.EACCES, errno.EPERM)
 
 Signature = tuple[int, int, int, int]  # The inode, the size and the two times of change.
 Signatures = dict[tuple[bytes, bytes], Signature]  # A signature is keyed by the pattern and the path that matches it.
@@ -35,14 +37,24 @@ def read_signatures(files: FileSet) -> Signatures:
     signatures: Signatures = {}
     for pattern in files.patterns:
         for path in sorted(glob.glob(pattern, recursive=True)):
-            if b"/__pycache__/" in path or not os.path.isfile(path):
-                continue
-            try:
-                with open(path, "rb", buffering=0) as file:  # Only an open makes an NFS client refresh the attributes.
-                    signatures[pattern, path] = _read_signature(file.fileno())
-            except (FileNotFoundError, PermissionError):
-                continue
+            if b"/__pycache__/" not in path and os.path.isfile(path) and (signature := read_file_signature(path)):
+                signatures[pattern, path] = signature
     return signatures
+
+
+def read_file_signature(path: bytes) -> Signature | None:
+    """Return the signature of the file at `path`, which was a regular file, or None if it is absent or unreadable."""
+    try:
+        # Only an open makes an NFS client refresh the attributes. It must not block if a FIFO has replaced the file.
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY)
+    except OSError as error:
+        if error.errno in _UNREADABLE_ERRNOS:
+            return None
+        raise
+    try:
+        return _read_signature(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def _read_signature(descriptor: int) -> Signature:
@@ -72,8 +84,6 @@ class DigestCache:
         Otherwise, with labels, each content counts with its label, and a pattern without a match has no effect.
         Raises `ChangedCodeError` if a file that must be read no longer has its signature in `signatures`.
         """
-        if len(self._digests) > MAX_CACHED_DIGEST_COUNT:
-            self._digests.clear()
         matches: dict[bytes, dict[bytes, bytes]] = {pattern: {} for pattern in files.patterns}
         for (pattern, path), signature in (read_signatures(files) if signatures is None else signatures).items():
             matches[pattern][path] = self._compute_file_digest(path, signature)
@@ -86,8 +96,14 @@ class DigestCache:
             digests = list(dict.fromkeys(filter(None, digests))) or [ABSENT_DIGEST]
         return digests[0] if len(digests) == 1 else compute_digest(b",".join(digests))
 
+    def compute_current_digest(self, path: bytes) -> bytes:
+        signature = read_file_signature(path)
+        return self._compute_file_digest(path, signature) if signature else ABSENT_DIGEST
+
     def _compute_file_digest(self, path: bytes, signature: Signature) -> bytes:
         if (path, signature) not in self._digests:
+            if len(self._digests) > MAX_CACHED_DIGEST_COUNT:
+                self._digests.clear()
             with open(path, "rb", buffering=0) as file:
                 digest = hashlib.file_digest(file, "sha256").digest()[:DIGEST_SIZE]
                 if _read_signature(file.fileno()) != signature:

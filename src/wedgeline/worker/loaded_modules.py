@@ -7,7 +7,8 @@ Rules:
 - A module that one import has loaded from a directory in which another has missed it has two contents too.
 - Otherwise, the absence of a module is the digest of one more file of that name, which comes last. It does not count
   if the same process has loaded that name, as after an extension of `sys.path`.
-- An absence in a failed attempt does not count, because the user may then supply the missing module.
+- An absence in a failed attempt has no digest, because the user may then supply the missing module. But a module in
+  memory may depend on it, so its process gives no result unless an attempt that succeeds records that absence too.
 - Only a later attempt's load of a name in the same process replaces an earlier one, and a run keeps what was loaded
   during its own attempts.
 - A name has no directory, so that a copy of the code elsewhere is compared with the original. Several files with one
@@ -15,22 +16,25 @@ Rules:
 - A module that a failed attempt has loaded may or may not be in memory, so its file must keep that content.
 """
 
+import functools
 import glob
 import os
 import re
 import shlex
 from collections import defaultdict
-from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from wedgeline.worker.file_digests import StaleCodeError
 from wedgeline.worker.messages import CodeDigest, FileSet
+from wedgeline.worker.named_files import CommandFiles
 from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 
 HOOK_DIRECTORY = os.path.dirname(recorder.__file__)
 REPORT_NAME = "modules"
 REPORT_FIELD_COUNT = 4
+CACHED_RUN_COUNT = 16
+CACHED_MODULE_COUNT = 8192
 
 
 class _Load(NamedTuple):
@@ -42,6 +46,16 @@ class _Load(NamedTuple):
 
 
 _ResidentLoads = dict[tuple[int, str], list[_Load]]  # The loads are keyed by the pid and the name.
+
+
+class ModuleDigests(NamedTuple):
+    digests: dict[str, CodeDigest]  # The digests are keyed by their escaped names.
+    paths_to_verify: dict[str, bytes]  # The files of these names are not in memory, so they must keep their content.
+
+
+def escape_name(name: str) -> str:
+    """Return `name` as valid Unicode, which the name of a file need not be."""
+    return name if name.isascii() else os.fsencode(name).decode(errors="backslashreplace")
 
 
 def create_change_error(name: str) -> StaleCodeError:
@@ -63,86 +77,139 @@ class LoadedModules:
 
     def __init__(self, scratch_directory: Path, own_package: str | None) -> None:
         self._pid = os.getpid()
-        self._report_path = scratch_directory / REPORT_NAME
+        self._report_path = str(scratch_directory / REPORT_NAME)
         self._own_loads: list[_Load] = []
         self._resident_loads: _ResidentLoads = {}
         self._loads_by_run: dict[str | None, _ResidentLoads] = {}
+        self._other_pids: set[int] = set()  # The other processes that have an entry in those tables.
+        # The digests of a run's last attempt, with the loads that it added. Any change of the tables clears this.
+        self._cache: dict[str, tuple[list[_Load], ModuleDigests]] = {}
         recorder.install_recorder(self._add_record, own_package)
-        os.environ[recorder.REPORT_VARIABLE] = str(self._report_path)
+        os.environ[recorder.REPORT_VARIABLE] = self._report_path
         os.environ[recorder.PACKAGE_VARIABLE] = own_package or ""
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [HOOK_DIRECTORY, os.environ.get("PYTHONPATH")]))
 
     def remove_exited_processes(self) -> None:
         """Call this before an attempt, because a process that exits during one may have contributed to it."""
-        tables = [self._resident_loads, *self._loads_by_run.values()]
-        live_pids = _select_live_pids({pid for table in tables for pid, _ in table})
-        for table in tables:
-            for pid, name in [key for key in table if key[0] not in live_pids]:
-                del table[pid, name]
+        if self._other_pids and (exited_pids := self._other_pids - _select_live_pids(self._other_pids)):
+            self._other_pids -= exited_pids
+            self._cache.clear()
+            for table in (self._resident_loads, *self._loads_by_run.values()):
+                for key in [key for key in table if key[0] in exited_pids]:
+                    del table[key]
 
-    def collect_loads(self, run_name: str | None, has_failed: bool = False) -> list[_Load]:
-        """Return the loads that count for the attempt that has just ended. `run_name` is None for the first import."""
+    def finish_import(self) -> None:
+        self._add_loads(None, self._take_loads())
+
+    def finish_failed_attempt(self, run_name: str) -> None:
+        loads = [
+            load for load in self._take_loads() if load.digest or (load.pid, load.name) not in self._resident_loads
+        ]
+        self._add_loads(run_name, [load._replace(is_from_failed_attempt=True) for load in loads])
+
+    def finish_attempt(self, run_name: str, command_files: CommandFiles | None) -> ModuleDigests:
+        """Return the digests of the loads that count for the attempt. Raises `StaleCodeError` if they conflict."""
         loads = self._take_loads()
-        if has_failed:
-            loads = [load._replace(is_from_failed_attempt=True) for load in loads if load.digest]
+        if (cached := self._cache.get(run_name)) and cached[0] == loads:
+            return cached[1]
+        live_pids = _select_live_pids({self._pid, *self._other_pids, *(load.pid for load in loads)})
+        new_keys = {(load.pid, load.name) for load in loads}
+        tables = self._resident_loads | self._loads_by_run.get(run_name, {})
+        all_loads = [load for key, old_loads in tables.items() if key not in new_keys for load in old_loads] + loads
+        self._add_loads(run_name, [load for load in loads if load.pid in live_pids])
+        digests = _create_module_digests(all_loads, live_pids, command_files)
+        if len(self._cache) >= CACHED_RUN_COUNT:
+            self._cache.clear()
+        self._cache[run_name] = loads, digests
+        return digests
+
+    def _add_loads(self, run_name: str | None, loads: list[_Load]) -> None:
+        if not loads:
+            return
         new_loads: _ResidentLoads = defaultdict(list)
         for load in loads:
             new_loads[load.pid, load.name].append(load)
         self._resident_loads.update(new_loads)
-        (run_loads := self._loads_by_run.setdefault(run_name, {})).update(new_loads)
-        tables = self._resident_loads | run_loads
-        return [load for key, earlier_loads in tables.items() if key not in new_loads for load in earlier_loads] + loads
+        self._loads_by_run.setdefault(run_name, {}).update(new_loads)
+        self._other_pids |= {pid for pid, _ in new_loads} - {self._pid}
+        self._cache.clear()
 
     def _add_record(self, name: str, path: str, digest: bytes) -> None:
         if os.getpid() == self._pid:
             self._own_loads.append(_Load(self._pid, name, os.fsencode(path), digest))
         else:  # A fork.
-            recorder.append_record(str(self._report_path), name, path, digest)
+            recorder.append_record(self._report_path, name, path, digest)
 
     def _take_loads(self) -> list[_Load]:
         loads, self._own_loads = self._own_loads, []
-        try:
-            path = self._report_path.rename(self._report_path.with_suffix(".read"))  # A later record starts a new file.
-        except FileNotFoundError:
+        if not os.access(self._report_path, os.F_OK):  # An exception would take longer.
             return loads
-        fields = iter(path.read_bytes().split(b"\0")[:-1])
+        os.rename(self._report_path, path := self._report_path + ".read")  # A later record starts a new file.
+        with open(path, "rb", buffering=0) as report:
+            fields = iter(report.read().split(b"\0")[:-1])
+        os.unlink(path)  # ext4 would write the next report to the disk if it replaced this one.
         for pid, name, module_path, digest in zip(*[fields] * REPORT_FIELD_COUNT, strict=True):
             loads.append(_Load(int(pid), os.fsdecode(name), module_path, bytes.fromhex(digest.decode())))
         return loads
 
 
-def create_module_digests(loads: list[_Load], is_excluded: Callable[[bytes], bool]) -> dict[str, CodeDigest]:
-    """Return the digests of `loads` by name. Raises `StaleCodeError` if one path has two contents."""
-    loads_by_name: dict[str, dict[bytes, list[_Load]]] = defaultdict(lambda: defaultdict(list))
-    digests_by_path: dict[bytes, set[bytes]] = defaultdict(set)
-    for load in loads:
-        if load.digest:
-            loads_by_name[load.name][load.path].append(load)
-            digests_by_path[load.path].add(load.digest)
-    live_pids = _select_live_pids({load.pid for load in loads})
-    digests = {}
-    for name, loads_by_path in loads_by_name.items():
-        for index, path in enumerate(path for path in loads_by_path if not is_excluded(path)):
-            if len(digests_by_path[path]) > 1:
-                raise create_change_error(name)
-            is_resident = any(load.pid in live_pids and not load.is_from_failed_attempt for load in loads_by_path[path])
-            files = None if is_resident or not os.path.exists(path) else FileSet((glob.escape(path),))
-            digests[_number_name(name, index)] = CodeDigest(loads_by_path[path][0].digest, files)
-    loaded_keys = {(load.pid, load.name) for load in loads if load.digest}
-    for absence in dict.fromkeys(load for load in loads if not load.digest):
-        paths = [path for path in loads_by_name.get(absence.name, ()) if not is_excluded(path)]
-        if any(_was_searched(absence, path) for path in paths):
-            raise StaleCodeError(
-                f"the {absence.name} was created or removed between two imports, so the result is discarded and the "
-                "slot restarts; if the processor generates it each time, do so before the first import"
-            )
-        if (absence.pid, absence.name) not in loaded_keys and (paths or absence.name not in loads_by_name):
-            digests[_number_name(absence.name, len(paths))] = CodeDigest(recorder.ABSENT_DIGEST)
-    return digests
+def _create_module_digests(
+    loads: list[_Load], live_pids: set[int], command_files: CommandFiles | None
+) -> ModuleDigests:
+    paths_by_name: dict[str, dict[bytes, None]] = {}
+    digests_by_path: dict[bytes, bytes] = {}
+    resident_keys = set()
+    for pid, name, path, digest, is_from_failed_attempt in loads:
+        if not digest:
+            continue
+        paths = paths_by_name.setdefault(name, {})
+        if command_files and command_files.is_wedge_specific(path):
+            continue
+        if digests_by_path.setdefault(path, digest) != digest:
+            raise create_change_error(next(load.name for load in loads if load.path == path))
+        paths[path] = None
+        if pid in live_pids and not is_from_failed_attempt:
+            resident_keys.add((name, path))
+    result = ModuleDigests({}, {})
+    for name, paths in paths_by_name.items():
+        for index, path in enumerate(paths):
+            numbered_name = _number_name(name, index)
+            if (name, path) in resident_keys or not os.access(path, os.F_OK):
+                result.digests[numbered_name] = CodeDigest(digests_by_path[path])
+            else:
+                result.digests[numbered_name] = _create_file_digest(path, digests_by_path[path])
+                result.paths_to_verify[numbered_name] = path
+    if absences := dict.fromkeys(load for load in loads if not load.digest):
+        loaded_keys = {(load.pid, load.name) for load in loads if load.digest}
+        for absence in absences:
+            paths = paths_by_name.get(absence.name, {})
+            is_replaced = (absence.pid, absence.name) in loaded_keys
+            _verify_absence(absence, paths, is_replaced)
+            if not is_replaced and (paths or absence.name not in paths_by_name):
+                result.digests[_number_name(absence.name, len(paths))] = CodeDigest(recorder.ABSENT_DIGEST)
+    return result
+
+
+@functools.lru_cache(CACHED_MODULE_COUNT)
+def _create_file_digest(path: bytes, digest: bytes) -> CodeDigest:
+    return CodeDigest(digest, FileSet((glob.escape(path),)))
+
+
+def _verify_absence(absence: _Load, loaded_paths: dict[bytes, None], is_replaced: bool) -> None:
+    if any(_was_searched(absence, path) for path in loaded_paths):
+        raise StaleCodeError(
+            f"the {absence.name} was created or removed between two imports, so the result is discarded and the "
+            "slot restarts; if the processor generates it each time, do so before the first import"
+        )
+    if absence.is_from_failed_attempt and not is_replaced:
+        raise StaleCodeError(
+            f"an earlier attempt, which failed, found no {absence.name}, and the code in memory may depend on that; "
+            "so the result is discarded and the slot restarts"
+        )
 
 
 def _number_name(name: str, index: int) -> str:
-    return f"{name} (file {index + 1} of that name)" if index else name
+    return escape_name(f"{name} (file {index + 1} of that name)" if index else name)
 
 
 def _was_searched(absence: _Load, path: bytes) -> bool:
@@ -156,4 +223,4 @@ def _was_searched(absence: _Load, path: bytes) -> bool:
 
 
 def _select_live_pids(pids: set[int]) -> set[int]:
-    return {pid for pid in pids if os.path.exists(f"/proc/{pid}")}
+    return {pid for pid in pids if os.access(f"/proc/{pid}", os.F_OK)}

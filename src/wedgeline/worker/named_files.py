@@ -55,25 +55,44 @@ class CommandFiles:
         words = [word for text in texts[1:] for word in _iter_words(text)]
         self._words = _list_paths(words)
         self._wedge_paths = [_compile_wedge_path(word) for word in dict.fromkeys(words) if _WEDGE_NUMBER in word]
+        self._variable_words = [word for word in (*self._arguments, *self._words) if "$" in word or "~" in word]
 
     def list_files(self) -> NamedFiles:
-        directories = ["", *(word for word in self._words if os.path.isdir(_expand_path(word)))]
         files = {}
-        for word in dict.fromkeys([*self._arguments, *self._words]):
+        for word, paths in self._list_candidates().items():
             has_code_suffix = word.endswith(CODE_SUFFIXES)
-            paths = dict.fromkeys(os.path.join(directory, word) for directory in directories)
             own_paths = [path for path in paths if not _is_installed_program(path)]
             if own_paths and (has_code_suffix or word in self._arguments or any(map(_is_executable, own_paths))):
                 patterns = tuple(_create_pattern(path, allows_wildcards=has_code_suffix) for path in own_paths)
                 files[word] = FileSet(patterns, are_alternatives=True, labels=tuple(map(os.fsencode, own_paths)))
-        program_path = shutil.which(self._program) if self._program.endswith(CODE_SUFFIXES) else None
+        program_path = self._find_script()
         if program_path and not _is_installed_program(program_path):
             files[self._program] = FileSet((_create_pattern(program_path),), are_alternatives=True)
         return {f"file {word}": file_set for word, file_set in files.items()}
 
+    def list_candidate_paths(self) -> list[bytes]:
+        """Return each path whose existence, type or mode decides what `list_files` returns."""
+        paths = [path for paths in self._list_candidates().values() for path in paths]
+        return [os.fsencode(_expand_path(path)) for path in paths]
+
+    def resolve_environment(self) -> list[str | None]:
+        """Return what `list_files` takes from the environment's variables."""
+        return [self._find_script(), *map(_expand_path, self._variable_words)]
+
     def is_wedge_specific(self, path: bytes) -> bool:
         """Return whether the command names the file at the absolute `path` with {wedge} or {first_frame}."""
-        return any(expression.fullmatch(os.fsdecode(path)) for expression in self._wedge_paths)
+        return bool(self._wedge_paths) and any(regex.fullmatch(os.fsdecode(path)) for regex in self._wedge_paths)
+
+    def _list_candidates(self) -> dict[str, list[str]]:
+        """Return, for each word, its path in the working directory and in each directory that a word names."""
+        directories = ["", *(word for word in self._words if os.path.isdir(_expand_path(word)))]
+        return {
+            word: list(dict.fromkeys(os.path.join(directory, word) for directory in directories))
+            for word in (*self._arguments, *self._words)
+        }
+
+    def _find_script(self) -> str | None:
+        return shutil.which(self._program) if self._program.endswith(CODE_SUFFIXES) else None
 
 
 def get_dependency_name(path: str) -> str:

@@ -11,130 +11,149 @@ Rules:
 """
 
 import contextlib
-import ctypes
 import fnmatch
 import glob
 import os
 import re
-import struct
-from collections.abc import Iterator
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from wedgeline.errors import WedgelineError
 from wedgeline.worker.file_digests import WILDCARD, ChangedCodeError
+from wedgeline.worker.inotify import Inotify
 from wedgeline.worker.named_files import NamedFiles
 
 MAX_LINK_COUNT = 40  # Linux follows at most this many symbolic links in one path.
-_IN_MOVED_TO, _IN_CREATE, _IN_Q_OVERFLOW, _IN_ISDIR = 0x80, 0x100, 0x4000, 0x40000000
-_EVENT_HEADER = struct.Struct("iIII")  # The watch descriptor, the mask, a cookie and the size of the name.
-_READ_SIZE = 65536
 _ESCAPED_CHARACTER = re.compile(rb"\[([*?[])\]")
-_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class _Lookup(NamedTuple):
     name: str  # The name of the file set.
-    component: bytes  # The component has the syntax of `glob`.
-    is_last: bool
-
-    def is_match(self, entry: bytes) -> bool:
-        is_hidden = entry == b"__pycache__" or (entry.startswith(b".") and not self.component.startswith(b"."))
-        return not (is_hidden and WILDCARD.search(self.component)) and fnmatch.fnmatchcase(entry, self.component)
+    is_last: bool  # Whether the entry is the last component of the path.
 
 
-@dataclass
 class _Directory:
-    watch_descriptor: int  # The descriptor is negative if inotify has refused the watch.
-    missing_events_reason: str | None
-    version: tuple[int, int] | None
-    lookups: set[_Lookup] = field(default_factory=set)
+    """The lookups in the directory at `path`, which ends with a slash, and the events that concern them."""
+
+    def __init__(self, path: bytes, inotify: Inotify) -> None:
+        self.entry_lookups: dict[bytes, set[_Lookup]] = {}  # The keys are the names of entries.
+        self.wildcard_lookups: dict[bytes, set[_Lookup]] = {}  # The keys have the syntax of `glob`.
+        self.is_outdated = False
+        self.watch_descriptor: int | None = None
+        self._path = path
+        self._missing_events_reason: str | None = None
+        self._changed_names: set[str] = set()
+        try:
+            self.watch_descriptor = inotify.add_listener(path, self)
+        except OSError as error:
+            self._missing_events_reason = error.strerror
+        self._version = _read_version(path)
+
+    def record_entry(self, entry: bytes, is_directory: bool) -> None:
+        lookups = list(self.entry_lookups.get(entry, ()))
+        for component, wildcard_lookups in self.wildcard_lookups.items():
+            lookups += wildcard_lookups if _select_matches([entry], component) else ()
+        if lookups:
+            self.is_outdated = True
+            self._changed_names.update(name for name, is_last in lookups if not (is_last and is_directory))
+
+    def record_missing_events(self, reason: str) -> None:
+        self._missing_events_reason, self.is_outdated = reason, True
+
+    def forget_changes(self) -> None:
+        self._changed_names.clear()
+        self._version = _read_version(self._path)
+
+    def add_errors(self, errors: dict[str, WedgelineError]) -> None:
+        for name in self._changed_names:
+            errors[name] = ChangedCodeError(f"the {name}")
+        if (reason := self._missing_events_reason) and (version := _read_version(self._path)) != self._version:
+            self.is_outdated = True  # inotify may accept the watch by now.
+            for name, _ in set().union(*self.entry_lookups.values(), *self.wildcard_lookups.values()):
+                error = _create_unwatched_error(name, self._path, reason) if version else None
+                errors.setdefault(name, error or ChangedCodeError(f"the {name}"))
 
 
 class PathWatcher:
-    """Watches the paths of the last call of `watch_files`. Without any path, it takes no inotify instance."""
+    """Watches the paths of `files` as they are now."""
 
-    def __init__(self) -> None:
-        self._descriptor = -1
+    def __init__(self, inotify: Inotify, files: NamedFiles) -> None:
+        self.entry_paths: dict[bytes, None] = {}  # The directory entries that are looked up, whether or not they exist.
+        self.wildcards: dict[tuple[bytes, bytes], None] = {}  # The arguments of each call of `list_matches`.
+        self._inotify = inotify
         self._directories: dict[bytes, _Directory] = {}
+        with inotify.lock:
+            inotify.deliver_events()
+            for name, file_set in files.items():
+                for pattern in file_set.patterns:
+                    self._watch_pattern(name, b"./", pattern, 0)
 
-    def watch_files(self, files: NamedFiles) -> None:
-        self._read_events()
-        old_directories, self._directories = self._directories, {}
-        for name, file_set in files.items():
-            for pattern in file_set.patterns:
-                self._watch_pattern(name, b"./", pattern, 0)
-        descriptors = {directory.watch_descriptor for directory in self._directories.values()}
-        for descriptor in {directory.watch_descriptor for directory in old_directories.values()} - descriptors:
-            _libc.inotify_rm_watch(self._descriptor, descriptor)
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the events up to the last call of a method show that the paths need a new watcher."""
+        return any(directory.is_outdated for directory in self._directories.values())
 
-    def collect_changes(self) -> dict[str, WedgelineError]:
-        """Return an error for the name of each file set whose paths have, or may have, had a new entry."""
-        events = self._read_events()
+    def forget_changes(self) -> None:
+        with self._inotify.lock:
+            self._inotify.deliver_events()
+            for directory in self._directories.values():
+                directory.forget_changes()
+
+    def list_changes(self) -> dict[str, WedgelineError]:
+        """Return an error for the name of each file set whose paths have had, or may have had, a new entry."""
         errors: dict[str, WedgelineError] = {}
-        has_overflowed = any(mask & _IN_Q_OVERFLOW for mask, _ in events.get(-1, ()))
-        for path, directory in self._directories.items():
-            reason = "its queue has overflowed" if has_overflowed else directory.missing_events_reason
-            if reason and _read_version(path) != directory.version:
-                errors |= {
-                    lookup.name: _create_unwatched_error(lookup.name, path, reason) for lookup in directory.lookups
-                }
-            for mask, entry in events.get(directory.watch_descriptor, ()):
-                for lookup in directory.lookups:
-                    if entry and not (lookup.is_last and mask & _IN_ISDIR) and lookup.is_match(entry):
-                        errors[lookup.name] = ChangedCodeError(f"the {lookup.name}")
+        with self._inotify.lock:
+            self._inotify.deliver_events()
+            for directory in self._directories.values():
+                directory.add_errors(errors)
         return errors
 
-    def _watch_pattern(self, name: str, directory: bytes, pattern: bytes, link_count: int) -> None:
-        """Watch the lookups of `pattern` from `directory`, which ends with a slash, each before it is made."""
-        if pattern.startswith(b"/"):
-            directory = b"/"
+    def close(self) -> None:
+        with self._inotify.lock:
+            for directory in self._directories.values():
+                if directory.watch_descriptor is not None:
+                    self._inotify.remove_listener(directory.watch_descriptor, directory)
+
+    def _watch_pattern(self, name: str, path: bytes, pattern: bytes, link_count: int) -> None:
+        """Watch the lookups of `pattern` from the directory at `path`, each before it is made."""
+        path = b"/" if pattern.startswith(b"/") else path
         component, _, rest = pattern.strip(b"/").partition(b"/")
-        if not component or link_count > MAX_LINK_COUNT or not os.path.isdir(directory):
+        rest = component if component == b"**" else rest.lstrip(b"/")
+        if not component or link_count > MAX_LINK_COUNT or not (path in self._directories or os.path.isdir(path)):
             return
         if component in (b".", b".."):
-            self._watch_pattern(name, directory + component + b"/", rest.lstrip(b"/"), link_count)
+            self._watch_pattern(name, path if component == b"." else path + b"../", rest, link_count)
             return
-        rest = component if component == b"**" else rest.lstrip(b"/")
-        self._add_lookup(directory, lookup := _Lookup(name, component, not rest))
-        for entry in _iter_entries(directory, lookup):
-            try:
-                target = os.readlink(directory + entry)
-            except OSError:  # The entry is absent, or is no link.
-                self._watch_pattern(name, directory + entry + b"/", rest, link_count)
-            else:
-                self._watch_pattern(name, directory, glob.escape(target) + b"/" + rest, link_count + 1)
-
-    def _add_lookup(self, path: bytes, lookup: _Lookup) -> None:
         if path not in self._directories:
-            if self._descriptor < 0:
-                self._descriptor = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
-            descriptor = self._descriptor
-            if descriptor >= 0:
-                descriptor = _libc.inotify_add_watch(descriptor, path, _IN_CREATE | _IN_MOVED_TO)
-            reason = os.strerror(ctypes.get_errno()) if descriptor < 0 else None
-            self._directories[path] = _Directory(descriptor, reason, _read_version(path))
-        self._directories[path].lookups.add(lookup)
-
-    def _read_events(self) -> dict[int, list[tuple[int, bytes]]]:
-        """Return the mask and the entry of each new event by its watch descriptor, which is -1 for an overflow."""
-        events: dict[int, list[tuple[int, bytes]]] = {}
-        with contextlib.suppress(BlockingIOError):
-            while self._descriptor >= 0:
-                buffer, offset = os.read(self._descriptor, _READ_SIZE), 0
-                while offset < len(buffer):
-                    descriptor, mask, _, size = _EVENT_HEADER.unpack_from(buffer, offset)
-                    offset += _EVENT_HEADER.size + size
-                    events.setdefault(descriptor, []).append((mask, buffer[offset - size : offset].rstrip(b"\0")))
-        return events
+            self._directories[path] = _Directory(path, self._inotify)
+        directory, lookup = self._directories[path], _Lookup(name, not rest)
+        if WILDCARD.search(component):
+            directory.wildcard_lookups.setdefault(component, set()).add(lookup)
+            self.wildcards[path, component] = None
+            entries = list_matches(path, component)
+        else:
+            entries = [_ESCAPED_CHARACTER.sub(rb"\1", component)]
+            directory.entry_lookups.setdefault(entries[0], set()).add(lookup)
+        for entry in entries:
+            self.entry_paths[path + entry] = None
+            try:
+                target = os.readlink(path + entry)
+            except OSError:  # The entry is absent, or is no link.
+                self._watch_pattern(name, path + entry + b"/", rest, link_count)
+            else:
+                self._watch_pattern(name, path, glob.escape(target) + b"/" + rest, link_count + 1)
 
 
-def _iter_entries(directory: bytes, lookup: _Lookup) -> Iterator[bytes]:
-    if not WILDCARD.search(lookup.component):
-        yield _ESCAPED_CHARACTER.sub(rb"\1", lookup.component)
-        return
-    with contextlib.suppress(OSError):  # Like `glob`, find nothing in a directory that cannot be listed.
-        yield from filter(lookup.is_match, os.listdir(directory))
+def list_matches(directory: bytes, component: bytes) -> list[bytes]:
+    """Return the entries of `directory` that the wildcard `component` matches, or none if it cannot be listed."""
+    with contextlib.suppress(OSError):
+        return _select_matches(os.listdir(directory), component)
+    return []
+
+
+def _select_matches(entries: list[bytes], component: bytes) -> list[bytes]:
+    matches = entries if component == b"**" else fnmatch.filter(entries, component)
+    includes_hidden = component.startswith(b".")
+    return [entry for entry in matches if entry != b"__pycache__" and (includes_hidden or entry[:1] != b".")]
 
 
 def _read_version(directory: bytes) -> tuple[int, int] | None:

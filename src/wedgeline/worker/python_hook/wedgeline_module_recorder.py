@@ -4,16 +4,23 @@ The digest is that of the very bytes that are compiled. Ordinary cached bytecode
 the size and the whole seconds of the source's modification time match, and an edit can keep both. So only bytecode that
 carries a hash of its source (PEP 552) is used, which makes Python read the source, and write such bytecode next time.
 
-This file also runs in the program's own interpreter, which may be Python 3.7 and may lack every other package.
+This file also runs in the program's own interpreter, which may be Python 3.7 and may lack every other package. Its
+start is part of each attempt, so it avoids `importlib` and `hashlib`, whose imports take 10 ms.
 """
 
 from __future__ import annotations
 
-import hashlib
 import os
 import sys
-from importlib.machinery import ExtensionFileLoader, SourceFileLoader, SourcelessFileLoader, all_suffixes
-from importlib.util import MAGIC_NUMBER
+from _frozen_importlib_external import (
+    BYTECODE_SUFFIXES,
+    EXTENSION_SUFFIXES,
+    MAGIC_NUMBER,
+    SOURCE_SUFFIXES,
+    ExtensionFileLoader,
+    SourceFileLoader,
+    SourcelessFileLoader,
+)
 
 TYPE_CHECKING = False  # Importing `typing` would delay the start of each subprocess.
 if TYPE_CHECKING:
@@ -24,6 +31,7 @@ REPORT_VARIABLE = "WEDGELINE_MODULE_REPORT"  # The path of the file to which sub
 PACKAGE_VARIABLE = "WEDGELINE_PROCESSOR_PACKAGE"  # The package that counts even if it is installed.
 DIGEST_SIZE = 16
 ABSENT_DIGEST = b""
+MAX_BUILTIN_HASH_SIZE = 512 << 10
 CHECKED_HASH_FLAGS = b"\3\0\0\0"
 VIRTUAL_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/", "/sys/")  # These paths differ from one process to the next.
 IMPORT_SYSTEM_PREFIXES = ("importlib", "_frozen_importlib")
@@ -38,8 +46,29 @@ INSTALLED_PREFIXES = (
 )
 
 
+def _import_sha256(*names: str) -> Any:
+    """Return the first of the functions `names` that this Python was built with."""
+    for name in names:
+        module_name, function_name = name.split(".")
+        try:
+            return getattr(__import__(module_name), function_name)
+        except (ImportError, AttributeError):
+            continue
+    return None
+
+
 def compute_digest(content: bytes) -> bytes:
-    return hashlib.sha256(content).digest()[:DIGEST_SIZE]
+    """Use Python's own SHA-256 until so much is hashed that it pays to load OpenSSL, which is six times as fast."""
+    global _sha256, _hashed_size
+    old_size, _hashed_size = _hashed_size, _hashed_size + len(content)
+    if old_size <= MAX_BUILTIN_HASH_SIZE < _hashed_size:
+        _sha256 = _import_sha256("_hashlib.openssl_sha256") or _sha256
+    digest: bytes = _sha256(content).digest()
+    return digest[:DIGEST_SIZE]
+
+
+_sha256 = _import_sha256("_sha2.sha256" if sys.hexversion >= 0x030C0000 else "_sha256.sha256", "hashlib.sha256")
+_hashed_size = 0
 
 
 def is_installed(path: str) -> bool:
@@ -50,10 +79,11 @@ def append_record(report_path: str, name: str, path: str, digest: bytes) -> None
     """A record is four fields that each end with NUL. A failed write fails the import, unless the report is out of
     reach, as on another host or for another user.
     """
-    record = b"".join(os.fsencode(field) + b"\0" for field in (str(os.getpid()), name, path, digest.hex()))
+    record = os.fsencode(f"{os.getpid()}\0{name}\0{path}\0{digest.hex()}\0")
     try:
-        with open(report_path, "ab") as report:
-            report.write(record)
+        with open(report_path, "ab", buffering=0) as report:
+            while record:
+                record = record[report.write(record) :]
     except (FileNotFoundError, PermissionError):
         pass
 
@@ -78,7 +108,8 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
                 frame = frame.f_back
             if is_recorded(str(frame.f_globals.get("__name__")), frame.f_globals.get("__file__") or ""):
                 entries = [entry for entry in (sys.path if path is None else path) if isinstance(entry, str)]
-                search = SEARCH_SEPARATOR.join([" ".join(all_suffixes()), *_resolve_directories(entries)])
+                suffixes = " ".join(SOURCE_SUFFIXES + BYTECODE_SUFFIXES + EXTENSION_SUFFIXES)
+                search = SEARCH_SEPARATOR.join([suffixes, *_resolve_directories(entries)])
                 add_record(f"module {name}", search, ABSENT_DIGEST)
 
     def record_content(loader: Any, content: bytes) -> None:
