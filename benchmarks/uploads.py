@@ -23,6 +23,7 @@ import wedgeline
 from benchmarks.scale_model.network import FRAMING_OVERHEAD, create_namespaces, limit_link
 from wedgeline.cluster import layout
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement
+from wedgeline.protocol.records import ObjectPointer
 
 RECEIVERS = [f"receiver-{index}" for index in range(6)]
 PROCESSOR = "benchmarks.uploads:process_wedge"
@@ -170,7 +171,8 @@ def measure_hung_receiver(site, result_size):
     run = create_run(client, "hung", 1)
     lease = client.claim_wedge("hung", lease_duration=TIMEOUT)
     placement = Placement(run.info.run_id, run.info.primaries, client.registry.get_membership())
-    name = placement.get_preference_list(lease.token // OBJECT_STRIPE_SIZE)[0].name
+    number = ObjectPointer.create(run.info.run_id, lease.token, payload).row[0]
+    name = placement.get_preference_list(number // OBJECT_STRIPE_SIZE)[0].name
     (receiver := site.receivers[RECEIVERS.index(name)]).send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, receiver.pid, os.WSTOPPED)
     start_time = time.monotonic()
