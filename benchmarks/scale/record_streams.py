@@ -65,7 +65,7 @@ class RecordStreams:
         """Return the pointer of `payload`, once two receivers have synced it."""
         pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
         receivers = self._object_placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)[:2]
-        writes = (self._send_request(receiver, data.WriteObject(pointer), payload) for receiver in receivers)
+        writes = (self._send_request(receiver, data.WriteObjects([pointer]), payload) for receiver in receivers)
         for outcome, _ in await asyncio.gather(*writes):
             assert isinstance(outcome, data.CopyOutcome) and not outcome.failure, outcome
         return pointer

@@ -110,7 +110,7 @@ def test_batch_with_a_wrong_checksum_is_not_acknowledged(shared_cluster):
         (encode_message({"type": "Unknown"}), "invalid message"),
         (encode_message(data.ReadRecords(1, None, b"short")), "record table"),
         (encode_message(data.ReadRecords(1, None, pack_rows([(0, 2**31, 0)]))), "size of a batch"),
-        (encode_message(data.WriteObject(ObjectPointer(1, 1, 2**40, bytes(8)))), "out of range"),
+        (encode_message(data.WriteObjects([ObjectPointer(1, 1, 2**40, bytes(8))])), "out of range"),
         (encode_message(data.DescribeRecords(RecordSet(SERIES, b"not a bitmap"))), "bitmap"),
         (encode_message(data.SelectRegistry("again")), "first message"),
         (encode_message(data.ReadStoredRecords("registry", 1, b"short")), "table of stored records"),
@@ -130,7 +130,7 @@ def test_random_bytes_kill_no_node(cluster):
     valid_messages = [
         encode_message(data.ReadRecords(1, None, table)),
         encode_message(data.OpenWriteStream()) + encode_message(data.WriteBatch(1, SERIES, table, "receiver-1")),
-        encode_message(data.WriteObject(ObjectPointer.create(1, 1, b"abc"))),
+        encode_message(data.WriteObjects([ObjectPointer.create(1, 1, b"abc")])),
     ]
     for node in [*config.receivers, *config.registry_nodes] * 40:
         message = bytearray(generator.choice(valid_messages) + generator.randbytes(200))

@@ -87,11 +87,14 @@ class CopyOutcome(Message, frozen=True):
     failure: Failure | None = None
 
 
-class WriteObject(Message, frozen=True):
-    """One object, with a payload. Reply: `CopyOutcome`. The worker credential needs a `permit`: see `permits.py`."""
+class WriteObjects(Message, frozen=True):
+    """Objects of one series, with a payload. Reply: one `CopyOutcome` for all of them.
 
-    pointer: ObjectPointer
-    permit: bytes = b""
+    The worker credential needs one of `permits` for each pointer: see `permits.py`.
+    """
+
+    pointers: Annotated[list[ObjectPointer], msgspec.Meta(min_length=1)]
+    permits: list[bytes] = []
 
 
 class ReadRecords(Message, frozen=True):
@@ -110,7 +113,7 @@ class ReadRecords(Message, frozen=True):
 class Queued(Message, frozen=True):
     """Sent a few times a second before a reply, so that a client can tell a busy receiver from a hung one.
 
-    For `WriteObject`, it is sent while the payload arrives, and then while the disk completes other writes.
+    For `WriteObjects`, it is sent while the payload arrives, and then while the disk completes other writes.
     """
 
 
@@ -241,7 +244,7 @@ StoredDataRequest = (
 DataRequest = (
     SelectRegistry
     | OpenWriteStream
-    | WriteObject
+    | WriteObjects
     | ReadRecords
     | DescribeRecords
     | VerifyCollection

@@ -16,27 +16,26 @@ import operator
 import socket
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, wait
-from contextlib import ExitStack, suppress
+from concurrent.futures import Future
+from contextlib import ExitStack
 
-import numpy as np
 import xxhash
+from pyroaring import BitMap
 
 from wedgeline.config import IS_FREE_THREADED
 from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.columns import list_checksums, list_numbers, split_payloads
-from wedgeline.protocol.records import ROW, Series, compute_checksum
-from wedgeline.protocol.tables import get_numbers, view_table
+from wedgeline.protocol.records import ROW, Series, compute_checksum, unpack_rows
 from wedgeline.receiver.context import ReceiverContext, parse_table
 from wedgeline.storage import files, layout
 from wedgeline.storage.store import EntryLocation
 from wedgeline.transport.buffer_pool import Buffer, BufferPool, UnpooledBuffer
 from wedgeline.transport.connection import Connection
 
-CHECK_INTERVAL = 0.05  # The rate of a payload, and the progress of the disk, are evaluated this often.
+CHECK_INTERVAL = 0.05  # The rate of a payload is evaluated this often.
 PIECE_SIZE = 512 << 10
 SLOW_BYTES_PER_SECOND = 20e6
-MAX_PRIVATE_BUFFER_SIZE = 256 << 10  # Each upload thread has at most one, so their number bounds this memory.
+MAX_PRIVATE_BUFFER_SIZE = 256 << 10  # Each upload has at most one, and their number is limited.
 
 
 class _PayloadReader:
@@ -174,33 +173,33 @@ class IncomingEntry:
             "transit, or a payload that was sent with copy=False has changed"
         )
 
-    def store_and_wait(self, is_repair: bool) -> EntryLocation:
-        """Verify and store the entry, and release its buffer."""
+    def start_append(self, is_repair: bool, on_done: Callable[[EntryLocation | WedgelineError], object]) -> None:
+        """Verify and store the entry, and release its buffer. `on_done` is called once, on any thread."""
         context = self._context
-        try:
-            if error := context.admission.check_write(self.series, is_repair) or self.check_checksums():
-                raise error
-            held_rows = view_table(context.store.describe(self.series, get_numbers(self.rows), len(self.rows)))
-            if len(held_rows) and len(conflicts := np.setdiff1d(held_rows, self.rows)):
-                raise InvalidRequestError(f"record {conflicts['number'][0]} is already stored with different bytes")
-            outcome: Future[EntryLocation | StorageError] = Future()
-            context.store.append(
-                self.series, self.table, self.buffer.view, outcome.set_result, is_repair=is_repair, owner=self.buffer
-            )
-            if isinstance(location := self._wait_for_append(outcome), StorageError):
-                raise location
-        finally:
-            self.buffer.release()
-        context.add_total("written_bytes", self.size)
-        if error := context.admission.check_write(self.series, is_repair):
-            raise error
-        return location
 
-    def _wait_for_append(self, outcome: Future[EntryLocation | StorageError]) -> EntryLocation | StorageError:
-        """An upload advances in the queue of the disk for as long as other appends complete."""
-        written_bytes = self._context.totals["written_bytes"]
-        while self._on_progress and not wait([outcome], CHECK_INTERVAL).done:
-            if written_bytes != (written_bytes := self._context.totals["written_bytes"]):
-                with suppress(OSError):  # The store uses the buffer until the outcome, also if the peer has gone.
-                    self._on_progress()
-        return outcome.result()
+        def finish_append(outcome: EntryLocation | WedgelineError) -> None:
+            self.buffer.release()
+            if isinstance(outcome, EntryLocation):
+                context.add_total("written_bytes", self.size)
+                outcome = context.admission.check_write(self.series, is_repair) or outcome
+            on_done(outcome)
+
+        error = context.admission.check_write(self.series, is_repair) or self.check_checksums() or self._find_conflict()
+        if error:
+            finish_append(error)
+        else:
+            buffer = self.buffer
+            context.store.append(self.series, self.table, buffer.view, finish_append, is_repair=is_repair, owner=buffer)
+
+    def _find_conflict(self) -> WedgelineError | None:
+        held_table = self._context.store.describe(self.series, BitMap(list_numbers(self.table)), len(self.rows))
+        if held_table and (conflicts := set(unpack_rows(held_table)) - set(unpack_rows(self.table))):
+            return InvalidRequestError(f"record {min(conflicts)[0]} is already stored with different bytes")
+        return None
+
+    def store_and_wait(self, is_repair: bool) -> None:
+        """Like `start_append`, but return when the entry is durable, or raise the error."""
+        outcome: Future[EntryLocation | WedgelineError] = Future()
+        self.start_append(is_repair, outcome.set_result)
+        if isinstance(error := outcome.result(), WedgelineError):
+            raise error

@@ -23,13 +23,12 @@ from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.limits import MAX_DATA_HEADER_SIZE
 from wedgeline.protocol.messages import Failure, describe_reset
-from wedgeline.protocol.permits import is_write_permitted
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver import reads
 from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.ingest import Ingest
 from wedgeline.receiver.interpreter import replace_interpreter, restart_process
-from wedgeline.receiver.objects import ObjectServer
+from wedgeline.receiver.objects import ObjectServer, can_write_without_waiting
 from wedgeline.receiver.registry_link import RegistryLink
 from wedgeline.receiver.request_queue import RequestQueue
 from wedgeline.receiver.scrub import run_flushes, run_retries, run_scrub
@@ -89,6 +88,7 @@ class Receiver:
         listening = asyncio.create_task(self._listener.serve_forever())
         while not is_stopping.is_set() and not listening.done() and not self._link.needs_restart:
             self._ingest.run_maintenance()
+            self._objects.report_disk_progress()
             context.mark_stalled_reads()
             await asyncio.sleep(MAINTENANCE_INTERVAL)
         context.store.finish_appends()  # Other threads use the directories until the exit unlocks them.
@@ -120,6 +120,10 @@ class Receiver:
                 queue, serve = self._route_request(connection, role, request)
                 if queue is self._frame_reads:
                     request = await queue.run_request(tcp_socket, partial(self._serve_reader, connection, role, serve))
+                elif isinstance(request, data.WriteObjects) and can_write_without_waiting(connection, request):
+                    request = None
+                    serve()
+                    await asyncio.sleep(0)  # A read of the next request does not suspend if that has arrived.
                 else:
                     request = None
                     await queue.run_request(tcp_socket, serve)
@@ -159,14 +163,9 @@ class Receiver:
                 return self._frame_reads, partial(reads.schedule_read, context, connection, request)
             case data.ReadRecords():  # Results and attachments come before every frame read.
                 return self._object_reads, partial(self._objects.read_objects, connection, request)
-            case data.WriteObject():
-                if role != Role.ADMIN and not is_write_permitted(
-                    context.credential.key, context.store.binding.registry_id or "", request.pointer, request.permit
-                ):
-                    raise AuthenticationError(
-                        "the worker credential can write only the result of a lease that it holds"
-                    )
-                return self._object_writes, partial(self._objects.write_object, connection, request)
+            case data.WriteObjects():
+                self._objects.validate_write(role, request)
+                return self._object_writes, partial(self._objects.write_objects, connection, request)
             case data.OpenWriteStream():
                 if role != Role.ADMIN:
                     raise AuthenticationError("the worker credential cannot write frames; use the admin credential")

@@ -52,7 +52,7 @@ class ConnectionPool:
         self._credential = credential
         self._lock = threading.Lock()
         self._idle: defaultdict[_Key, list[Connection]] = defaultdict(list)
-        self._busy: set[Connection] = set()
+        self._busy: dict[Connection, _Key] = {}
         self.is_closed = False
 
     def run_exchange(
@@ -66,38 +66,53 @@ class ConnectionPool:
 
         `registry_id` is as in `open_data_connection`.
         """
-        key = receiver.name, registry_id
-        with self._lock:
-            connection = self._idle[key].pop() if self._idle[key] else None
-        if connection is not None:
+        if connection := self.take_idle_connection(receiver, registry_id):
             try:
-                return self._use_connection(key, connection, timeout, exchange)
+                return self._use_connection(connection, timeout, exchange)
             except ConnectionError:
                 pass  # The receiver may have restarted since this connection was last used.
-        connection = open_data_connection(receiver, self._credential, registry_id, min(timeout, MAX_CONNECT_TIMEOUT))
-        return self._use_connection(key, connection, timeout, exchange)
+        connection = self.open_connection(receiver, registry_id, min(timeout, MAX_CONNECT_TIMEOUT))
+        return self._use_connection(connection, timeout, exchange)
 
     def _use_connection(
-        self, key: _Key, connection: Connection, timeout: float, exchange: Callable[[Connection], _Value]
+        self, connection: Connection, timeout: float, exchange: Callable[[Connection], _Value]
     ) -> _Value:
         is_reusable = False
         try:
-            with self._lock:
-                if self.is_closed:
-                    raise UnavailableError("the client is closed")
-                self._busy.add(connection)
             connection.set_timeouts(timeout, timeout)
             value = exchange(connection)
             is_reusable = True
             return value
         finally:
-            with self._lock:
-                self._busy.discard(connection)
-                idle = self._idle[key]
-                if is_reusable and not self.is_closed and len(idle) < MAX_IDLE_CONNECTION_COUNT:
-                    idle.append(connection)
-                else:
-                    connection.close()
+            self.return_connection(connection, is_reusable)
+
+    def take_idle_connection(self, receiver: Endpoint, registry_id: str | None) -> Connection | None:
+        """The caller passes the connection to `return_connection` afterwards."""
+        key = receiver.name, registry_id
+        with self._lock:
+            if not self._idle[key]:
+                return None
+            self._busy[connection := self._idle[key].pop()] = key
+            return connection
+
+    def open_connection(self, receiver: Endpoint, registry_id: str | None, timeout: float) -> Connection:
+        """The caller passes the connection to `return_connection` afterwards."""
+        connection = open_data_connection(receiver, self._credential, registry_id, timeout)
+        with self._lock:
+            if self.is_closed:
+                connection.close()
+                raise UnavailableError("the client is closed")
+            self._busy[connection] = receiver.name, registry_id
+        return connection
+
+    def return_connection(self, connection: Connection, is_reusable: bool) -> None:
+        """`is_reusable` says that the last reply has been read to its end."""
+        with self._lock:
+            idle = self._idle[self._busy.pop(connection)]
+            if is_reusable and not self.is_closed and len(idle) < MAX_IDLE_CONNECTION_COUNT:
+                idle.append(connection)
+            else:
+                connection.close()
 
     def close(self) -> None:
         with self._lock:

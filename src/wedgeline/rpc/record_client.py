@@ -15,6 +15,7 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.config import Credential
 from wedgeline.errors import ProtocolError, RegistryResetError, UnavailableError
 from wedgeline.protocol import data
+from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.columns import list_checksums, list_numbers, list_sizes, split_payloads
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, convert_timeout, validate_range
 from wedgeline.protocol.placement import (
@@ -36,8 +37,8 @@ from wedgeline.protocol.records import (
 )
 from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
 from wedgeline.rpc.daemon_executor import DaemonExecutor
-from wedgeline.rpc.futures import InterruptSafeFuture
-from wedgeline.rpc.object_upload import Exchange, ObjectUpload
+from wedgeline.rpc.object_transfer import Transfer
+from wedgeline.rpc.object_upload import ObjectUpload, OutgoingObject, group_objects
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -125,42 +126,46 @@ class RecordClient:
         timeout: float = DEFAULT_TIMEOUT,
         permit: bytes = b"",
     ) -> ObjectPointer:
-        """Return once `payload` is synced in two failure domains. One `object_id` must never get two payloads.
-
-        `timeout` limits the time without progress, so a slow link can carry an object of any size.
-        """
-        validate_range("the size of a result or attachment", len(payload), 0, MAX_OBJECT_SIZE)
+        """Like `write_objects`, for one object."""
         pointer = ObjectPointer.create(collection_id, object_id, payload)
-        start_exchange = partial(self._start_exchange, self._get_membership().registry_id)
-        request = data.WriteObject(pointer, permit)
-        upload = ObjectUpload(request, payload, convert_timeout(timeout), start_exchange, self._record_failure)
-        failure_count = 0
-        while not upload.run_pass(self._list_write_candidates(pointer, primaries)):
+        self.write_objects([OutgoingObject(pointer, payload, permit)], primaries, timeout)
+        return pointer
+
+    def write_objects(
+        self, objects: Sequence[OutgoingObject], primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        """Return once each of `objects` is synced in two failure domains. One object id must never get two payloads.
+
+        Objects with adjacent ids share a request and a sync. `timeout` limits the time without progress, so a slow link
+        can carry an object of any size.
+        """
+        for item in objects:
+            validate_range("the size of a result or attachment", item.pointer.size, 0, MAX_OBJECT_SIZE)
+        registry_id = self._get_membership().registry_id
+        for group in group_objects(objects):
+            self._write_group(registry_id, group, primaries, convert_timeout(timeout))
+
+    def _write_group(
+        self, registry_id: str, group: list[OutgoingObject], primaries: Sequence[str], timeout: float
+    ) -> None:
+        pointers, payloads, permits = map(list, zip(*group, strict=True))
+        buffers = [encode_message(data.WriteObjects(pointers, permits)), *payloads]
+        create_transfer = partial(Transfer, self.connections, self._executor, registry_id, buffers)
+        upload, failure_count = ObjectUpload(timeout, create_transfer, self._record_failure), 0
+        while not upload.run_pass(self._list_write_candidates(pointers[0], primaries)):
             if time.monotonic() + RETRY_DELAY > upload.deadline or self.connections.is_closed:
                 raise UnavailableError(
-                    f"could not store {pointer.size} bytes in two failure domains within {timeout:g} s "
+                    f"could not store {sum(map(len, payloads))} bytes in two failure domains within {timeout:g} s "
                     f"({_format_problems(upload.problems)})"
                 )
             self._check_membership()
             failure_count += 1
             delay = compute_backoff(failure_count, RETRY_DELAY, MAX_WRITE_RETRY_DELAY)
             time.sleep(max(min(delay, upload.deadline - time.monotonic() - RETRY_DELAY), RETRY_DELAY))
-        return pointer
 
     def close(self) -> None:
         self.connections.close()
         self._executor.shutdown(wait=False)
-
-    def _start_exchange(
-        self, registry_id: str, receiver: ReceiverInfo, timeout: float, exchange: Exchange
-    ) -> InterruptSafeFuture[None]:
-        run_exchange = self.connections.run_exchange
-        try:
-            return self._executor.submit(run_exchange, receiver, max(timeout, RETRY_DELAY), exchange, registry_id)
-        except RuntimeError:
-            if self.connections.is_closed:
-                raise UnavailableError("the client is closed") from None
-            raise
 
     def _sort_by_health(self, receivers: Iterable[ReceiverInfo]) -> list[ReceiverInfo]:
         threshold = time.monotonic() - AVOIDANCE_SECONDS

@@ -37,6 +37,7 @@ for _function in (libc_with_gil.recv, libc_with_gil.send):
     _function.argtypes = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_int)
     _function.restype = ctypes.c_ssize_t
 libc_with_gil.eventfd_write.argtypes = (ctypes.c_int, ctypes.c_uint64)
+_NO_SIGNAL_FLAG = int(socket.MSG_NOSIGNAL)
 _SEND_FLAGS = int(socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
 _RECEIVE_FLAGS, _PEEK_FLAGS, _MORE_FLAG = map(int, (socket.MSG_DONTWAIT, socket.MSG_PEEK, socket.MSG_MORE))
 
@@ -176,10 +177,10 @@ class Connection:
         while buffers:
             buffers = self.send_part(buffers)
 
-    def send_part(self, buffers: list[Payload]) -> list[Payload]:
+    def send_part(self, buffers: list[Payload], flags: int = 0) -> list[Payload]:
         """Make one system call, and return what it has not sent."""
         chunk = buffers[:_IOV_MAX]
-        sent_size = self.socket.sendmsg(chunk, (), socket.MSG_NOSIGNAL)
+        sent_size = self.socket.sendmsg(chunk, (), _NO_SIGNAL_FLAG | flags)
         if sent_size == sum(map(len, chunk)):
             return buffers[_IOV_MAX:]
         index = 0

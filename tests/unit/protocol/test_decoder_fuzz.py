@@ -34,7 +34,7 @@ def list_targets():
     request = msgspec.Raw(msgspec.msgpack.encode(control.Ping()))
     messages = [
         (data.write_stream_decoder, data.WriteBatch(1, series, table, "receiver")),
-        (data.data_request_decoder, data.WriteObject(pointer)),
+        (data.data_request_decoder, data.WriteObjects([pointer])),
         (data.data_request_decoder, data.DescribeRecords(RecordSet.create(series, BitMap([1, 5])))),
         (data.data_reply_decoder, data.VerifyProgress(1, [RecordSet.create(series, BitMap([1]))], [], True)),
         (control.call_decoder, control.Call(1, "registry", Position(1, 2), request)),

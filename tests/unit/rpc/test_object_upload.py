@@ -1,42 +1,50 @@
-"""Uploads to modelled receivers on a virtual clock. The transfers are the real ones, with modelled TCP counters."""
+"""The decisions of an upload, with modelled transfers on a virtual clock."""
 
 import math
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
-from wedgeline.protocol import data
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer
 from wedgeline.rpc import object_upload
-from wedgeline.rpc.futures import InterruptSafeFuture
+from wedgeline.rpc.object_transfer import Transfer
+from wedgeline.rpc.object_upload import ObjectUpload, OutgoingObject, group_objects
 
 RECEIVERS = [ReceiverInfo(name, "127.0.0.1", 1, name) for name in "abcdef"]
 SIZE = 10_000_000
 TIMEOUT = 5.0
+STEP_SECONDS = 0.005
 
 
-class ModelConnection:
+class ModelTransfer:
     """The receiver takes `get_rate(now)` bytes a second, and then needs `sync_seconds`."""
 
-    def __init__(self, name, get_rate, sync_seconds, reports_progress):
-        self.name, self.future = name, InterruptSafeFuture()
-        self.sent_size = self.keepalive_count = 0
-        self.is_open = True
-        self.socket = SimpleNamespace(setsockopt=lambda *_: None)
-        self._get_rate, self._sync_seconds, self._reports_progress = get_rate, sync_seconds, reports_progress
+    estimate_remaining_seconds = Transfer.estimate_remaining_seconds
+    size, connection, is_open = SIZE, True, True
 
-    def advance_time(self, now, seconds):
+    def __init__(self, model, receiver, get_rate, sync_seconds):
+        self.receiver, self.sent_size, self.round_trip = receiver, 0, model.round_trip
+        self.start_time = self.progress_time = model.now
+        self._model, self._get_rate, self._sync_seconds = model, get_rate, sync_seconds
+
+    def advance_time(self):
         if self.sent_size < SIZE:
-            self.sent_size = min(self.sent_size + round(self._get_rate(now) * seconds), SIZE)
-            return
-        self._sync_seconds -= seconds
-        self.keepalive_count += self._reports_progress
-        if self._sync_seconds <= 0:
-            self.is_open = False
-            self.future.set_result(None)
+            has_progressed = size = round(self._get_rate(self._model.now) * STEP_SECONDS)
+            self.sent_size = min(self.sent_size + size, SIZE)
+        else:
+            self._sync_seconds -= STEP_SECONDS
+            has_progressed = self._model.reports_progress
+        self.progress_time = self._model.now if has_progressed else self.progress_time
 
-    def shutdown(self):
+    def advance(self, _is_readable):
+        return self._sync_seconds < 0
+
+    def poll_progress(self, _earliest_time):
+        pass
+
+    def close(self):
         self.is_open = False
 
 
@@ -44,34 +52,25 @@ class Model:
     """`rates` and `sync_seconds` override the defaults for single receivers. A rate may be a function of the time."""
 
     def __init__(self, monkeypatch, rate, rates=(), sync_seconds=(), reports_progress=False, round_trip=0.0):
-        self.now, self.connections = 0.0, []
+        self.now, self.transfers, self.reports_progress, self.round_trip = 0.0, [], reports_progress, round_trip
         self._rates, self._sync_seconds = dict.fromkeys("abcdef", rate) | dict(rates), dict(sync_seconds)
-        self._reports_progress = reports_progress
         monkeypatch.setattr(object_upload, "time", SimpleNamespace(monotonic=lambda: self.now))
-        monkeypatch.setattr(object_upload, "wait_for_any", self._wait_for_any)
-        monkeypatch.setattr(
-            object_upload, "read_tcp_counters", lambda each: (round_trip, each.sent_size, each.keepalive_count)
-        )
-        request = data.WriteObject(ObjectPointer(1, 1, SIZE, bytes(8)))
-        upload = object_upload.ObjectUpload(request, bytes(SIZE), TIMEOUT, self._start_exchange, lambda _: None)
-        self.is_stored = upload.run_pass(RECEIVERS)
-        self.names = "".join(connection.name for connection in self.connections)
-        self.transfer_count = sum(connection.sent_size for connection in self.connections) / SIZE
-        assert not any(connection.is_open for connection in self.connections)
+        monkeypatch.setattr(object_upload, "wait_for_transfers", self._wait_for_transfers)
+        self.is_stored = ObjectUpload(TIMEOUT, self._create_transfer, lambda _: None).run_pass(RECEIVERS)
+        self.names = "".join(transfer.receiver.name for transfer in self.transfers)
+        self.transfer_count = sum(transfer.sent_size for transfer in self.transfers) / SIZE
+        assert not any(transfer.is_open for transfer in self.transfers)
 
-    def _start_exchange(self, receiver, _timeout, exchange):
+    def _create_transfer(self, receiver):
         rate, sync_seconds = self._rates[receiver.name], self._sync_seconds.get(receiver.name, 0)
-        get_rate = rate if callable(rate) else lambda _: rate
-        self.connections.append(ModelConnection(receiver.name, get_rate, sync_seconds, self._reports_progress))
-        exchange.__self__._connection = self.connections[-1]
-        return self.connections[-1].future
+        self.transfers.append(ModelTransfer(self, receiver, rate if callable(rate) else lambda _: rate, sync_seconds))
+        return self.transfers[-1]
 
-    def _wait_for_any(self, futures, timeout):
-        self.now += timeout
-        for connection in self.connections:
-            if connection.is_open:
-                connection.advance_time(self.now, timeout)
-        return {future for future in futures if future.done()}
+    def _wait_for_transfers(self, transfers, _timeout):
+        self.now += STEP_SECONDS
+        for transfer in transfers:
+            transfer.advance_time()
+        return set()
 
 
 def test_slow_link_carries_two_copies_although_they_outlast_the_timeout(monkeypatch):
@@ -112,3 +111,28 @@ def test_one_disk_with_a_long_queue_is_replaced(monkeypatch):
 def test_upload_without_progress_ends_at_its_timeout(monkeypatch):
     model = Model(monkeypatch, 0, {"a": 1e6})
     assert not model.is_stored and model.now == pytest.approx(TIMEOUT, abs=0.05)
+
+
+def test_retry_sends_the_stored_copy_again_only_to_confirm_it():
+    counts, names = Counter(), []
+
+    def create_transfer(receiver):
+        def advance(_is_readable):
+            if receiver.name == "b" and counts["b"] < 6:
+                raise ConnectionRefusedError
+            return True
+
+        counts[receiver.name] += 1
+        names.append(receiver.name)
+        return SimpleNamespace(receiver=receiver, start_time=0, advance=advance, close=int)
+
+    upload = ObjectUpload(TIMEOUT, create_transfer, lambda _: None)
+    assert [upload.run_pass(RECEIVERS[:2]) for _ in range(6)] == [False] * 5 + [True]
+    assert (counts["a"], names[-1]) == (2, "a")
+
+
+def test_objects_share_a_request_within_one_stripe_of_one_run_up_to_a_size():
+    addresses = [(1, 64, 1), (1, 63, 1), (2, 65, 1), (1, 62, 1), (1, 65, 3_000_000), (1, 66, 5_000_000), (1, 67, 1)]
+    objects = [OutgoingObject(ObjectPointer(*address, bytes(8)), b"") for address in addresses]
+    object_ids = [[item.pointer.object_id for item in group] for group in group_objects(objects)]
+    assert object_ids == [[62, 63], [64, 65], [66], [67], [65]]

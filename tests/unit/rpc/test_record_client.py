@@ -134,19 +134,3 @@ def test_prefetch_fills_its_limit_while_the_caller_holds_the_first_frame(prefetc
     for number, _ in records:
         wait_until(lambda: len(model.replies) >= expected_count)
         assert len(model.replies) <= expected_count + number
-
-
-def test_retry_of_a_write_sends_the_stored_copy_again_only_to_confirm_it(monkeypatch):
-    monkeypatch.setattr(record_client, "MAX_WRITE_RETRY_DELAY", 0)
-    names = []
-
-    def run_exchange(receiver, *_):
-        names.append(receiver.name)
-        if receiver.name == "receiver-1" and names.count("receiver-1") < 6:
-            raise ConnectionRefusedError
-
-    client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), lambda: create_membership(1, 2, 1))
-    client.connections.run_exchange = run_exchange
-    client.write_object(1, 1, b"result", ())
-    client.close()
-    assert (names.count("receiver-0"), names[-1]) == (2, "receiver-0")
