@@ -1,0 +1,5 @@
+import cyclopts
+
+from benchmarks.tail_latency.trial import run_benchmark
+
+cyclopts.run(run_benchmark)
