@@ -28,6 +28,8 @@ BLOCK_SIZE = 64 << 10  # The size is in bytes. A repeated image must give the sa
 DEFAULT_BLOCK_SIZE = 8192
 MAX_BLOCK_SIZE = 2**31 - 1
 _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
+_MAX_BLOCK_OVERHEAD = _BLOCK_HEADER.size + 16  # LZ4 adds at most 16 bytes, and one for each 255, to a block.
+_OUTPUT_PADDING = 256  # An encoder writes whole vectors, so it overwrites some bytes after its output.
 
 
 @functools.cache
@@ -35,8 +37,6 @@ def load_codec() -> ctypes.CDLL:
     from wedgeline.formats.hdf5 import hdf5plugin  # Takes 0.1 s, which a process without images does not spend.
 
     library = ctypes.CDLL(hdf5plugin.get_config().registered_filters["bshuf"])
-    library.bshuf_compress_lz4_bound.argtypes = [ctypes.c_size_t] * 3
-    library.bshuf_compress_lz4_bound.restype = ctypes.c_size_t
     for function in (library.bshuf_compress_lz4, library.bshuf_decompress_lz4, library.bshuf_decompress_zstd):
         function.argtypes = [ctypes.c_void_p] * 2 + [ctypes.c_size_t] * 3
         function.restype = ctypes.c_int64
@@ -59,26 +59,39 @@ def get_address(buffer: bytes | memoryview) -> int:
     return np.frombuffer(buffer, "u1").ctypes.data
 
 
-@functools.lru_cache
-def get_max_chunk_size(element_count: int, element_size: int) -> int:
-    """Return the size of the output buffer that `compress_array` requires."""
-    size: int = load_codec().bshuf_compress_lz4_bound(element_count, element_size, BLOCK_SIZE // element_size)
-    return CHUNK_HEADER.size + size
+def get_max_blocks_size(size: int) -> int:
+    """Return the size of the output buffer that `compress_blocks` requires for an array of `size` bytes."""
+    return size + size // 255 + (size // BLOCK_SIZE + 1) * _MAX_BLOCK_OVERHEAD + _OUTPUT_PADDING
 
 
-def compress_array(array: "NDArray[Any]", output: memoryview) -> int:
-    """Write `array` to `output` as a bslz4 chunk, and return the size of the chunk."""
-    if len(output) < (required_size := get_max_chunk_size(array.size, array.itemsize)):
+def compress_blocks(array: "NDArray[Any]", output: memoryview) -> int:
+    """Write the bslz4 blocks of a C-contiguous `array` to `output`, and return their size. Releases the GIL.
+
+    Blocks are independent. So `array` may be a part of an image, if it starts at a multiple of `BLOCK_SIZE` bytes and
+    ends at one or at the image's end. The outputs of all parts, after `encode_chunk_header`, are the image's chunk.
+    """
+    if not array.flags.c_contiguous:
+        raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")
+    if len(output) < (required_size := get_max_blocks_size(array.nbytes)):
         raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
-    array = np.ascontiguousarray(array)
-    CHUNK_HEADER.pack_into(output, 0, array.nbytes, BLOCK_SIZE)
-    address = ctypes.addressof(ctypes.c_char.from_buffer(output, CHUNK_HEADER.size))  # Cheaper than `get_address`.
+    address = ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
     size: int = load_codec().bshuf_compress_lz4(
         array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
     )
     if size < 0:
         raise MemoryError(f"bitshuffle failed with error code {size}")
-    return CHUNK_HEADER.size + size
+    return size
+
+
+def encode_chunk_header(size: int) -> bytes:
+    """Return the bytes that precede the blocks of an image of `size` bytes."""
+    return CHUNK_HEADER.pack(size, BLOCK_SIZE)
+
+
+def compress_array(array: "NDArray[Any]") -> bytes:
+    """Return `array` as a bslz4 chunk."""
+    output = np.empty(get_max_blocks_size(array.nbytes), "u1").data
+    return encode_chunk_header(array.nbytes) + output[: compress_blocks(np.ascontiguousarray(array), output)]
 
 
 def _read_header(chunk: memoryview, compression: Compression) -> tuple[int, int]:

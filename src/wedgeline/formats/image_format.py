@@ -16,7 +16,14 @@ import msgspec
 import numpy as np
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.formats.compression import compress_array, get_max_chunk_size, load_codec
+from wedgeline.formats.compression import (
+    BLOCK_SIZE,
+    compress_array,
+    compress_blocks,
+    encode_chunk_header,
+    get_max_blocks_size,
+    load_codec,
+)
 from wedgeline.formats.geometry import Geometry, resolve_modules
 from wedgeline.formats.geometry_checks import validate_geometry
 from wedgeline.formats.pixel_validity import convert_mask
@@ -111,8 +118,7 @@ class ImageFormat:
             **{name: getattr(self, name) for name in OPTIONAL_FIELDS},
         }
         if (mask := self.pixel_mask) is not None:
-            buffer = np.empty(get_max_chunk_size(mask.size, mask.itemsize), "u1").data
-            item = create_array_item(mask.shape, mask.dtype, "bslz4", bytes(buffer[: compress_array(mask, buffer)]))
+            item = create_array_item(mask.shape, mask.dtype, "bslz4", compress_array(mask))
             fields |= {"pixel_mask": {self.channel: item}, "pixel_mask_enabled": False}
         if self.geometry is not None:
             fields |= create_geometry_fields(self.geometry)
@@ -144,16 +150,20 @@ def encode_attachments(image_format: ImageFormat, other_attachments: Mapping[str
 
 
 class ImageEncoder:
-    """Thread-safe. A message is a header, which ends with the head of a byte string, and then the chunk of pixels."""
+    """Thread-safe. A message is a header, which ends with the head of a byte string, and then the chunk of pixels.
+
+    Several threads can share one image. Each writes the *piece* for a range of blocks, and the message is the result of
+    `create_prefix` followed by the pieces in order. Its bytes do not depend on the ranges.
+    """
 
     def __init__(self, image_format: ImageFormat) -> None:
         self.shape = image_format.shape
         self.dtype = np.dtype(image_format.dtype)
         self.is_compressed = image_format.compression is not None
-        pixel_count = math.prod(self.shape)
-        self.image_size = self._max_chunk_size = pixel_count * self.dtype.itemsize
-        if self.is_compressed:
-            self._max_chunk_size = get_max_chunk_size(pixel_count, self.dtype.itemsize)
+        self.image_size = math.prod(self.shape) * self.dtype.itemsize
+        self.block_count = math.ceil(self.image_size / BLOCK_SIZE)
+        self._chunk_header = encode_chunk_header(self.image_size) if self.is_compressed else b""
+        self._max_chunk_size = len(self._chunk_header) + self.get_max_piece_size(range(self.block_count))
         self.max_message_size = MAX_HEADER_SIZE + self._max_chunk_size
         self._empty_data = {
             image_format.channel: create_array_item(self.shape, self.dtype, image_format.compression, b"")
@@ -189,15 +199,34 @@ class ImageEncoder:
     def get_max_message_size(self, header: bytes) -> int:
         return len(header) + _SIZE_LENGTH + self._max_chunk_size
 
+    def get_prefix_size(self, header: bytes) -> int:
+        return len(header) + _SIZE_LENGTH + len(self._chunk_header)
+
+    def create_prefix(self, header: bytes, piece_size_sum: int) -> bytes:
+        """Return the part of a message that precedes its pieces."""
+        return header + (len(self._chunk_header) + piece_size_sum).to_bytes(_SIZE_LENGTH) + self._chunk_header
+
+    def get_max_piece_size(self, blocks: range) -> int:
+        """Return the size of the output buffer that `write_piece` requires."""
+        size = min(blocks.stop * BLOCK_SIZE, self.image_size) - min(blocks.start * BLOCK_SIZE, self.image_size)
+        return get_max_blocks_size(size) if self.is_compressed else size
+
+    def write_piece(self, array: "NDArray[Any]", blocks: range, output: memoryview) -> int:
+        """Write `blocks` of a validated, C-contiguous `array` to `output`, and return their size. Releases the GIL."""
+        if not array.flags.c_contiguous:
+            raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")
+        block_length = BLOCK_SIZE // self.dtype.itemsize
+        pixels = np.asarray(array).reshape(-1)[blocks.start * block_length : blocks.stop * block_length]
+        if self.is_compressed:
+            return compress_blocks(pixels, output)
+        np.copyto(np.frombuffer(output, self.dtype, pixels.size), pixels)
+        return pixels.nbytes
+
     def write_message(self, header: bytes, array: "NDArray[Any]", output: memoryview) -> int:
         """Write the message of a validated `array` to `output`, and return its size. Releases the GIL."""
-        offset = len(header) + _SIZE_LENGTH
-        if self.is_compressed:
-            size = compress_array(array, output[offset:])
-        else:
-            size = array.nbytes
-            np.copyto(np.frombuffer(output, self.dtype, array.size, offset).reshape(self.shape), array)
-        output[:offset] = header + size.to_bytes(_SIZE_LENGTH)
+        offset = self.get_prefix_size(header)
+        size = self.write_piece(np.ascontiguousarray(array), range(self.block_count), output[offset:])
+        output[:offset] = self.create_prefix(header, size)
         return offset + size
 
     def create_message(self, header: bytes, array: "NDArray[Any]") -> bytes:
