@@ -68,7 +68,7 @@ class _NodePlanner:
             if (host, directory) in self._used_directories:
                 raise InvalidRequestError(f"{host}:{directory} is used twice; give each node its own directory")
             self._used_directories.add((host, directory))
-        # Not `host` itself: many systems resolve their own name to a loopback address.
+        # A node does not bind to `host` itself, because many systems resolve their own name to a loopback address.
         listen_host = self._listen_host or (None if _is_loopback(host) else "::" if ":" in host else "0.0.0.0")
         node = {"name": name, "host": host} | ({"listen_host": listen_host} if listen_host else {})
         return node | layout.assign_ports(port_keys, self._iter_ports(host))

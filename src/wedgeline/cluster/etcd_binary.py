@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from wedgeline.errors import ConfigurationError
 
-# The oldest patch release of each minor version that etcd recommends for production. Older ones can lose or corrupt
-# acknowledged writes. etcd 3.8 no longer writes the snapshot files from which `etcd_log` reads the voters.
+# These are the oldest patch releases that etcd recommends for production. Older ones can lose or corrupt acknowledged
+# writes. etcd 3.8 no longer writes the snapshot files from which `etcd_log` reads the voters.
 MINIMUM_PATCH_VERSIONS = {(3, 4): 22, (3, 5): 6, (3, 6): 0, (3, 7): 0}
-# The oldest release from which etcd permits an upgrade to each minor version.
+# These are the oldest releases from which etcd permits an upgrade to each minor version.
 MINIMUM_UPGRADE_SOURCES = {(3, 6): (3, 5, 26), (3, 7): (3, 6, 11)}
 INSTALLATION_HINT = "set etcd.binary to the path that `wedgeline cluster install-etcd` prints"
 VERSION_TIMEOUT = 30.0
@@ -67,7 +67,8 @@ class EtcdBinary(NamedTuple):
 
     def check_log_compatible(self, cluster_version: Version, served_version: Version, source: str) -> None:
         """A log has no patch number, so the etcd that last served on it, which has `served_version`, supplies that."""
-        if not cluster_version < served_version[:2] == self.version[:2]:  # That one has passed this check.
+        # The version that last served has passed this check.
+        if not cluster_version < served_version[:2] == self.version[:2]:
             is_same_minor = served_version[:2] == cluster_version[:2]
             self.check_compatible(served_version if is_same_minor else cluster_version[:2], source)
 

@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 RELEASE_VERSION = "3.5.30"
 RELEASE_URL = f"https://github.com/etcd-io/etcd/releases/download/v{RELEASE_VERSION}"
-# The architecture in the name of the archive, and its SHA-256, by `platform.machine()`.
+# This maps `platform.machine()` to the architecture in the name of the archive, and to the archive's SHA-256.
 RELEASE_ARCHIVES = {
     "x86_64": ("amd64", "a495115162845640be08c6cda069ff961260dbced53207c5a83b1b006ff2ea8e"),
     "aarch64": ("arm64", "4d19473d2567a58e1dbf556e0813b91d506666e58d23bfd5370660c67639eb5e"),

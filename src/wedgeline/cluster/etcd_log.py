@@ -29,13 +29,15 @@ _CONFIGURATION_ENTRY = 1
 _ADD_VOTER, _REMOVE_MEMBER, _UPDATE_MEMBER, _ADD_LEARNER = range(4)
 _WORD_SIZE = 8
 _UNDECIDED_VERSION = (3, 0, 0)  # A new cluster records this version until its leader has reached every member.
-# The start of an entry that sets the cluster version. Up to etcd 3.5 it is a `Request` with the fields id, method, path
-# and value. From 3.6 on it is an `InternalRaftRequest` with a header (field 100) and the version (field 1300).
+# This pattern matches the start of an entry that sets the cluster version. Up to etcd 3.5 that is a `Request` with the
+# fields id, method, path and value. From 3.6 on it is an `InternalRaftRequest` with a header (field 100) and the
+# version (field 1300).
 _VERSION_ENTRY = re.compile(
     rb"(?:\x08.{1,10}\x12\x03PUT\x1a\x0a/0/version\x22|\xa2\x06.\x08.{1,10}\xa2\x51.\x0a).(\d+\.\d+\.\d+)", re.DOTALL
 )
-_HEAD_COMPARISON = b"\x1a%c%s\x3a" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `Compare`.
-_HEAD_PUT = b"\x0a%c%s\x12" % (len(HEAD_KEY), HEAD_KEY)  # The key and the value tag of a `PutRequest`.
+# These bytes are the key and the value tag of a `Compare`.
+_HEAD_COMPARISON = b"\x1a%c%s\x3a" % (len(HEAD_KEY), HEAD_KEY)
+_HEAD_PUT = b"\x0a%c%s\x12" % (len(HEAD_KEY), HEAD_KEY)  # These bytes are the key and the value tag of a `PutRequest`.
 _EXAMINED_TRANSACTION_COUNT = 5000
 
 

@@ -50,7 +50,7 @@ _FIXED_FLAGS = {
     "peer-client-cert-auth": "true",
     "enable-grpc-gateway": "false",
     "logger": "zap",
-    "log-outputs": "stdout",  # JSON records. gRPC and the Go runtime write plain text to stderr.
+    "log-outputs": "stdout",  # etcd writes JSON records there. gRPC and the Go runtime write plain text to stderr.
     "log-level": "warn",
 }
 
@@ -133,7 +133,7 @@ def build_etcd_command(
 ) -> list[str]:
     """`names` gives the name of each member by peer URL. etcd ignores it, and `is_new`, if its directory has a log."""
     tls_directory = config.etcd.tls_directory
-    assert tls_directory is not None  # `load_tls_credentials` has checked.
+    assert tls_directory is not None  # `load_tls_credentials` has checked that it is set.
     bind_address = str(socket.getaddrinfo(node.bind_host, None)[0][4][0])  # etcd binds to addresses only.
     flags = _FIXED_FLAGS | {
         # A host with several interfaces connects from an address that the certificate does not name.
@@ -165,7 +165,7 @@ class EtcdMember:
     async def call(
         self, service: type, method: str, request: object, timeout: float = CHANGE_TIMEOUT, needs_leader: bool = True
     ) -> Any:
-        # A channel for each call, because a channel that has failed delays its next connection.
+        # Each call opens its own channel, because a channel that has failed delays its next connection.
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
         address = format_address(self.node.host, self.node.etcd_client_port)
         async with grpc.aio.secure_channel(address, self._credentials, options) as channel:

@@ -122,7 +122,7 @@ class LaunchGuard:
         self._version = importlib.metadata.version("wedgeline")
         self._process: subprocess.Popen[bytes] | None = None
         self._has_served = self._needs_operator = self._has_new_registry = False
-        self._is_stopping_etcd = False  # This guard has killed it.
+        self._is_stopping_etcd = False  # This guard has killed the etcd process.
         self._reset_request_count = 0  # This counts the reset requests that are being served.
         self._lost_urls: list[str] = []
         self._files = NodeFiles(config, self._node)

@@ -30,7 +30,8 @@ def assign_ports(keys: tuple[str, ...], ports: Iterator[int]) -> Table:
 
 def create_cluster_files(directory: Path, registry_nodes: list[Table], receivers: list[Table], settings: Table) -> None:
     """Write a new cluster's files. cluster.toml is written last, so it exists only if the others do."""
-    from wedgeline.cluster.credentials import create_certificates, create_credentials  # Slow to import.
+    # The module is imported here, because its import is slow.
+    from wedgeline.cluster.credentials import create_certificates, create_credentials
 
     for name in (CONFIG_FILE, ADMIN_CREDENTIAL_FILE, WORKER_CREDENTIAL_FILE, TLS_DIRECTORY):
         if (directory / name).exists():

@@ -49,12 +49,12 @@ class NodeStatus(msgspec.Struct, frozen=True):
     # The pid is None if the node is down. An etcd node has the pid of its launch guard while the guard withholds etcd.
     pid: int | None
     data_directory: Path  # Coordinators and workers store nothing in theirs.
-    is_leader: bool  # The active coordinator, or the leader of etcd.
+    is_leader: bool  # The node is the active coordinator, or the leader of etcd.
 
 
 class _Node(NamedTuple):
     role: NodeRole
-    config_name: str  # The name in the cluster file. A coordinator and an etcd member share one.
+    config_name: str  # This is the name in the cluster file. A coordinator and an etcd member share one.
     data_directory: Path
     process: NodeProcess
 
@@ -70,7 +70,7 @@ class LocalCluster:
         self.config_path = self.directory / CONFIG_FILE
         self.worker_config_path = self.directory / WORKER_CONFIG_FILE
         self.receiver_command = [*WEDGELINE_COMMAND, "receiver", "serve"]  # `--cluster` and `--name` are appended.
-        self.coordinator_prefix: list[str] = []  # A program that runs the command of a coordinator, such as `env`.
+        self.coordinator_prefix: list[str] = []  # This program, such as `env`, runs the command of a coordinator.
         self._has_parent_death_signal = False
         self._last_unblocked_time = 0.0
         local_files.read_settings(self.directory)

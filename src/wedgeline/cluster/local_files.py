@@ -31,14 +31,14 @@ SETTINGS_FILE = "local.json"
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _PORTS = range(1024, 65536)
 _MIN_PREFERRED_PORT = 16384  # Most services have their default port below this.
-_START_PORT_COUNT = 16384  # Each user starts at a random one of this many best ports.
+_START_PORT_COUNT = 16384  # Each user's first search starts at a random one of this many most preferred ports.
 _MIB = 1 << 20
 _RESULT_RESERVE = 256 * _MIB
 
 
 class LocalSettings(msgspec.Struct, frozen=True):
     worker_count: int
-    receiver_settings: Table  # Applied to receivers that are added later, too.
+    receiver_settings: Table  # These settings also apply to receivers that are added later.
 
 
 def check_node_counts(receiver_count: int, worker_count: int) -> None:
@@ -54,7 +54,8 @@ def build_receiver_settings(buffer_pool: int | None, capacity: int | None) -> Ta
     """Return the keys of the cluster file for these sizes. None keeps a size."""
     settings = {}
     if buffer_pool is not None:
-        from wedgeline.receiver.context import MINIMUM_POOL_SIZE  # Slow to import.
+        # The module is imported here, because its import is slow.
+        from wedgeline.receiver.context import MINIMUM_POOL_SIZE
 
         validate_range("--buffer-pool", buffer_pool, MINIMUM_POOL_SIZE, read_memory_limit())
         settings["buffer_pool"] = buffer_pool

@@ -53,7 +53,7 @@ async def read_log_dump(binary: EtcdBinary, config: ClusterConfig, node: Registr
         raise UnavailableError(f"{directory} holds no readable log")
     copy = create_private_node(node, PRIVATE_DIRECTORY_NAME)
     try:
-        # Not in a thread, which would keep writing to this directory after a cancellation.
+        # This does not run in a thread, which would keep writing to the directory after a cancellation.
         shutil.copytree(directory, get_etcd_directory(copy))
         commit_whole_log(get_etcd_directory(copy), summary)
         async with _run_private_etcd(binary, config, copy, "--force-new-cluster") as private_config:

@@ -62,7 +62,8 @@ class AbandonedRunFinisher(threading.Thread):
 
     def _finish_if_abandoned(self, run: Run) -> bool:
         """Return False if `run` must be examined again, because it is in use or its series may continue."""
-        has_new_series = self._has_new_series()  # Read first: the messages that precede the proof put a run in use.
+        # This is read first, because the messages that precede the new series can put a run in use.
+        has_new_series = self._has_new_series()
         if self._is_in_use(run):
             return False
         with contextlib.suppress(RunNotFoundError):

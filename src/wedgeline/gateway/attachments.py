@@ -20,7 +20,8 @@ def log_missing_attachment(error: str) -> None:
     )
 
 
-AttachmentReads = dict[str, Future[bytes | None]]  # By name. None for a file that cannot be read.
+# The reads are keyed by attachment name. The result is None for a file that cannot be read.
+AttachmentReads = dict[str, Future[bytes | None]]
 
 
 class AttachmentReader:

@@ -21,10 +21,15 @@ from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.remote import PayloadHolder, RemotePayload
 from wedgeline.sender.send_queue import SendQueue
 
-MESSAGE_OVERHEAD = 2048  # Python objects per buffered frame, in the gateway and the sender. It also bounds the count.
-START_SHARE = 1 / 16  # Images may not use it, so that the next start message fits after an overflow.
-PREFIX_SIZE = 4096  # The fields of an image message, which include its times, and its first pixels.
-MAX_UNAVAILABLE_SHARE = 15 / 16  # Of the space for images: the limit for readers that cannot send theirs.
+# The Python objects of a buffered frame take this many bytes, in the gateway and the sender. It also bounds the frame
+# count.
+MESSAGE_OVERHEAD = 2048
+# Images may not use this share of the buffer, so that the next start message fits after an overflow.
+START_SHARE = 1 / 16
+# This many bytes cover the fields of an image message, which include its times, and its first pixels.
+PREFIX_SIZE = 4096
+# Readers that cannot send their images may hold at most this share of the space for images.
+MAX_UNAVAILABLE_SHARE = 15 / 16
 
 _get_prefix: Callable[[Any], Payload] = operator.itemgetter(slice(PREFIX_SIZE))
 
@@ -45,7 +50,7 @@ ImagePayload = Payload | HeldImage
 
 
 class ImageBatch(NamedTuple):
-    numbers: list[int]  # Image ids.
+    numbers: list[int]  # The numbers are image ids.
     payloads: list[ImagePayload]
 
     @property
@@ -64,7 +69,8 @@ class ImageBatch(NamedTuple):
         return parts
 
 
-ImageQueue = SendQueue[ImageBatch]  # The images of one series that no sender has. Its missing frames were dropped.
+# The queue has the images of one series that no sender has taken. Its missing frames were dropped.
+ImageQueue = SendQueue[ImageBatch]
 
 
 def create_image_queue(wedge_size: int) -> ImageQueue:
@@ -89,7 +95,7 @@ def list_prefix_checksums(payloads: Sequence[ImagePayload]) -> list[int]:
     Hashing whole images would slow the connection's thread. If two images with one id differ only after the prefix,
     both go to the sender, which compares their full checksums.
     """
-    if HeldImage not in map(type, payloads):  # Without a Python call for each image.
+    if HeldImage not in map(type, payloads):  # This check makes no Python call for each image.
         return list(map(compute_checksum, map(_get_prefix, payloads)))
     return [
         payload.prefix_checksum if isinstance(payload, HeldImage) else compute_checksum(_get_prefix(payload))
@@ -104,7 +110,7 @@ def _select_held_images(payloads: Sequence[ImagePayload]) -> list[HeldImage]:
 
 
 class ImageBuffer:
-    """Thread-safe. `shed_sender_frames` is `Sender.shed_frames` over all open senders."""
+    """The buffer is thread-safe. `shed_sender_frames` applies `Sender.shed_frames` to all open senders."""
 
     def __init__(self, capacity: int, shed_sender_frames: Callable[[int], bool]) -> None:
         self.capacity = capacity
@@ -112,7 +118,8 @@ class ImageBuffer:
         self.dropped_frame_count = 0
         self._image_limit = int(capacity * (1 - START_SHARE))
         self._shed_sender_frames = shed_sender_frames
-        self._sheddable_queues: dict[ImageQueue, None] = {}  # Every queue that has sheddable images, and some others.
+        # This contains every queue that has sheddable images, and possibly others.
+        self._sheddable_queues: dict[ImageQueue, None] = {}
         self._held_bytes: Counter[PayloadHolder] = Counter()
         self._lock = threading.RLock()
 
@@ -188,7 +195,8 @@ class ImageBuffer:
                     return True
             if not may_displace:
                 return False
-            # Without the lock, which the sender's thread needs. A sender counts payload bytes, not memory.
+            # This call runs without the lock, which the sender's thread needs. A sender counts payload bytes, not
+            # memory.
             may_displace = self._shed_sender_frames(max(excess * len(payload) // size, 1))
 
     def _count_held_bytes(self, payloads: Sequence[ImagePayload], sign: int) -> None:

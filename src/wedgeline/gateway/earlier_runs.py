@@ -46,11 +46,11 @@ def _list_joined_endpoints(run: Run) -> list[str]:
 
 
 class RunIndex:
-    """What the writers of one gateway share: the client, and what is known about earlier runs. Thread-safe."""
+    """The client and the index of earlier runs, which the writers of one gateway share. It is thread-safe."""
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self.client, self._settings = client, settings
-        self._own_clients: list[Client] = []  # They have replaced the caller's client.
+        self._own_clients: list[Client] = []  # These clients have replaced the caller's client after a reset.
         self._lock = threading.Lock()
         self._used_keys: set[str] | None = None  # The keys are text, because metadata can hold unhashable values.
         # The latest run of an earlier gateway records these endpoints. The first lookup sets them, before any run is

@@ -8,7 +8,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
 MAX_PATTERN_SIZE = 4096
-MAX_SCALAR_COUNT = 64  # That may vary. Each adds to the time to compile the pattern.
+# At most this many scalars may vary between images. Each adds to the time to compile the pattern.
+MAX_SCALAR_COUNT = 64
 _ID_FIELDS = (b"series_id", b"series_unique_id", b"series_date", b"image_id")
 
 
@@ -21,9 +22,10 @@ def _create_head_pattern(major_type: int) -> bytes:
 
 _UNSIGNED_HEAD = _create_head_pattern(cbor.UNSIGNED)
 _BYTES_HEAD = _create_head_pattern(cbor.BYTES)
-# An integer, a Boolean, null, or a float of any width.
+# This pattern matches an integer, a Boolean, null, or a float of any width.
 _SCALAR = rb"(?:%s|%s|[\xf4-\xf6]|\xf9.{2}|\xfa.{4}|\xfb.{8})" % (_UNSIGNED_HEAD, _create_head_pattern(cbor.NEGATIVE))
-_MASKS = [0, 31, *((1 << 8 * size) - 1 for size in range(1, 9))]  # Of the argument, by the size of a head.
+# Each mask selects the argument of a CBOR head. The index is the size of the head.
+_MASKS = [0, 31, *((1 << 8 * size) - 1 for size in range(1, 9))]
 
 
 class ImageLayout:
@@ -70,7 +72,7 @@ def create_layout(payload: Payload, image: ImageMessage) -> ImageLayout | None:
     scalar_count = 0
     while offset < len(view):
         start = offset
-        if view[offset] & 31 == 31:  # An indefinite length.
+        if view[offset] & 31 == 31:  # The item has an indefinite length.
             return None
         major_type, argument, offset = cbor.read_head(view, offset)
         if major_type == cbor.BYTES:

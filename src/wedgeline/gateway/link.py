@@ -22,7 +22,7 @@ from wedgeline.protocol.messages import Failure, Message
 from wedgeline.protocol.placement import Membership
 
 RECEIVE_SIZE = 1 << 20
-MAX_LINK_MESSAGE_SIZE = 2 << 30  # Above any start message that a reader accepts.
+MAX_LINK_MESSAGE_SIZE = 2 << 30  # The limit exceeds the size of any start message that a reader accepts.
 
 
 class ImageReference(msgspec.Struct, array_like=True):
@@ -68,8 +68,8 @@ class Outcomes(Message, frozen=True):
 class ReaderStatus(Message, frozen=True):
     """Also the heartbeat."""
 
-    is_connected: bool = False  # To the detector, over a link that is up.
-    can_send: bool = True  # It reaches receivers in two failure domains.
+    is_connected: bool = False  # The reader is connected to the detector, over a link that is up.
+    can_send: bool = True  # The reader reaches receivers in two failure domains.
     is_drained: bool = False  # No further offer follows.
 
 
@@ -85,7 +85,7 @@ class SendImage(Message, frozen=True):
     key: int
     batch: data.WriteBatch
     receiver: str
-    registry_id: str  # That of the ids in `batch`.
+    registry_id: str  # The ids in `batch` belong to this registry.
 
 
 class ReleaseImages(Message, frozen=True):

@@ -19,13 +19,13 @@ LEGACY_FORMAT_ERROR = "the detector sends the legacy stream format (Stream V1); 
 class ImagesReceived(NamedTuple):
     key: SeriesKey
     batch: ImageBatch
-    series_date: str | None = None  # It is equal in every image of `batch`.
+    series_date: str | None = None  # Every image of `batch` has this date.
 
 
 class MessageRejected(Message, frozen=True):
     size: int | None
     error: str
-    is_lost: bool = False  # It could not be read, so it may have been a valid image.
+    is_lost: bool = False  # The message could not be read, so it may have been a valid image.
 
 
 class ConnectionEnded(Message, frozen=True):

@@ -68,7 +68,7 @@ class ReaderSupervisor(threading.Thread):
         super().__init__(name="wedgeline-supervisor", daemon=True)
         parse_endpoint(endpoint)
         self.endpoint = endpoint
-        self.has_lost_images = False  # Its last reader may have ended with unsaved images.
+        self.has_lost_images = False  # The last reader process may have ended with unsaved images.
         self._credential, self._open_link = credential, open_link
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopping = threading.Event()

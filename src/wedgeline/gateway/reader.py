@@ -61,10 +61,11 @@ class ReceiverStreams:
     def __init__(self, credential: Credential, leader: link.Link) -> None:
         self._credential, self._leader = credential, leader
         self._lock = threading.RLock()
-        self._registry_id = ""  # That of `_streams`.
+        self._registry_id = ""  # `_streams` are connected under this registry id.
         self._streams: dict[str, WriteStream] = {}
-        self._problems: dict[str, str] = {}  # Of the streams that are down.
-        self._unanswered_copies: dict[str, set[tuple[int, str]]] = {}  # By stream: batch id and storing receiver.
+        self._problems: dict[str, str] = {}  # This maps the name of each stream that is down to its error.
+        # This maps each stream to the batch id and the storing receiver of each copy that it has not confirmed.
+        self._unanswered_copies: dict[str, set[tuple[int, str]]] = {}
 
     def has_enough_domains(self) -> bool:
         with self._lock:
@@ -77,7 +78,7 @@ class ReceiverStreams:
                 self._registry_id = membership.registry_id
                 while self._streams:
                     self._streams.popitem()[1].close()
-                self._unanswered_copies.clear()  # Their sender has failed.
+                self._unanswered_copies.clear()  # The sender of those copies has failed.
             for receiver in membership.receivers:
                 stream = self._streams.get(name := receiver.name)
                 if stream and receiver.state == ReceiverState.RETIRED:
@@ -135,7 +136,8 @@ class Reader:
         self._streams = ReceiverStreams(credential, leader)
         self._images: dict[int, memoryview] = {}
         self._keys = itertools.count()
-        self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()  # Holds the latest answer until the next offer.
+        # The queue holds the latest answer until the next offer.
+        self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._is_stopping = False
 
     def stop(self, *_: object) -> None:

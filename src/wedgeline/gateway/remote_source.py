@@ -21,7 +21,8 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 
 logger = logging.getLogger(__name__)
 
-SILENCE_TIMEOUT = 0.5  # Then the reader's images wait for it, and give up their share of the receivers' credit.
+# After this many seconds of silence, a reader's images wait for it, and give up their share of the receivers' credit.
+SILENCE_TIMEOUT = 0.5
 CLOSE_TIMEOUT = 1.0
 
 

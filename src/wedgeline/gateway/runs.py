@@ -53,7 +53,7 @@ from wedgeline.sender.remote import RemotePayload
 
 logger = logging.getLogger(__name__)
 
-MARK_TIMEOUT = 1.0  # Seconds for each attempt, after which the occupancy of the buffer is checked again.
+MARK_TIMEOUT = 1.0  # Each attempt takes at most this many seconds. The occupancy of the buffer is then checked again.
 AMBIGUITY_REASON = (
     "the detector has used the ids of this series for another series too, so the run may hold images of both; "
     "compare the series_date of its images, and give each series its own series_unique_id"
@@ -71,8 +71,9 @@ class _Destination:
     run: Run
     sender: Sender | None = None
     stop_image_id: int = MAX_FRAME_COUNT  # The run refuses this image id and all higher ones.
-    is_flagged: bool = False  # It has been paused as ambiguous.
-    start_fingerprint: str | None = None  # Of its start message, or of that of a run over its frames.
+    is_flagged: bool = False  # The run has been paused as ambiguous.
+    # This is the fingerprint of the run's start message, or of the start message of a run over its frames.
+    start_fingerprint: str | None = None
     # The run had these `series_dates` when it was resumed. None means that they were neither recorded nor readable.
     stored_dates: list[str] | None = field(default_factory=list)
     recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
@@ -82,7 +83,7 @@ class _Destination:
 
 
 class SeriesRuns:
-    """Used by one thread, except where stated. Every method blocks for as long as the registry is down."""
+    """One thread uses this object, except where stated. Every method blocks for as long as the registry is down."""
 
     def __init__(
         self,
@@ -99,21 +100,21 @@ class SeriesRuns:
         self._on_outcome = on_outcome
         self._main: _Destination | None = None
         self._refusal: _Destination | None = None
-        self._are_ids_repeated = False  # A run has proved it.
+        self._are_ids_repeated = False  # An earlier run has proved that the ids of this series repeat.
         self._has_conflict = False  # A run has proved that the images of this series are of two series.
         self._is_start_foreign = False  # The images are not those of the start message that the series has.
         self.flagged_run_count = 0
 
     def list_runs(self) -> list[Run]:
-        """Thread-safe."""
+        """Return the main run and the refusal run, as far as they exist. Any thread may call this."""
         return [destination.run for destination in self._list_destinations()]
 
     def list_senders(self) -> list[Sender]:
-        """Thread-safe."""
+        """Return the open senders. Any thread may call this."""
         return [sender for destination in self._list_destinations() if (sender := destination.sender)]
 
     def get_main_sender(self) -> Sender | None:
-        """Thread-safe."""
+        """Return the open sender of the main run, unless that run refuses images. Any thread may call this."""
         return main.sender if (main := self._main) and main.stop_image_id == MAX_FRAME_COUNT else None
 
     def has_pending_update(self) -> bool:
@@ -133,7 +134,8 @@ class SeriesRuns:
             latest.get_status(None, NO_TIMEOUT),
             find_start_fingerprint(self.client, latest),
         )
-        if JOINED_ENDPOINTS_KEY in latest.metadata:  # Their readers may not have joined this gateway yet.
+        # The readers of those endpoints may not have joined this gateway yet.
+        if JOINED_ENDPOINTS_KEY in latest.metadata:
             has_several_endpoints = has_several_connections = True
         if fingerprint is None:
             is_start_compatible = True
@@ -170,7 +172,8 @@ class SeriesRuns:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
         if (main := self._main) is None:
             return
-        if self._has_late_start(main) and main.start_fingerprint is not None:  # The resumed run has another one.
+        # The resumed run has another start message.
+        if self._has_late_start(main) and main.start_fingerprint is not None:
             self.leave_conflicting_run(keeps_start=True)
             self.open_sender(0)
         elif destinations := self._list_runs_to_flag():
@@ -364,7 +367,7 @@ class SeriesRuns:
     def _forward_outcome(
         self, frame_numbers: list[int], payloads: Sequence[Payload | RemotePayload], error: WedgelineError | None
     ) -> None:
-        images = cast(list[ImagePayload], payloads)  # They are those that the writer has sent.
+        images = cast(list[ImagePayload], payloads)  # The payloads are the images that the writer has sent.
         self._on_outcome(ImageBatch(list(frame_numbers), images), error)
 
 

@@ -16,19 +16,20 @@ from wedgeline.protocol.records import Payload
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-SILENCE_REASON_PREFIX = "no message"  # It begins the reason of a finish after silence, if no end message has arrived.
+# The reason of a finish after silence begins with this text, if no end message has arrived.
+SILENCE_REASON_PREFIX = "no message"
 
 
 class SeriesStart(NamedTuple):
-    """What describes a series. A protocol without a start message can create one from the gateway's options."""
+    """The description of a series. A protocol without a start message can create one from the gateway's options."""
 
     message: StartMessage
     payload: Payload
-    fingerprint: str  # Equal for the copies that several endpoints send for one series.
+    fingerprint: str  # The fingerprint is equal for the copies that several endpoints send for one series.
 
 
 class FrameCount(enum.Enum):
-    """What a finish states about the frame count of a run."""
+    """The statement that a finish makes about the frame count of a run."""
 
     UNDECLARED = enum.auto()  # Further images may arrive, and the run accepts them.
     RECEIVED = enum.auto()  # No image follows the highest one.
@@ -55,7 +56,7 @@ class PrefixChecksums:
             values = np.zeros(2 * highest_id + 1, np.uint64)  # Its pages take no memory until they are written.
             values[: len(self._values)] = self._values
             self._values = values
-        self._values[array("q", image_ids)] = array("Q", checksums)  # Faster than the conversion of lists by NumPy.
+        self._values[array("q", image_ids)] = array("Q", checksums)  # `array` converts a list faster than NumPy does.
 
 
 class SeriesDates:
@@ -65,7 +66,7 @@ class SeriesDates:
     """
 
     def __init__(self) -> None:
-        self.values: tuple[str, ...] = ()  # The first two distinct ones.
+        self.values: tuple[str, ...] = ()  # These are the first two distinct dates.
         self.constant_value: str | None = None
         self._first_image_id = 0
 
@@ -87,7 +88,8 @@ class SeriesDates:
 class Interruption:
     """A point in the detector's order of messages, before which messages of one connection may have been lost."""
 
-    passed_connections: set[int] = field(default_factory=set)  # Any further series that they open follows the point.
+    # Any further series that these connections open follows the point.
+    passed_connections: set[int] = field(default_factory=set)
 
 
 @dataclass(eq=False, slots=True)
@@ -97,7 +99,7 @@ class DetectorSeries:
     That thread clears `start`. If it resumes a run, it also sets `stored_ids` and `armed_count` from that run.
     """
 
-    number: int  # Unique within the tracker.
+    number: int  # The number is unique within the tracker.
     key: SeriesKey
     queue: ImageQueue
     first_message_time: float
@@ -106,31 +108,41 @@ class DetectorSeries:
     is_ordered: bool  # The only connection delivered each image after `start` and before `end`, and lost no message.
     are_ids_repeated: bool  # The tracker has seen another series with the same key.
     arrival_time: datetime = field(default_factory=datetime.now)
-    start: SeriesStart | None = None  # It can be set after `is_ready`. The writer clears it to free its memory.
-    start_fingerprint: str | None = None  # Also set if the start message did not fit into the buffer.
+    # The start message can arrive after `is_ready` is set. The writer clears it to free its memory.
+    start: SeriesStart | None = None
+    # The fingerprint is also set if the start message did not fit into the buffer.
+    start_fingerprint: str | None = None
     armed_count: int | None = None
     received_ids: BitMap = field(default_factory=BitMap)
-    stored_ids: BitMap = field(default_factory=BitMap)  # The images that the resumed run already had.
+    stored_ids: BitMap = field(default_factory=BitMap)  # The resumed run already had these images.
     dates: SeriesDates = field(default_factory=SeriesDates)
     checksums: PrefixChecksums = field(default_factory=PrefixChecksums)
     received_bytes: int = 0
-    connections: dict[int, float] = field(default_factory=dict)  # When each delivered its first message of it.
-    joined_endpoints: frozenset[str] = frozenset()  # Only other hosts read them. The run records them.
-    may_precede_gateway: bool = False  # An earlier gateway may have received its messages from some endpoints.
-    lacks_earlier_endpoints: bool = False  # It was opened before those of the previous leader were known.
+    # This maps each connection to the time of its first message of this series.
+    connections: dict[int, float] = field(default_factory=dict)
+    joined_endpoints: frozenset[str] = frozenset()  # Only other hosts read these endpoints. The run records them.
+    # An earlier gateway may have received messages of this series from some endpoints.
+    may_precede_gateway: bool = False
+    # The series was opened before the endpoints of the previous leader were known.
+    lacks_earlier_endpoints: bool = False
     started_endpoints: set[str] = field(default_factory=set)
-    ended_connections: set[int] = field(default_factory=set)  # They have delivered an end message of this series.
-    departed_connections: set[int] = field(default_factory=set)  # They have delivered a later series.
-    interrupted_connections: set[int] = field(default_factory=set)  # Since their latest image or start message of it.
-    earlier_interruptions: set[Interruption] = field(default_factory=set)  # A message of it has followed them.
-    earlier_numbers: set[int] = field(default_factory=set)  # Of open series that the detector has sent before it.
-    next_ids: dict[int, int] = field(default_factory=dict)  # By connection: the id after that of its latest image.
-    skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in it if its image arrives after all.
-    skip_limit: int = 0  # The lowest id that any connection has awaited since `skip_limit_time`.
+    # These connections have delivered an end message of this series.
+    ended_connections: set[int] = field(default_factory=set)
+    departed_connections: set[int] = field(default_factory=set)  # These connections have delivered a later series.
+    # These connections have been interrupted since their latest image or start message of this series.
+    interrupted_connections: set[int] = field(default_factory=set)
+    # A message of this series has followed these interruptions.
+    earlier_interruptions: set[Interruption] = field(default_factory=set)
+    # These are the numbers of the open series that the detector has sent before this one.
+    earlier_numbers: set[int] = field(default_factory=set)
+    # This maps each connection to the id after that of its latest image.
+    next_ids: dict[int, int] = field(default_factory=dict)
+    skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in this set if its image arrives after all.
+    skip_limit: int = 0  # This is the lowest id that any connection has awaited since `skip_limit_time`.
     skip_limit_time: float = 0.0
-    is_ready: bool = False  # It has a start message, or has stopped waiting for one.
+    is_ready: bool = False  # The series has a start message, or has stopped waiting for one.
     finish: Finish | None = None  # An image clears an undeclared finish. A stop of the gateway can leave it None.
-    is_closed: bool = False  # It gets no further message. This is set after the last change to any other field.
+    is_closed: bool = False  # The series gets no further message. This is set after the last change to any other field.
 
     @property
     def extent(self) -> int:
@@ -138,7 +150,7 @@ class DetectorSeries:
 
     @property
     def has_armed_images(self) -> bool:
-        """Whether exactly the armed images have arrived or, after `end`, are skipped.
+        """Return whether exactly the armed images have arrived or, after `end`, are skipped.
 
         A count of 0 may mean "unknown", so it needs `end` too.
         """

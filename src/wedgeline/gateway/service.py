@@ -35,7 +35,8 @@ POLL_INTERVAL = 0.025
 MAX_CLOCK_STEP = 0.25  # A longer step means that the process was paused, which is no silence of the detector.
 REPORT_INTERVAL = 1.0  # A warning that repeats is logged at most this often.
 STALL_REPORT_INTERVAL = 2.0
-SPARE_WRITER_THREAD_COUNT = 23  # In addition to one for each connection. A series is open for a second after its end.
+# The pool has these threads, and one for each connection. A series is open for a second after its end.
+SPARE_WRITER_THREAD_COUNT = 23
 
 
 def _list_payloads(events: list[Event]) -> list[ImagePayload]:
@@ -48,11 +49,11 @@ class Gateway:
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self._index, self._settings = RunIndex(client, settings), settings
-        self._lock = threading.RLock()  # For the tracker, the writer pool and the clock.
+        self._lock = threading.RLock()  # The lock protects the tracker, the writer pool and the clock.
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
         self._tracker = SeriesTracker(settings, self._buffer, self._start_writer)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
-        self._remote_sources: dict[int, RemoteSource] = {}  # By connection.
+        self._remote_sources: dict[int, RemoteSource] = {}  # The sources are keyed by connection.
         frame_pool = FramePool()
         self._sources = [
             create_source(endpoint, frame_pool, partial(self.offer_events, connection))
@@ -60,7 +61,8 @@ class Gateway:
         ]
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
         self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use, self._has_passed_earlier_series)
-        self._saved_frame_count = self._oversized_run_count = self._ambiguous_run_count = 0  # Of ended writers.
+        # These counts cover the writers that have ended.
+        self._saved_frame_count = self._oversized_run_count = self._ambiguous_run_count = 0
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
         self._lost_message_count = 0
         self._last_rejection: dict[str, object] = {}

@@ -77,7 +77,7 @@ class _SeriesIdText(str):
         for value_type in (int, str):
             with contextlib.suppress(ValueError, OverflowError):
                 return format(value_type(self), format_spec)
-        format(0, format_spec)  # Raises `ValueError` for a spec that suits neither type.
+        format(0, format_spec)  # This raises `ValueError` for a spec that suits neither type.
         return str(self)
 
 

@@ -33,16 +33,17 @@ MAX_MESSAGE_SIZE = 1 << 30  # An image between `MAX_FRAME_SIZE` and this is read
 CONNECT_TIMEOUT = 2.0
 GREETING_TIMEOUT = 30.0
 KEEPALIVE_INTERVAL = 1
-MAX_USER_TIMEOUT_MS = 2**31 - 1  # 24 days. It overrides `TCP_KEEPCNT`, whose maximum is 127 probes.
+MAX_USER_TIMEOUT_MS = 2**31 - 1  # This is 24 days. The timeout overrides `TCP_KEEPCNT`, whose maximum is 127 probes.
 LINK_DOWN_SECONDS = 3 * KEEPALIVE_INTERVAL
 CATCH_UP_FACTOR = 10  # A cluster at 90% load needs 9 times the duration of an outage to save its backlog.
 SPACE_POLL_INTERVAL = 0.002
-DRAIN_TIMEOUT = 1.0  # How long `drain_sources` still reads messages that keep arriving.
+DRAIN_TIMEOUT = 1.0  # `drain_sources` reads messages that keep arriving for at most this many seconds.
 DRAIN_IDLE_INTERVAL = 0.05
 RECONNECT_DELAY = 0.1
 PROTOCOL_ERROR_DELAY = 1.0
 MAX_SOCKET_PATH_SIZE = 107
-_TCP_INFO_IDLE_TIMES = struct.Struct("52xII")  # `tcpi_last_data_recv` and `tcpi_last_ack_recv`, in milliseconds.
+# The fields are `tcpi_last_data_recv` and `tcpi_last_ack_recv`, in milliseconds.
+_TCP_INFO_IDLE_TIMES = struct.Struct("52xII")
 _TCP_ENDPOINT = re.compile(r"tcp://(?:\[([\w:.%-]+)\]|((?:[\w-]{1,63}\.)*[\w-]{1,63}\.?)):(\d{1,5})", re.ASCII)
 
 
@@ -73,9 +74,9 @@ class Source(threading.Thread):
         super().__init__(name="wedgeline-endpoint", daemon=True)
         self.endpoint = endpoint
         self.is_connected = False
-        self.is_link_down = False  # It is connected, and the detector's host answers no keepalive probe.
+        self.is_link_down = False  # The source is connected, and the detector's host answers no keepalive probe.
         self._catch_up_deadline = 0.0
-        self.is_idle = True  # It waits for the first byte of a message.
+        self.is_idle = True  # The source waits for the first byte of a message.
         self.read_count = 0
         self._address = parse_endpoint(endpoint)
         self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
@@ -90,12 +91,12 @@ class Source(threading.Thread):
 
     @property
     def is_silent(self) -> bool:
-        """Whether the detector may have messages that cannot reach this source."""
+        """Return whether the detector may have messages that cannot reach this source."""
         return self._was_silent_at_close if self._is_closed.is_set() else not self.is_reachable
 
     @property
     def is_catching_up(self) -> bool:
-        """Whether messages may come from the detector's backlog of an outage."""
+        """Return whether messages may come from the detector's backlog of an outage."""
         return time.monotonic() < self._catch_up_deadline and not self._is_closed.is_set()
 
     def close(self, has_backlog: bool = False) -> None:
@@ -171,7 +172,8 @@ class Source(threading.Thread):
         return connection
 
     def _receive_messages(self, connection: socket.socket) -> None:
-        data = mmap.mmap(-1, READ_SIZE, mmap.MAP_PRIVATE)  # Unlike that of a bytearray, its slice is `bytes`.
+        # A slice of an mmap is `bytes`, unlike a slice of a bytearray.
+        data = mmap.mmap(-1, READ_SIZE, mmap.MAP_PRIVATE)
         view = memoryview(data)
         offset = end = 0
         read_limit = READ_SIZE
@@ -264,7 +266,7 @@ def drain_sources(sources: list[Source]) -> None:
     for source in sources:
         source.close(has_backlog=source in busy_sources)
     for source in sources:
-        if source.is_connected:  # Any other may be blocked in a name lookup, and will pass on no message.
+        if source.is_connected:  # Any other source may be blocked in a name lookup, and will pass on no message.
             source.join()
 
 

@@ -45,10 +45,10 @@ from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.units import format_duration
 
-UNKNOWN_CONNECTION = -1  # The carrier that represents the readers of the previous leader, until those are known.
+UNKNOWN_CONNECTION = -1  # This carrier represents the readers of the previous leader, until those are known.
 MAX_OPEN_SERIES_COUNT = 512
-MAX_UNDECLARED_SERIES_COUNT = 32  # The runs of older ones stay undeclared, and still accept images.
-MAX_UNSAVED_SERIES_COUNT = 16_384  # An outage of 54 minutes at five series a second.
+MAX_UNDECLARED_SERIES_COUNT = 32  # The runs of older series stay undeclared, and still accept images.
+MAX_UNSAVED_SERIES_COUNT = 16_384  # The limit covers an outage of 54 minutes at five series a second.
 LAGGING_START_TIMEOUT = 30.0  # Images stay unsaved while another connection may hold their start message.
 MAX_START_WAIT_OCCUPANCY = 0.75  # The rest of the buffer is for the images that arrive while the run is created.
 END_REASON = "the detector sent the end message"
@@ -66,16 +66,18 @@ class SeriesTracker:
     ) -> None:
         self._settings, self._buffer, self._on_ready = settings, buffer, on_ready
         self.endpoints = list(settings.endpoints)
-        self._vacancy_times: dict[int, float] = {}  # By connection: when its reader ended, if it has no successor.
+        # This maps each connection without a reader to the time at which its last reader ended.
+        self._vacancy_times: dict[int, float] = {}
         self.are_endpoints_known = not settings.is_listening  # See `add_absent_endpoints`.
-        self._interruptions: dict[int, Interruption] = {}  # The latest one of each connection.
+        self._interruptions: dict[int, Interruption] = {}  # This maps each connection to its latest interruption.
         self._has_shared_series = False  # Every connection has delivered one series, so later ones began after that.
-        self._started_connections: set[int] = set()  # They have delivered a series whose start message has arrived.
+        # These connections have delivered a series whose start message has arrived.
+        self._started_connections: set[int] = set()
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}  # Each list has the oldest series first.
         self._series_numbers = itertools.count()
         self.series_count = 0  # The caller decrements it when a series is saved.
         self.received_frame_count = self.received_bytes = self.orphan_frame_count = 0
-        self.refused_frame_count = 0  # Images for which no series could be opened.
+        self.refused_frame_count = 0  # This counts the images for which no series could be opened.
 
     def open_connection(self, endpoint: str) -> int:
         """Return the connection of a new reader, which takes that of a predecessor to continue its series."""
@@ -354,7 +356,7 @@ class SeriesTracker:
         is_repeat = key in self._open
         for other in self._open.get(key, ()):
             other.are_ids_repeated = True
-            self._mark_ready(other)  # So the runs with one key are created in the order of their series.
+            self._mark_ready(other)  # The runs with one key are then created in the order of their series.
         if len(open_series := self.list_open_series()) >= MAX_OPEN_SERIES_COUNT:
             oldest = min(open_series, key=lambda series: series.last_message_time)
             reason = f"{MAX_OPEN_SERIES_COUNT} series were open, which is the limit"

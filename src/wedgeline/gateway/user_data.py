@@ -10,7 +10,8 @@ from wedgeline.formats.cbor import MAX_DEPTH, OversizedItem, Tag
 from wedgeline.formats.stream_v2 import parse_json_text
 from wedgeline.protocol.limits import MAX_METADATA_SIZE
 
-MAX_USER_DATA_SIZE = MAX_METADATA_SIZE // 2  # As JSON. The rest is for the gateway's own keys and for reprocessing.
+# The limit applies to the JSON encoding. The rest is for the gateway's own keys and for reprocessing.
+MAX_USER_DATA_SIZE = MAX_METADATA_SIZE // 2
 STORE_ONLY_KEY = "store_only"
 
 

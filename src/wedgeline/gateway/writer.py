@@ -38,7 +38,7 @@ IDLE_INTERVAL = 0.5
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 STATUS_TIMEOUT = 1.0
-ASSUMED_BYTES_PER_PIXEL = 0.25  # After compression. Used until the first image arrives.
+ASSUMED_BYTES_PER_PIXEL = 0.25  # This estimate of the compressed size is used until the first image arrives.
 DROP_REASON = f"the gateway's buffer was full, its reader ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
 RESET_REASON = "the image was saved before the registry was reset; `wedgeline export cluster` recovers it"
 SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
@@ -66,12 +66,13 @@ class SeriesWriter:
         self._predecessors, self._endpoints = list(predecessors), endpoints
         self._runs = SeriesRuns(index, settings, buffer, series, attachments, self._record_outcome)
         self._needs_lookup = True
-        self._has_selected_run = False  # It has resumed or created its run, or has nothing to store in one.
+        self._has_selected_run = False  # The writer has resumed or created its run, or has nothing to store in one.
         self._applied_finish: Finish | None = None
         self._failures: deque[tuple[ImageBatch, WedgelineError]] = deque()
         self._reported_drops, self._reported_skips = BitMap(), BitMap()
-        self._unreported_reset_ids = BitMap()  # Images that were saved under an earlier registry.
-        self._free_bytes: int | None = None  # At arming. None once it has been compared with a real image.
+        self._unreported_reset_ids = BitMap()  # These images were saved under an earlier registry.
+        # This is the free space at arming. It is None once it has been compared with the size of a real image.
+        self._free_bytes: int | None = None
         self.error: str | None = None
         self._partition_wait_start: float | None = None
 
@@ -87,7 +88,7 @@ class SeriesWriter:
             self._has_work.set()
 
     def shed_frames(self, byte_count: int) -> bool:
-        """As `Sender.shed_frames`. Thread-safe."""
+        """Apply `Sender.shed_frames` to the senders of this series, and return its result. Any thread may call this."""
         queue = self.series.queue
         if not queue.missing_frames or queue.wedge_size == 1:
             return False
@@ -174,7 +175,8 @@ class SeriesWriter:
                     self._raise_failure()
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
-        is_newly_declared = runs.refresh_frame_counts()  # By a user. The close of a sender can declare a count too.
+        # This detects a user's declaration. It precedes the close of a sender, which can declare a count too.
+        is_newly_declared = runs.refresh_frame_counts()
         self._close_senders()
         self._raise_failure()
         runs.mark_unordered_run()
@@ -184,7 +186,7 @@ class SeriesWriter:
         if finish is not None and finish is not self._applied_finish:
             runs.finish_runs(finish)
             self._applied_finish = finish
-        if start is not None:  # It is stored, and an undeclared series can stay open for any time.
+        if start is not None:  # The start message is stored, and an undeclared series can stay open for any time.
             series.start = None
             self._buffer.release_messages([start.payload])
         self.is_saved = is_closed
@@ -216,7 +218,7 @@ class SeriesWriter:
         self._create_missing_run()
         while not self._failures and (batch := self._buffer.take_batch(self.series.queue)):
             self._send_batch(batch)
-            self._report_drops()  # At once, because the sender sheds only wedges whose gap it knows.
+            self._report_drops()  # Drops are reported at once, because the sender sheds only wedges whose gap it knows.
             if self._free_bytes is not None:
                 self._check_space(len(batch.payloads[0]), "the size of the first image")
                 self._free_bytes = None
@@ -309,7 +311,8 @@ class SeriesWriter:
         elif isinstance(error, RunNotFoundError):
             with contextlib.suppress(WedgelineError):
                 self._runs.forget_deleted_runs()
-        elif not isinstance(error, FrameRefusedError):  # That one means that somebody has declared the frame count.
+        # `FrameRefusedError` means that somebody has declared the frame count.
+        elif not isinstance(error, FrameRefusedError):
             time.sleep(RETRY_DELAY)
 
     def _check_space_at_arming(self) -> None:

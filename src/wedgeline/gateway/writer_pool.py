@@ -15,7 +15,7 @@ class WriterPool:
 
     def __init__(self, max_thread_count: int) -> None:
         self._max_thread_count = max_thread_count
-        self._writers: dict[SeriesWriter, None] = {}  # Oldest first.
+        self._writers: dict[SeriesWriter, None] = {}  # The oldest writer is first.
         self.running: dict[SeriesWriter, threading.Thread] = {}
         self._queued: deque[SeriesWriter] = deque()
         self._parked: list[SeriesWriter] = []
@@ -39,7 +39,8 @@ class WriterPool:
             )
             try:
                 thread.start()
-            except RuntimeError as error:  # A limit on threads. `collect_saved_writers` parks the writer for a retry.
+            # The process has reached a limit on threads. `collect_saved_writers` parks the writer for a retry.
+            except RuntimeError as error:
                 writer.error = str(error)
 
     def collect_saved_writers(self) -> list[SeriesWriter]:

@@ -21,7 +21,7 @@ LONG_FLAG = 2
 COMMAND_FLAG = 4
 MAX_HEADER_SIZE = 9
 MAX_COMMAND_SIZE = 64 << 10
-VERSION_END = 11  # The signature and the major version. An older peer sends no whole greeting.
+VERSION_END = 11  # The signature and the major version end at this offset. An older peer sends no whole greeting.
 _MECHANISM = slice(12, 32)
 _unpack_long_size = struct.Struct(">xQ").unpack_from
 
@@ -37,7 +37,7 @@ READY = _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x04PULL")
 class ParsedFrames(NamedTuple):
     messages: list[Payload]
     commands: list[bytes]
-    offset: int  # Of the first byte that is not consumed.
+    offset: int  # This is the offset of the first byte that is not consumed.
     large_size: int  # If not 0, the body of a message of this size starts at `offset`.
 
 
@@ -61,7 +61,7 @@ def parse_frames(data: bytes | mmap.mmap, offset: int, end: int, min_large_size:
                 break
             messages.append(data[start : (offset := start + size)])
         elif flags & ~LONG_FLAG != COMMAND_FLAG or size > MAX_COMMAND_SIZE:
-            if messages:  # The next call raises.
+            if messages:  # The messages are returned first, and the next call raises the error.
                 break
             raise ProtocolError(f"a ZeroMQ frame with the flags {flags:#04x} and the size {size} is invalid")
         elif start + size > end:

@@ -125,7 +125,7 @@ class RegistryLink:
             self._sync_requested.clear()
             request_time = time.monotonic()
             running_task_ids, confirmed_task_ids = self._tasks.take_report()
-            # Before `take_changes`, so that the stream has the records of every segment that has been recovered.
+            # This precedes `take_changes`, so that the stream has the records of every segment that has been recovered.
             unreadable_collection_ids = context.store.list_unreadable_collection_ids()
             added, removed, is_complete = context.inventory.take_changes()
             request = control.SyncReceiver(
