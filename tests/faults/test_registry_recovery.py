@@ -1,5 +1,6 @@
 """`registry recover` loses nothing or refuses, and a rollback halts the registry until the newest disks return."""
 
+import os
 import signal
 
 import pytest
@@ -10,6 +11,7 @@ from tests.support import run_cli, wait_until
 from tests.support.etcd import EtcdMembers
 from wedgeline.cluster import probes
 from wedgeline.cluster.etcd_log import read_log_summary
+from wedgeline.cluster.node_process import NodeProcess
 from wedgeline.cluster.recovery import recover_registry
 from wedgeline.errors import StaleTokenError
 
@@ -195,6 +197,23 @@ def test_member_that_misses_the_halt_is_stopped_and_rejoins_the_newest_disks(cre
     assert read_log_summary(kept_directory) == lagging_log and not lagging_log.halt_reason
     restore_newest_disks(members, tmp_path)
     members.wait_for_voters()
+
+
+def test_guard_that_stops_first_does_not_rejoin_the_halted_quorum(create_cluster, tmp_path):
+    """Its new member would have no log when the others stop, and so would never read the halt."""
+    members = serve_rolled_back_disks(create_cluster(receiver_count=2), tmp_path)
+    member_id = members.read_log(2).member_id
+    guard_pids = [NodeProcess(members.cluster.directory, f"etcd-{index}").get_pid() for index in (0, 1)]
+    for pid in guard_pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        signal_receivers(members.cluster, signal.SIGCONT)
+        members.wait_for_refusal(2, "lost confirmed writes")
+        assert members.count_keys(0) == 0  # The halted quorum still answers a linearizable read.
+        assert members.read_log(2).member_id == member_id
+    finally:
+        for pid in guard_pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def test_rolled_back_log_without_a_halt_does_not_outrank_the_newest_disks(create_cluster, tmp_path):

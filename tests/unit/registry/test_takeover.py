@@ -231,6 +231,24 @@ def test_rollback_is_detected_although_the_epoch_is_used_again(harness, admin):
     harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
 
 
+OVERTAKING_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="heartbeats reissue the lost positions")
+
+
+@pytest.mark.parametrize("silent_seconds", [0, pytest.param(30, marks=OVERTAKING_MARK)])
+def test_rollback_that_includes_the_memory_of_the_coordinator_halts(silent_seconds):
+    newest, reverted = Harness(), Harness()  # The harness is deterministic, so the second is a snapshot of the first.
+    newest.create_client().create_run()
+    newest.advance_time(5)
+    for receiver in reverted.receivers:
+        receiver.stop()
+    reverted.advance_time(silent_seconds)
+    for receiver, newest_receiver in zip(reverted.receivers, newest.receivers, strict=True):
+        receiver.client.seen_position = newest_receiver.client.seen_position
+        receiver.start()
+    reverted.advance_time(1)
+    assert reverted.nodes[0].core.phase == Phase.HALTED
+
+
 def test_worker_credential_halts_the_registry_with_a_position_that_it_was_given(harness):
     for receiver in harness.receivers:
         receiver.stop()
