@@ -48,6 +48,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [image-errors](decisions/image-errors.md): An image error must fail the attempt
 - [images](decisions/images.md): Images
 - [internal-errors](decisions/internal-errors.md): Exceptions in the state machine
+- [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
 - [master-file-guards](decisions/master-file-guards.md): Each source of the master file has a guard
 - [merging](decisions/merging.md): Merging while a run is collected
@@ -62,7 +63,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [program-input](decisions/program-input.md): Pixels and geometry that programs read correctly
 - [read-path](decisions/read-path.md): The read path
 - [receiver-copy-path](decisions/receiver-copy-path.md): The copy path of a receiver
+- [recorded-series-date](decisions/recorded-series-date.md): The registry records a run's series date
 - [registry-layers](decisions/registry-layers.md): The registry's layers
+- [registry-loss-on-separate-hosts](decisions/registry-loss-on-separate-hosts.md): Recovery, reset, export and purge on separate hosts
 - [registry](decisions/registry.md): The registry
 - [relay](decisions/relay.md): The relay, and one registry client
 - [repair-reservation](decisions/repair-reservation.md): Repair reserves a declared amount, for a fixed time
