@@ -14,6 +14,7 @@ from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.node_process import NodeProcess
 from wedgeline.cluster.recovery import recover_registry
 from wedgeline.errors import StaleTokenError
+from wedgeline.protocol.messages import Position
 
 
 def run_recover(cluster, *arguments, expected_status=0):
@@ -152,7 +153,10 @@ def signal_receivers(cluster, signal_number):
 
 
 def serve_rolled_back_disks(cluster, tmp_path):
-    """Store a run, and roll all disks back to before it. Return when they serve, while the receivers are paused."""
+    """Store a run, and roll all disks back to before it, while the receivers are paused.
+
+    Return when the rolled-back logs serve, and have a later term and a later epoch than the newest logs.
+    """
     members, coordinator_names = EtcdMembers(cluster), [f"coordinator-{index}" for index in range(3)]
     for index in range(3):
         members.copy_disk(index, tmp_path / f"old-{index}")
@@ -163,15 +167,21 @@ def serve_rolled_back_disks(cluster, tmp_path):
     for name in coordinator_names:
         cluster.signal_node(name, signal.SIGKILL)
     members.kill(0, 1, 2)
+    newest_log = max(map(members.read_log, range(3)), key=lambda log: log.position)
     for index in range(3):
         members.nodes[index].data_directory.rename(tmp_path / f"newest-{index}")
         (tmp_path / f"old-{index}").rename(members.nodes[index].data_directory)
     members.start(0, 1, 2)
     members.wait_for_voters()
-    cluster.start_node("coordinator-0")
-    with wedgeline.connect(cluster.config_path) as client:
-        assert client.list_runs() == []
-        wait_until(lambda: (head := members.read_log(2).head) and head.position >= client.registry.seen_position)
+    members.raise_term(newest_log.position[0] + 1)
+    position = Position()
+    while position.epoch <= newest_log.newest_head.position.epoch:  # Each start of a coordinator begins an epoch.
+        cluster.signal_node("coordinator-0", signal.SIGKILL)
+        cluster.start_node("coordinator-0")
+        with wedgeline.connect(cluster.config_path) as client:
+            assert client.list_runs() == []
+            position = client.registry.seen_position
+    wait_until(lambda: (head := members.read_log(2).head) and head.position >= position)
     return members
 
 

@@ -63,6 +63,23 @@ class EtcdMembers:
 
         wait_until(attempt_removal, description=f"the removal of member {index}")
 
+    def raise_term(self, term):
+        """Transfer the leadership, which starts a term, until every log has an entry of `term` or a later one."""
+
+        def attempt_transfer():
+            logs = [self.read_log(index) for index in range(len(self.nodes))]
+            if all(log.position[0] >= term for log in logs):
+                return True
+            for index, report in enumerate(self.get_reports()):
+                if report and report.is_leader:
+                    request = rpc_pb2.MoveLeaderRequest(targetID=logs[index - 1].member_id)
+                    leader = EtcdMember(self.config, self.nodes[index])
+                    with contextlib.suppress(UnavailableError):
+                        asyncio.run(leader.call(rpc_pb2_grpc.MaintenanceStub, "MoveLeader", request))
+            return False
+
+        wait_until(attempt_transfer, description=f"the term {term}")
+
     def start(self, *indexes):
         for index in indexes:
             self.cluster.start_node(f"etcd-{index}")
