@@ -1,7 +1,7 @@
 """`registry recover` and `registry reset` probe each node with the timeout of `cluster check`."""
 
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -30,8 +30,7 @@ def probe_timeouts(monkeypatch):
 
 
 def test_recover_probes_with_the_command_timeout(monkeypatch, config, probe_timeouts):
-    monkeypatch.setattr(recovery, "EtcdMember", Mock())
-    monkeypatch.setattr(recovery, "_wait_for_quorum", AsyncMock(return_value=False))
+    monkeypatch.setattr(recovery, "_wait_for_quorum", Mock(return_value=False))
     with pytest.raises(PreconditionError, match="no registry node answers"):
         recovery.recover_registry(config)
     assert probe_timeouts == [5.0] * 2  # The receiver and the guard.
