@@ -19,6 +19,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [code-identity-cost](decisions/code-identity-cost.md): The cost of code identity for each attempt
 - [code-identity](decisions/code-identity.md): Code identity from what was really loaded
 - [congestion-control](decisions/congestion-control.md): Keeping background traffic from refusing frames
+- [cost-of-a-stored-result](decisions/cost-of-a-stored-result.md): The cost of a result that is stored on the receivers
 - [dashboard](decisions/dashboard.md): Status and dashboard
 - [declared-counts](decisions/declared-counts.md): Only a declared frame count is final
 - [deterministic-tests](decisions/deterministic-tests.md): Deterministic tests on real processes
@@ -85,6 +86,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [series-by-ids](decisions/series-by-ids.md): The two ids select the run
 - [simulation](decisions/simulation.md): Deterministic simulation
 - [slow-receiver-trials](decisions/slow-receiver-trials.md): Beside a slow receiver, the others yield in trials
+- [slow-uploads](decisions/slow-uploads.md): A slow uploader costs only itself
 - [small-frames](decisions/small-frames.md): Small frames
 - [stages](decisions/stages.md): Stages
 - [transfers](decisions/transfers.md): Fewer transfers
