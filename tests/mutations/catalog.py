@@ -104,7 +104,7 @@ MUTATIONS = {
     "store-result-once": Mutation(
         "tests/faults/test_receiver_protocol.py::test_acknowledgment_waits_for_fdatasync_of_each_copy",
         "acknowledged before fdatasync returned",
-        [Replacement("rpc/object_upload.py", "len(self._stored_domains) < COPY_COUNT:", "not self._stored_domains:")],
+        [Replacement("rpc/object_upload.py", "COPY_COUNT = 2", "COPY_COUNT = 1")],
     ),
     "ignore-seals": Mutation(
         "tests/faults/test_receiver_protocol.py::test_receiver_refuses_frames_of_an_ended_session",
