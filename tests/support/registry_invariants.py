@@ -5,12 +5,13 @@ from typing import Any
 
 from pyroaring import BitMap
 
+from wedgeline.protocol.records import ObjectPointer
 from wedgeline.registry import bitmaps
 from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.optional_frames import classify_omissions
 from wedgeline.registry.model.replica_policy import Inventory
-from wedgeline.registry.model.run import Run
+from wedgeline.registry.model.run import Run, count_inline_bytes
 from wedgeline.registry.schema import SessionState
 
 
@@ -24,6 +25,8 @@ def check_invariants(machine: StateMachine) -> None:
     assert len(state.runs_by_name) == len(state.runs), "run names are unique"
     lease_count = sum(len(run.leased) for run in state.runs.values())
     assert len(machine.scheduler.leases) == lease_count, "each lease belongs to one leased wedge"
+    inline_bytes = sum(count_inline_bytes(run.committed) for run in state.runs.values())
+    assert state.inline_bytes == inline_bytes <= state.settings.max_inline_bytes, "inline results stay in their limit"
     collection_ids = state.runs.keys() | state.frame_sets.keys()
     assert not collection_ids & state.tombstones, "no live collection has a tombstone"
     assert {series.collection_id for series in locations.required} <= collection_ids, "required records have an owner"
@@ -99,7 +102,13 @@ def _check_run(machine: StateMachine, run: Run) -> None:
         if wedge.lease:
             assert machine.scheduler.leases[wedge.lease.token].wedge is wedge, "a stored lease is open"
             assert wedge.lease.token < machine.state.next_id, "later tokens are higher"
-        if wedge.result and not machine.state.locations.is_object_released(wedge.result.pointer):
+        if wedge.result and wedge.result.payload is not None:
+            pointer, required = wedge.result.pointer, machine.state.locations.required
+            assert pointer.row[0] not in required.get(pointer.series, ()), "no inline result is required"
+            assert pointer == ObjectPointer.create(run.run_id, pointer.object_id, wedge.result.payload), (
+                "an inline result matches its pointer"
+            )
+        elif wedge.result and not machine.state.locations.is_object_released(wedge.result.pointer):
             pointer = wedge.result.pointer
             assert pointer.row[0] in machine.state.locations.required[pointer.series], "each result is required"
 
@@ -156,7 +165,7 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
                 run.completed,
                 run.failing,
                 run.watermark,
-                (run.hit_frame_count, run.marked_wedge_count, run.result_bytes),
+                (run.hit_frame_count, run.marked_wedge_count, run.result_bytes, run.inline_result_count),
                 state.locations.get_released_objects(run_id),
             )
             for run_id, run in state.runs.items()

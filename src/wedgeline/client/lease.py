@@ -24,7 +24,14 @@ from wedgeline.errors import (
 )
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import FrameGroup
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, convert_timeout, validate_range, validate_type
+from wedgeline.protocol.limits import (
+    MAX_INLINE_RESULT_SIZE,
+    MAX_OBJECT_SIZE,
+    MAX_TEXT_LENGTH,
+    convert_timeout,
+    validate_range,
+    validate_type,
+)
 from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, pack_rows, unpack_rows
@@ -205,7 +212,9 @@ class Lease:
         indexed_frames: Iterable[int] = (),
         groups: dict[str, FrameGroup] | None = None,
     ) -> None:
-        """Store `result` on two receivers, then ask the registry to accept it. Safe to repeat with the same bytes.
+        """Store `result`, and ask the registry to accept it. Safe to repeat with the same bytes.
+
+        The registry stores a result of at most 1,024 bytes itself, if it has room. Any other goes to two receivers.
 
         `hit_frames` names the frames that are hits, and so marks the others as not being hits. None marks no frame.
         Pass `is_complete=False` if the result may omit frames: then no frame counts as a non-hit.
@@ -216,7 +225,6 @@ class Lease:
         """
         if groups is None:
             groups = self._collect_groups(crystal_counts or {}, indexed_frames, timeout)
-        deadline = time.monotonic() + convert_timeout(timeout)
         view = get_byte_view("result", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         valid_counters = validate_counters({} if counters is None else counters)
@@ -228,12 +236,6 @@ class Lease:
                 self.renew(timeout)
                 raise InvalidRequestError(f"token {self.token} was already committed with different bytes")
             self._pointer = pointer
-            if not self.is_stored:
-                try:
-                    self._store_result(pointer, view, timeout)
-                except RunNotFoundError as error:
-                    raise StaleTokenError(f"token {self.token} is stale: {error}") from None
-                self.is_stored = True
         request = control.CommitResult(
             self.wedge_index,
             pointer,
@@ -244,11 +246,24 @@ class Lease:
             groups,
             self.code_digests,
         )
-        self._call_with_token(request, round(max(deadline - time.monotonic(), RETRY_DELAY), 2))
+        permit = b""
+        if len(view) <= MAX_INLINE_RESULT_SIZE and not self.is_stored:
+            reply = self._call_with_token(msgspec.structs.replace(request, payload=bytes(view)), timeout)
+            if not isinstance(reply, control.WritePermit):
+                return
+            permit = reply.permit
+        with self._commit_lock:
+            if not self.is_stored:
+                try:
+                    self._store_result(pointer, view, permit, timeout)
+                except RunNotFoundError as error:
+                    raise StaleTokenError(f"token {self.token} is stale: {error}") from None
+                self.is_stored = True
+        self._call_with_token(request, timeout)
 
-    def _store_result(self, pointer: ObjectPointer, payload: Payload, timeout: float) -> None:
-        permit, deadline = b"", time.monotonic() + convert_timeout(timeout)
-        if self._registry.credential.role != Role.ADMIN:
+    def _store_result(self, pointer: ObjectPointer, payload: Payload, permit: bytes, timeout: float) -> None:
+        deadline = time.monotonic() + convert_timeout(timeout)
+        if not permit and self._registry.credential.role != Role.ADMIN:
             request = control.PermitResult(self.wedge_index, pointer)
             permit = self._registry.call(request, control.WritePermit, timeout).permit
             timeout = round(max(deadline - time.monotonic(), RETRY_DELAY), 2)
@@ -267,11 +282,11 @@ class Lease:
         self._collector.read_remaining_frames(fetch_frames)
         return self._collector.create_groups(counts, indexed)
 
-    def _call_with_token(self, request: control.Request, timeout: float) -> None:
+    def _call_with_token(self, request: control.Request, timeout: float) -> control.Done | control.WritePermit:
         try:
             reply = self._registry.call_any(request, timeout)
             if isinstance(reply, control.CodeMismatch):
                 raise CodeMismatchError(reply.reason, reply.name)
-            unwrap_reply(reply, control.Done)
+            return reply if isinstance(reply, control.WritePermit) else unwrap_reply(reply, control.Done)
         except RunNotFoundError as error:
             raise StaleTokenError(f"token {self.token} is stale: {error}") from None

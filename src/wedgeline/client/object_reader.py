@@ -50,10 +50,13 @@ class ObjectReader:
         return payload
 
     def iter_results(self, entries: Sequence[control.AcceptedResult], timeout: float) -> Iterator[bytes]:
-        def iter_archived(archived: control.ArchivedObjects, indexes: list[int]) -> Iterator[bytes]:
-            return _iter_archived_results(archived, [entries[index] for index in indexes])
+        stored_entries = [entry for entry in entries if entry.payload is None]
 
-        return self._iter_objects([entry.pointer for entry in entries], iter_archived, timeout)
+        def iter_archived(archived: control.ArchivedObjects, indexes: list[int]) -> Iterator[bytes]:
+            return _iter_archived_results(archived, [stored_entries[index] for index in indexes])
+
+        payloads = self._iter_objects([entry.pointer for entry in stored_entries], iter_archived, timeout)
+        return (next(payloads) if entry.payload is None else entry.payload for entry in entries)
 
     def _iter_objects(
         self,

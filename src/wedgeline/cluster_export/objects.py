@@ -6,6 +6,7 @@ descriptor. It is written to a write-once tar file, so that a purge loses nothin
 """
 
 import glob
+import heapq
 import io
 import tarfile
 from collections.abc import Iterable, Iterator, Sequence
@@ -167,7 +168,10 @@ class ObjectExporter:
             ObjectVersion.from_pointer(each.pointer): each for each in results if batches.read_result(each) is None
         }
         if absent:
-            directory.add_results((create_entry(absent[key]), payload) for key, payload in self._iter_intact(absent))
+            inline = ((key, each.payload) for key, each in absent.items() if each.payload is not None)
+            stored = self._iter_intact(key for key, each in absent.items() if each.payload is None)
+            payloads = heapq.merge(inline, stored, key=lambda item: absent[item[0]].cursor)
+            directory.add_results((create_entry(absent[key]), payload) for key, payload in payloads)
 
     def keep_unassigned(self, assigned: set[ObjectVersion]) -> int:
         """Write every other stored object to a tar file, unless one has it. Return the number of those objects."""

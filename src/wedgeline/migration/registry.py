@@ -1,4 +1,7 @@
-"""Converts the stored values of registry formats 1 to 3 to format 4, one value at a time and without I/O.
+"""Converts the stored values of registry formats 1 to 3, one value at a time and without I/O.
+
+Format 5 only appends fields to format 4, whose values therefore need no conversion. It has a number of its own because
+version 0.4.0 would ignore the appended payload of an inline result, and would report that result as lost.
 
 Stored records are positional arrays. Formats 1 to 3 only ever appended fields, so one conversion serves all three, and
 an array can end before any field that has a default. `schema.decode_stored` converts each old value that it decodes,
@@ -16,6 +19,7 @@ from typing import Any
 import msgspec
 from pyroaring import BitMap
 
+LAST_CONVERTED_VERSION = 3
 SESSION_ENDED = 3  # The stored values of `SessionState.ENDED` and `SenderState.CLOSED`.
 SENDER_CLOSED = 3
 

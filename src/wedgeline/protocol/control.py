@@ -724,10 +724,13 @@ class FrameTable(Message, frozen=True):
 
 
 class ClaimWedge(Message, frozen=True):
-    """Reply: `Grant` or `NoWork`. A repeat of `request_key` gets the same grant while that lease is open.
+    """Reply: `Grant` or `NoWork`. A repeat of `request_key` gets those of its grants whose leases are open.
 
     A run whose pinned fingerprint differs from `fingerprint` grants nothing. Nor does one that has pinned another
     digest for a name in `code_digests`.
+
+    The first lease of a claim is *started*, unless the claim is a prefetch. Any other is started by its first renewal.
+    An unstarted lease that expires or loses its connection counts as no failure of its wedge.
     """
 
     request_key: Key
@@ -742,10 +745,12 @@ class ClaimWedge(Message, frozen=True):
     writes_drafts: bool = False  # The worker expects to write the draft that an `ArchiveOffer` asks for.
     # The worker sends the digests of the names for which it has received a `CodeMismatch`.
     code_digests: dict[str, bytes] = {}
+    wedge_count: int = 1  # The worker takes up to this many wedges. It gets at most its share of the ready ones.
+    is_prefetch: bool = False  # The worker is still busy with another wedge. Such a claim never parks.
 
 
 class CancelClaim(Message, frozen=True):
-    """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its lease without counting a failure.
+    """Reply: `Done`. Answers the parked claim with `NoWork`, or releases its leases without counting a failure.
 
     With the key of an `OpenSession`, it fails that parked request, or seals its session if no sender has reported.
     With the `format_call_key` of a parked call of the same client, it removes that call without an answer.
@@ -774,6 +779,9 @@ class Grant(Message, frozen=True):
     run_info: RunInfo | None = None  # The run info is set if the claim has `needs_run_info`.
     archived_attachments: ArchivedObjects | None = None
     archive_offer: ArchiveOffer | None = None
+    # These are the other grants of the claim: later wedges of the same run, in order. They have neither `run_info` nor
+    # `archived_attachments`.
+    further_grants: list["Grant"] = []
 
 
 class NoWork(Message, frozen=True):
@@ -814,7 +822,9 @@ class WritePermit(Message, frozen=True):
 class CommitResult(Message, frozen=True):
     """Reply: `Done` (also for a repeat of the winning commit), `CodeMismatch` or `StaleTokenError`.
 
-    The result is already stored on two receivers. `result.collection_id` is the run id; `result.object_id` the token.
+    `result.collection_id` is the run id, and `result.object_id` the token. The result is either already stored on two
+    receivers, or *inline*: in `payload`, from where the registry stores it with the wedge's record. Only the holder of
+    the lease may commit inline. If the registry has no room, it commits nothing and replies as to `PermitResult`.
     """
 
     wedge_index: Count
@@ -823,13 +833,12 @@ class CommitResult(Message, frozen=True):
     # This roaring bitmap holds the hits among the frames of the grant. It is None if the processor marks no frames.
     hit_frames: bytes | None = None
     is_complete: bool = True  # The result is known to account for every frame of the grant.
-
-    # Readers
     read_seconds: float = 0.0  # The processor has waited this long for frames.
     groups: dict[str, FrameGroup] = {}  # The groups are keyed by name. They are required if the run has `group_by`.
     # This maps the name of each module or file that the result depends on to its digest. Empty bytes stand for an
     # absent file. The worker may omit the digests that an accepted result of the run has carried.
     code_digests: dict[str, bytes] = {}
+    payload: bytes | None = None  # An inline result has at most `MAX_INLINE_RESULT_SIZE` bytes.
 
 
 class CodeMismatch(Message, frozen=True):
@@ -837,6 +846,32 @@ class CodeMismatch(Message, frozen=True):
 
     name: str
     reason: str
+
+
+LeaseRequest = CommitResult | PermitResult | ReleaseLease | RenewLease
+LeaseReply = Done | WritePermit | CodeMismatch | Failure
+ClaimReply = Grant | NoWork | Failure
+
+
+class UpdateLeases(Message, frozen=True):
+    """Reply: `LeaseUpdates`. Executes `requests`, then renews `renewed_tokens`, then executes `claims`.
+
+    Each request and claim has the effect and the reply that it has by itself, except that no claim waits.
+    """
+
+    requests: list[LeaseRequest] = []
+    renewed_tokens: list[Identifier] = []
+    claims: list[ClaimWedge] = []
+
+
+class LeaseUpdates(Message, frozen=True):
+    replies: list[LeaseReply] = []  # There is one reply for each request, in order.
+    # These renewed tokens are no open leases of this client. That includes the tokens of accepted results.
+    closed_tokens: list[int] = []
+    claim_replies: list[ClaimReply] = []  # There is one reply for each claim, in order.
+
+
+# Readers
 
 
 class GetRunStatus(Message, frozen=True):
@@ -891,6 +926,7 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     is_complete: bool = False  # This flag is copied from `CommitResult`.
     # This maps a group name to a roaring bitmap of frames. It is None unless the run has `group_by`.
     groups: dict[str, bytes] | None = None
+    payload: bytes | None = None  # This is the result itself if it is inline. No receiver then has `pointer`.
 
 
 class GetResult(Message, frozen=True):
@@ -1112,6 +1148,7 @@ WorkerRequest = (
     | ReleaseLease
     | PermitResult
     | CommitResult
+    | UpdateLeases
     | GetRunStatus
     | GetGaps
     | ListFaults
@@ -1173,6 +1210,7 @@ Reply = (
     | NoWork
     | CodeMismatch
     | WritePermit
+    | LeaseUpdates
     | RunStatusReply
     | GapList
     | FaultList

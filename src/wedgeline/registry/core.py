@@ -64,7 +64,7 @@ ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this man
 
 WORKER_REQUEST_TYPES = frozenset(get_args(control.WorkerRequest))
 CONNECTION_REQUEST_TYPES = frozenset((control.Hello, control.Ping, control.OpenRelay))
-LEASE_REQUEST_TYPES = frozenset((control.ClaimWedge, control.RenewLease, control.CommitResult))
+LEASE_REQUEST_TYPES = frozenset((control.ClaimWedge, control.RenewLease, control.CommitResult, control.UpdateLeases))
 
 
 class Phase(enum.StrEnum):

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.migration import registry_state
-from wedgeline.migration.registry import CONVERSIONS
+from wedgeline.migration.registry import CONVERSIONS, LAST_CONVERTED_VERSION
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
@@ -35,7 +35,7 @@ from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.replica_policy import group_objects
-from wedgeline.registry.model.run import Run
+from wedgeline.registry.model.run import Run, list_result_objects
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.quota import handle_call_when_full
@@ -50,6 +50,7 @@ from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.runs.descriptors import DescriptorWriter
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.finishing import Finisher
+from wedgeline.registry.runs.lease_updates import LeaseUpdater
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State, StoreStatus
@@ -194,6 +195,7 @@ class StateMachine:
             control.ReleaseLease: scheduler.release_lease,
             control.PermitResult: scheduler.permit_result,
             control.CommitResult: scheduler.commit_result,
+            control.UpdateLeases: LeaseUpdater(state, scheduler, self._derive_states).update_leases,
             control.GetFrameTable: queries.get_frame_table,
             control.GetRunStatus: queries.get_run_status,
             control.GetGaps: queries.get_gaps,
@@ -224,7 +226,7 @@ class StateMachine:
                 continue
             try:
                 self._restore_record(record := schema.decode_stored(value, record_type))
-                if value[0] < schema.FORMAT_VERSION and record.KIND in CONVERSIONS:
+                if value[0] <= LAST_CONVERTED_VERSION and record.KIND in CONVERSIONS:
                     self._converted_records.append(record)
                 if is_retry:
                     self._packer.finish_page()
@@ -305,7 +307,7 @@ class StateMachine:
             state.batches.put_record(run.record)
             state.batches.end_group()
         run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
-        pointers = [wedge.result.pointer for wedge in run.committed if wedge.result]
+        pointers = list_result_objects(run.committed)
         for group in group_objects(itertools.filterfalse(state.locations.is_object_released, pointers)):
             state.locations.require_records(*group, state.batches.position)
         run.advance_watermark()

@@ -26,7 +26,7 @@ from wedgeline.registry.model.frame_log import LogSection
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.packed_parts import IndexedPart, PartIndex, WritePart
 from wedgeline.registry.model.replica_policy import group_objects
-from wedgeline.registry.model.run import PackedWedges, Run, add_counters
+from wedgeline.registry.model.run import PackedWedges, Run, add_counters, count_inline_bytes, list_result_objects
 from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
@@ -178,7 +178,8 @@ class Packer:
                 add_group_counts(groups, wedge.result.groups.counts)
             del run.wedges[wedge.wedge_index]
         del run.committed[: len(wedges)]
-        pointers = [wedge.result.pointer for wedge in wedges if wedge.result]
+        self._state.inline_bytes -= count_inline_bytes(wedges)
+        pointers = list_result_objects(wedges)
         required = [(RecordSet.create(series, numbers), size) for series, numbers, size in group_objects(pointers)]
         indexes = BitMap(wedge.wedge_index for wedge in wedges)
         marks = [
@@ -196,6 +197,7 @@ class Packer:
             len(marks),
             sum(wedge.result.is_complete for wedge in wedges if wedge.result),
             groups,
+            len(wedges) - len(pointers),
         )
         run.parts.add_parts(parts, indexes)
         self._require_records(parts, [])
@@ -214,6 +216,7 @@ class Packer:
         run.hit_frame_count += summary.hit_frame_count
         run.marked_wedge_count += summary.marked_wedge_count
         run.complete_result_count += summary.complete_result_count
+        run.inline_result_count += summary.inline_result_count
         run.result_bytes += sum(size for _, size in summary.required)
         run.mean_wedge_seconds = summary.mean_wedge_seconds
 

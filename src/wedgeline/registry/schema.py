@@ -13,14 +13,14 @@ import xxhash
 from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
-from wedgeline.migration.registry import convert_value
+from wedgeline.migration.registry import LAST_CONVERTED_VERSION, convert_value
 from wedgeline.protocol.control import FailedFrames, HostPath, RunInfo
 from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 OLDEST_FORMAT_VERSION = 1
 CHECKSUM_FORMAT_VERSION = 3
 CHECKSUM_SIZE = 8
@@ -52,7 +52,7 @@ def decode_stored(data: bytes, value_type: type[_Value]) -> _Value:
         if is_corrupt(data):
             raise msgspec.DecodeError("the checksum of the value does not match")
         body = body[:-CHECKSUM_SIZE]
-    if data[0] < FORMAT_VERSION:
+    if data[0] <= LAST_CONVERTED_VERSION:
         body = convert_value(body, getattr(value_type, "KIND", None))
     return msgspec.msgpack.decode(body, type=value_type)
 
@@ -405,6 +405,7 @@ class RunSummaryRecord(Record):
     marked_wedge_count: int = 0
     complete_result_count: int = 0
     groups: dict[str, GroupStatus] = {}
+    inline_result_count: int = 0  # The part holds these results itself, so `required` omits them.
 
     @property
     def key(self) -> bytes:
@@ -421,6 +422,7 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Once this result has a permit, it is the only one that may be written and committed.
     result: ObjectPointer | None = None
     omitted_frames: bytes | None = None  # This roaring bitmap holds the unsaved frames that the commit will exclude.
+    is_started: bool = True  # The lease was started by its grant. A start by a renewal is not persisted.
 
 
 class StoredGroups(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -436,6 +438,7 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     hit_frames: bytes | None = None  # The hit frames are a roaring bitmap.
     is_complete: bool = False  # The result is known to account for every frame of its wedge. Absent before format 3.
     groups: StoredGroups | None = None  # The groups are None unless the run has `group_by`.
+    payload: bytes | None = None  # This is the result itself if it is inline. No receiver then has `pointer`.
 
     def decode_hit_frames(self) -> BitMap | None:
         """Return None unless the result shows that every other frame of its wedge is no hit."""

@@ -27,7 +27,7 @@ from wedgeline.registry.model.inventory import Locations
 from wedgeline.registry.model.lost_results import LostResults
 from wedgeline.registry.model.packed_parts import PartCache
 from wedgeline.registry.model.row_recovery import RowRecovery
-from wedgeline.registry.model.run import Run
+from wedgeline.registry.model.run import Run, count_inline_bytes
 from wedgeline.registry.parking import ParkedCalls, TopicKind
 from wedgeline.registry.quota import QuotaUsage
 from wedgeline.registry.schema import (
@@ -51,6 +51,8 @@ class Settings:
     reservation_timeout: float = 60.0
     part_frame_count: int = 1 << 17
     part_wedge_count: int = 1000
+    # etcd holds at most this many bytes of inline results. Further results must be stored on the receivers.
+    max_inline_bytes: int = 64 << 20
     scrub_interval: float = 5.0  # The least time between two checks of archive files.
     object_threshold: float = 0.05  # Below this share of a receiver's space, results and attachments are not released.
 
@@ -101,6 +103,7 @@ class State:
         self.connection_counts: Counter[str] = Counter()  # The counts are keyed by client id.
         # This maps a collection id to the time of its last frame or result that is not packed.
         self.change_times: dict[int, float] = {}
+        self.inline_bytes = 0  # The inline results that are not packed have this many bytes.
 
     def allocate_id(self) -> int:
         self.next_id += 1
@@ -156,6 +159,7 @@ class State:
                 run.attach_parent(self.runs[parent_run_id])
 
     def remove_run(self, run: Run) -> None:
+        self.inline_bytes -= count_inline_bytes(run.committed)
         run.detach_parent()
         for stage in list(run.stages):
             stage.detach_parent()

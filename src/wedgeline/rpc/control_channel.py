@@ -127,7 +127,7 @@ class ControlChannel:
     # Events
 
     def start_call(self, call: OutgoingCall) -> None:
-        self._is_worker |= isinstance(call.request, control.ClaimWedge)
+        self._is_worker |= isinstance(call.request, (control.ClaimWedge, control.UpdateLeases))
         self._search.doubles_probe_timeouts = self._is_worker
         call.call_id = next(self._call_ids)
         self._calls[call.call_id] = call

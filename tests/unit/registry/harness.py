@@ -175,9 +175,11 @@ class ModelClient:
     def get_cluster_status(self):
         return self.wait_for_reply(control.GetClusterStatus()).status
 
-    def format_claim(self, wait_seconds=0, duration=10, fingerprint="v1", request_key=None):
+    def format_claim(self, wait_seconds=0, duration=10, fingerprint="v1", request_key=None, **fields):
         request_key = request_key or f"key-{next(self.harness.identifiers)}"
-        return control.ClaimWedge(request_key, self.client_id, "processor", fingerprint, duration, wait_seconds)
+        return control.ClaimWedge(
+            request_key, self.client_id, "processor", fingerprint, duration, wait_seconds, **fields
+        )
 
     def claim_wedge(self, **fields):
         return self.wait_for_reply(self.format_claim(**fields), timeout=100)
@@ -186,6 +188,14 @@ class ModelClient:
         pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
         self.harness.store_object(pointer)
         return control.CommitResult(grant.wedge_index, pointer, counters or {}, read_seconds=read_seconds)
+
+    def format_inline_commit(self, grant, payload=b"result"):
+        pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
+        return control.CommitResult(grant.wedge_index, pointer, payload=payload)
+
+    def claim_wedges(self, wedge_count, **fields):
+        reply = self.claim_wedge(wedge_count=wedge_count, **fields)
+        return [reply, *reply.further_grants] if isinstance(reply, control.Grant) else []
 
     def commit_result(self, grant, **fields):
         return self.wait_for_reply(self.format_commit(grant, **fields))

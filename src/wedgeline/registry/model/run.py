@@ -9,7 +9,7 @@ keeps its record, which holds its history.
 
 import bisect
 import heapq
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +18,7 @@ from pyroaring import BitMap
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
@@ -65,6 +65,15 @@ def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
     for name, value in counters.items():
         if name in totals or len(totals) < MAX_SUMMED_COUNTER_COUNT:
             totals[name] = max(-COUNTER_LIMIT, min(totals.get(name, 0) + value, COUNTER_LIMIT))
+
+
+def list_result_objects(wedges: Iterable[WedgeRecord]) -> list[ObjectPointer]:
+    """Return the pointers of the results that the receivers store, which are those that are not inline."""
+    return [result.pointer for wedge in wedges if (result := wedge.result) and result.payload is None]
+
+
+def count_inline_bytes(wedges: Iterable[WedgeRecord]) -> int:
+    return sum(len(result.payload) for wedge in wedges if (result := wedge.result) and result.payload)
 
 
 class Run:
@@ -116,7 +125,8 @@ class Run:
         self.hit_frame_count = 0  # This counts the hits of the results in `marked_wedge_count`.
         # This counts the results that are known to account for every frame of their wedge.
         self.complete_result_count = 0
-        self.result_bytes = 0
+        self.inline_result_count = 0
+        self.result_bytes = 0  # This counts the bytes of the results that are not inline.
         self.mean_wedge_seconds: float | None = None
         self.activity = WorkerActivity()
         self.full_rate = RateMeter()
@@ -375,7 +385,10 @@ class Run:
         add_counters(self.counters, result.counters)
         if result.groups:
             add_group_counts(self.groups, result.groups.counts)
-        self.result_bytes += result.pointer.size
+        if result.payload is None:
+            self.result_bytes += result.pointer.size
+        else:
+            self.inline_result_count += 1
         if (hit_frames := result.decode_hit_frames()) is not None:
             self.marked_wedge_count += 1
             self.hit_frame_count += len(hit_frames)

@@ -189,7 +189,8 @@ class Retention:
 
     def _estimate_object_bytes(self, run: Run) -> int:
         locations = self._state.locations
-        result_count = len(run.completed) - count_records(locations.get_released_objects(run.run_id))
+        stored_count = len(run.completed) - run.inline_result_count  # An inline result is never released.
+        result_count = stored_count - count_records(locations.get_released_objects(run.run_id))
         attachment_bytes = 0
         releasable_pointers = self._list_releasable_attachments(run)
         for pointer in run.info.attachments.values():
@@ -197,7 +198,7 @@ class Retention:
                 result_count += 1
             elif pointer in releasable_pointers:
                 attachment_bytes += pointer.size
-        return attachment_bytes + run.result_bytes * result_count // max(len(run.completed), 1)
+        return attachment_bytes + run.result_bytes * result_count // max(stored_count, 1)
 
     def _list_releasable_attachments(self, run: Run) -> list[ObjectPointer]:
         """Every wedge needs them, so they stay until no wedge can be processed without the archive anyway.

@@ -40,6 +40,7 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
             has_final_loss and state.locations.is_object_lost(result.pointer),
             result.is_complete,
             result.groups.frames if result.groups else None,
+            result.payload,
         )
         for wedge in wedges
         if (result := wedge.result)
