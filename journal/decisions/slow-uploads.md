@@ -29,8 +29,10 @@ A transfer is late if nothing has happened on its connection for 0.25 s. Either 
 
 A wrong guess: the surplus transfer was first the one with the longest estimated remainder. A new connection starts with a burst,
 so it displaced transfers that were half done. With 20 slots on a 100 Mbit/s link that drops packets, a result crossed it 2.69 times.
-Cancelling the transfer that has sent the least gave 2.35 (one run each; 6.88 before the change). The rest is retransmissions, and
-hedges during retransmission timeouts, which a client cannot tell from a dead host.
+Cancelling the transfer that has sent the least gave 2.35, but later runs gave 2.69 and 2.80, so that was no cure (6.88 in version 0.4.0).
+A log of the decisions showed 1,152 late transfers in 20 uploads, nearly all silent for about 0.3 s: retransmission timeouts, which look like a dead host.
+But a silence that has ended is a fact about the link. So an upload allows twice the longest silence that it has recovered from, up to 3 s. That gave 2.04 and 2.06.
+A hung receiver costs more than before only to an upload that has already had such a silence.
 
 ## The receiver
 

@@ -37,6 +37,7 @@ class Transfer:
         self.start_time = self.progress_time = time.monotonic()
         self.sent_size = 0  # The receiver's TCP had acknowledged this many bytes at the last `poll_progress`.
         self.round_trip = 0.0
+        self.longest_silence = 0.0  # This is the longest time that has ended with progress.
         self._pool, self._executor, self._registry_id = pool, executor, registry_id
         self._buffers = self._unwritten = buffers
         self._parser: MessageParser[data.DataReply] = MessageParser(data.data_reply_decoder)
@@ -74,7 +75,7 @@ class Transfer:
         if not self._connecting.done():
             return False
         self.connection, self._connecting = self._connecting.result(), None
-        self.progress_time = time.monotonic()
+        self.record_progress(time.monotonic())
         return True
 
     def _exchange_bytes(self, is_readable: bool) -> bool:
@@ -83,7 +84,7 @@ class Transfer:
         with suppress(BlockingIOError):
             if is_readable:
                 self._parser.feed_bytes(self.connection.socket.recv(_REPLY_SIZE, _DONT_WAIT))
-                self.progress_time = time.monotonic()
+                self.record_progress(time.monotonic())
                 for reply in self._parser:
                     if not isinstance(reply, data.Queued):
                         failure = unwrap_reply(reply, data.CopyOutcome).failure
@@ -104,7 +105,12 @@ class Transfer:
             self.round_trip = _TCP_INFO.unpack(info)[0] / 1e6
             (queued_size,) = _INTEGER.unpack(fcntl.ioctl(self.connection.socket, termios.TIOCOUTQ, _INTEGER.pack(0)))
             if (sent_size := self.size - sum(map(len, self._unwritten)) - queued_size) > self.sent_size:
-                self.sent_size, self.progress_time = sent_size, max(self.progress_time, earliest_time)
+                self.sent_size = sent_size
+                self.record_progress(max(self.progress_time, earliest_time))
+
+    def record_progress(self, progress_time: float) -> None:
+        self.longest_silence = max(self.longest_silence, progress_time - self.progress_time)
+        self.progress_time = progress_time
 
     def estimate_remaining_seconds(self, now: float) -> float:
         """Return how long the rest of the payload takes at the mean rate so far."""

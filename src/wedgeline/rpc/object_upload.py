@@ -29,6 +29,10 @@ STALL_TIMEOUT = 0.25 - REVIEW_INTERVAL
 SYNC_BYTES_PER_SECOND = 100e6
 # On a congested link, a connection is silent while its packets are queued. A new one needs this many round trips.
 STALL_ROUND_TRIP_COUNT = 4
+# A link that loses packets causes silences of similar lengths. So a silence may be this many times the longest one that
+# a transfer of this upload has recovered from, up to `MAX_STALL_TIMEOUT`.
+SILENCE_FACTOR = 2
+MAX_STALL_TIMEOUT = 3.0
 LAG_FACTOR = 2  # A transfer lags if its remainder takes this many times as long as a whole transfer has taken.
 
 _PERMANENT_ERRORS = (RunNotFoundError, InvalidRequestError, AuthenticationError, RegistryResetError)
@@ -68,6 +72,7 @@ class ObjectUpload:
         self.problems: dict[str, str] = {}  # The latest problem of each receiver, by name.
         self._timeout, self._create_transfer, self._record_failure = timeout, create_transfer, record_failure
         self._highest_sent_size = 0
+        self._longest_silence = 0.0
         # This domain stored the objects in the last pass that reached one. It gets the payload again only once another
         # domain has it: its copy may have been lost in the meantime, so it must confirm anew.
         self._confirmed_domains: set[str] = set()
@@ -139,12 +144,14 @@ class ObjectUpload:
         """Find the late transfers, and cancel the surplus ones."""
         for transfer in self._running:
             transfer.poll_progress(previous_time)
+            self._longest_silence = max(self._longest_silence, transfer.longest_silence)
         transfers = sorted(self._running, key=lambda transfer: -transfer.sent_size)
         second_copies = transfers[COPY_COUNT - 1 - len(self._stored_domains) :]
         if second_copies and second_copies[0].sent_size > self._highest_sent_size:
             self._highest_sent_size, self.deadline = second_copies[0].sent_size, now + self._timeout
         round_trip = max((transfer.round_trip for transfer in transfers), default=0)
-        stall_timeout = max(STALL_TIMEOUT, STALL_ROUND_TRIP_COUNT * round_trip)
+        usual_silence = min(SILENCE_FACTOR * self._longest_silence, MAX_STALL_TIMEOUT)
+        stall_timeout = max(STALL_TIMEOUT, STALL_ROUND_TRIP_COUNT * round_trip, usual_silence)
         self._late = {transfer for transfer in transfers if self._is_late(transfer, now, stall_timeout)}
         domains = set(self._stored_domains)
         for transfer in transfers:

@@ -22,7 +22,8 @@ class ModelTransfer:
     """The receiver takes `get_rate(now)` bytes a second, and then needs `sync_seconds`."""
 
     estimate_remaining_seconds = Transfer.estimate_remaining_seconds
-    size, connection, is_open = SIZE, True, True
+    record_progress = Transfer.record_progress
+    size, connection, is_open, longest_silence = SIZE, True, True, 0.0
 
     def __init__(self, model, receiver, get_rate, sync_seconds):
         self.receiver, self.sent_size, self.round_trip = receiver, 0, model.round_trip
@@ -36,7 +37,8 @@ class ModelTransfer:
         else:
             self._sync_seconds -= STEP_SECONDS
             has_progressed = self._model.reports_progress
-        self.progress_time = self._model.now if has_progressed else self.progress_time
+        if has_progressed:
+            self.record_progress(self._model.now)
 
     def advance(self, _is_readable):
         return self._sync_seconds < 0
@@ -97,6 +99,10 @@ def test_receiver_that_trickles_is_replaced(monkeypatch):
 def test_hedges_are_cancelled_when_the_first_transfers_resume(monkeypatch):
     model = Model(monkeypatch, lambda now: 0 if 3 < now < 5 else 1e6)
     assert model.is_stored and len(model.names) > 2 and model.transfer_count < 2.05
+
+
+def test_silences_of_a_lossy_link_are_hedged_only_once(monkeypatch):
+    assert Model(monkeypatch, lambda now: 1e6 * (now % 1 < 0.6)).names == "abcd"
 
 
 def test_busy_disks_get_no_further_copies(monkeypatch):
