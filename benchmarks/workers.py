@@ -1,4 +1,4 @@
-"""Worker start time, memory, claiming ahead, and many workers on one host.
+"""Worker start time, memory, claiming ahead, the cost of a wedge, and many workers on one host.
 
 python -m benchmarks.workers [MEASUREMENT ...]
 """
@@ -6,6 +6,7 @@ python -m benchmarks.workers [MEASUREMENT ...]
 import argparse
 import contextlib
 import json
+import os
 import sys
 import tempfile
 import time
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.harness import Stream, get_cpu_seconds, get_memory_bytes, start_cluster
+from benchmarks.harness import Stream, get_cpu_seconds, get_memory_bytes, list_pids, start_cluster
 from tests.support.workers import WorkerProcess
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.synthetic.detector import Detector, Schedule
@@ -96,6 +97,28 @@ def measure_claim_ahead(cluster, client):
     return rates
 
 
+def measure_wedge_cost(cluster, client, wedge_count=2000, slot_count=4):
+    """Milliseconds of CPU in each kind of process for a wedge of 100 frames of 5 kB, while a backlog drains."""
+    stream = Stream.create(client, wedge_count * 100, 5000)
+    stream.send_frames()
+    with Worker(cluster, "--slots", str(slot_count)) as worker:
+        worker.wait_for_events("started")
+        pids = {
+            "supervisor": [worker.pid],
+            "children": worker.list_child_pids(),
+            **{role: list_pids(cluster, role) for role in ("coordinator", "etcd", "receiver")},
+        }
+        start_seconds = {name: get_cpu_seconds(group) for name, group in pids.items()}
+        start_count, start_time = stream.run.get_status(0).completed_wedge_count, time.monotonic()
+        stream.run.wait_until_complete(timeout=120)
+        seconds, measured_count = time.monotonic() - start_time, wedge_count - start_count
+        costs = {name: get_cpu_seconds(group) - start_seconds[name] for name, group in pids.items()}
+    stream.check_results()
+    stream.run.delete(force=True)
+    milliseconds = {name: round(cost / measured_count * 1000, 2) for name, cost in costs.items()}
+    return {"wedges_per_second": round(measured_count / seconds), "load": round(os.getloadavg()[0]), **milliseconds}
+
+
 def measure_many_workers(cluster, client, worker_count=200):
     """Start `worker_count` workers at once, then give each about three wedges of one second."""
     with contextlib.ExitStack() as stack:
@@ -147,6 +170,7 @@ MEASUREMENTS = {
     "start": measure_start,
     "memory": measure_memory,
     "claim-ahead": measure_claim_ahead,
+    "wedge-cost": measure_wedge_cost,
     "many-workers": measure_many_workers,
     "detector": measure_detector,
 }
