@@ -1,4 +1,4 @@
-"""`wedgeline worker`, changed to claim the next wedge only after the commit.
+"""`wedgeline worker`, changed to claim the next wedges only after the commit.
 
 See journal/decisions/worker-supervisor.md.
 """
@@ -6,6 +6,8 @@ See journal/decisions/worker-supervisor.md.
 from wedgeline.cli.main import main
 from wedgeline.worker.slot import Slot
 
+wait_for_commits = Slot._wait_for_commits
+
 if __name__ == "__main__":
-    Slot._start_commit = Slot._commit_output
+    Slot._wait_for_commits = lambda slot, _: wait_for_commits(slot, slot._commit_times.copy())
     main()

@@ -29,7 +29,7 @@ from wedgeline.protocol.placement import Membership, Placement
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.rpc.control_driver import ControlDriver
 from wedgeline.rpc.record_client import RecordClient
-from wedgeline.worker.attempt import RENEWALS_PER_LEASE_DURATION
+from wedgeline.worker.settings import RENEWALS_PER_LEASE_DURATION
 
 CLIENTS_PER_PROCESS = 125
 MAX_PROCESS_COUNT = 20

@@ -19,6 +19,7 @@ STDERR_DESCRIPTOR = 2
 FLUSH_TIMEOUT = 2.0
 END_OF_OUTPUT_TIMEOUT = 0.5
 MAX_LINE_SIZE = 1 << 20  # A longer line of a child is split.
+ROWS_FIELD = "log_rows"
 
 Labels = tuple[tuple[str, str], ...]  # Pairs of name and value.
 MetricValue = float | Mapping[Labels, float]
@@ -38,14 +39,23 @@ class LoggingExecutor(ThreadPoolExecutor):
         return future
 
 
+class _RowFormatter(MsgspecFormatter):
+    """Turns a record with a list of dicts in `ROWS_FIELD` into one line for each, which adds that dict's fields.
+
+    The lines share one record and one write, each of which costs far more than encoding a line.
+    """
+
+    def jsonify_log_record(self, log_data: dict[str, Any]) -> str:
+        rows, encode_line = log_data.pop(ROWS_FIELD, [{}]), super().jsonify_log_record
+        return "\n".join([encode_line(log_data | row) for row in rows])
+
+
 def configure_logging(node_name: str, write_timeout: float = DEFAULT_WRITE_TIMEOUT) -> None:
     """Write one JSON object per log record to stderr. The `extra` of a record becomes fields.
 
     `sys.stderr` becomes a `LogStream`, so neither a record nor a warning waits longer than `write_timeout` for it.
     """
-    formatter = MsgspecFormatter(
-        "%(levelname)s %(name)s %(message)s", static_fields={"node": node_name}, timestamp=True
-    )
+    formatter = _RowFormatter("%(levelname)s %(name)s %(message)s", static_fields={"node": node_name}, timestamp=True)
 
     def describe_loss(byte_count: int) -> str:
         message = "output was dropped, because the log was blocked or not writable"

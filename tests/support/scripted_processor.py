@@ -5,6 +5,7 @@
 
 import asyncio
 import ctypes
+import inspect
 import multiprocessing
 import os
 import shlex
@@ -142,3 +143,14 @@ def mark_first_frame(wedge, steps):
 
 def run_program(wedge, command):
     return subprocess.check_output(shlex.split(command))
+
+
+def act_once_within_batch(wedge, action):
+    """Perform `action` for the first wedge that is neither the first nor among the last two of its batch."""
+    job = next(info.frame.f_locals["job"] for info in inspect.stack(0) if info.function == "answer_job")
+    is_inner_wedge = wedge.wedge_index in [grant.wedge_index for grant in job.further_grants[:-2]]
+    if not is_inner_wedge or Path("acting-wedge").exists():
+        return None
+    Path("acting-wedge").write_text(str(wedge.wedge_index))
+    name, _, argument = action.partition(" ")
+    return globals()[name](wedge, argument)

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -15,6 +16,7 @@ from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import ObjectPointer, pack_rows
 from wedgeline.worker import child, messages
 from wedgeline.worker import slot as slot_module
+from wedgeline.worker.attempt import LeaseKeeper
 from wedgeline.worker.settings import WorkerSettings
 from wedgeline.worker.slot import Slot, WorkerContext
 
@@ -53,7 +55,7 @@ def test_caught_error_of_an_attachment_read_fails_the_attempt(monkeypatch):
 
 @contextlib.contextmanager
 def time_out_attempt(blocked_method):
-    """Yield the lease of an attempt that has timed out, while `blocked_method` of the child does not return."""
+    """Yield the slot and the lease of an attempt that has timed out, while `blocked_method` of the child does not return."""
     is_blocked, may_return = threading.Event(), threading.Event()
     process = mock.Mock(**{"wait_for_reply.return_value": False})
     process.is_alive = lambda: not process.wait_for_reply.called
@@ -66,26 +68,26 @@ def time_out_attempt(blocked_method):
         lease_duration=0.1,
         attempt_timeout=0.01,
     )
-    lease = mock.Mock(grant=GRANT, is_stored=False)
-    slot = Slot(WorkerContext(settings, mock.Mock(), "fingerprint", mock.Mock()), 0, process)
-    thread = threading.Thread(target=slot._process_wedge, args=(lease,))
+    lease = mock.Mock(grant=GRANT)
+    slot = Slot(WorkerContext(settings, mock.Mock(), LeaseKeeper(mock.Mock()), "fingerprint", mock.Mock()), 0, process)
+    thread = threading.Thread(target=slot._process_batch, args=([lease],))
     thread.start()
     try:
         assert is_blocked.wait(60)
-        yield lease
+        yield slot, lease
     finally:
         may_return.set()
         thread.join()
 
 
 def test_timeout_is_reported_before_the_slot_waits_for_a_hung_disk():
-    with time_out_attempt("close") as lease:
+    with time_out_attempt("close") as (_, lease):
         lease.release.assert_called_once_with("the processor did not finish within the attempt timeout of 0.01 s")
 
 
 def test_renewal_ends_if_the_slot_blocks_before_it_reports_the_timeout(monkeypatch):
     monkeypatch.setattr(slot_module, "FAILURE_REPORT_TIMEOUT", 0.1)
-    earlier_threads = set(threading.enumerate())
-    with time_out_attempt("kill") as lease:
-        wait_until(lambda: "renewal" not in {thread.name for thread in set(threading.enumerate()) - earlier_threads})
+    with time_out_attempt("kill") as (slot, lease):
+        wait_until(lambda: not slot.attempts[0].needs_renewal(time.monotonic()))
+        assert slot.attempts[0].needs_renewal(slot.attempts[0].grant_time)
         lease.release.assert_not_called()

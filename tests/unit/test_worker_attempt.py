@@ -1,72 +1,111 @@
 """Failures that take minutes of timeouts to reach on a real cluster."""
 
 import contextlib
-import threading
+import math
 from unittest import mock
 
 import pytest
 
-from tests.support import wait_until
 from wedgeline import Frame, StaleTokenError, UnavailableError
 from wedgeline.config import Credential, Role
 from wedgeline.protocol import control
+from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Membership
 from wedgeline.protocol.records import pack_rows
 from wedgeline.worker import child, messages
-from wedgeline.worker.attempt import Attempt
+from wedgeline.worker.attempt import Attempt, LeaseKeeper
 from wedgeline.worker.messages import Completed
+from wedgeline.worker.slot import BATCH_SECONDS, choose_batch_size
 
 TIMEOUT_ERROR = UnavailableError("timed out")
 
 
-@pytest.fixture
-def start_attempt():
-    """Return a function that takes the outcomes of a mock lease's calls, and returns (attempt, event names)."""
-    with contextlib.ExitStack() as stack:
-
-        def start(lease_duration=3600, **outcomes):
-            lease = mock.Mock(is_stored=False, **{f"{name}.side_effect": values for name, values in outcomes.items()})
-            lease.is_client_closed = False
-            events = []
-            attempt = Attempt(lease, "worker/0", lease_duration, events.append)
-            stack.callback(attempt.has_ended.set)
-            return attempt, events
-
-        yield start
+RENEWED = control.LeaseUpdates()
+ACCEPTED = control.LeaseUpdates([control.Done()])
+PERMITTED = control.LeaseUpdates([control.WritePermit(b"permit")])
+LARGE_RESULT = bytes(2000)
 
 
-def test_renewal_ends_when_the_commit_is_sent(start_attempt):
-    threads = []
-    attempt, _ = start_attempt(0.004, renew=lambda: threads.append(threading.current_thread()))
-    wait_until(lambda: len(threads) > 1)
-    attempt.lease.is_stored = True
-    wait_until(lambda: not threads[0].is_alive())
-    assert not attempt.has_ended.is_set()
+def create_attempt(token=1, is_started=True):
+    lease = mock.Mock(token=token, **{"grant.run_id": 1, "renew.side_effect": StaleTokenError("expired")})
+    return Attempt(lease, "worker/0", renewal_deadline=math.inf if is_started else -math.inf)
 
 
-def test_renewal_continues_through_timeouts_and_stops_at_a_refusal(start_attempt):
-    attempt, _ = start_attempt(0.004, renew=[TIMEOUT_ERROR] * 5 + [None, StaleTokenError("expired")])
-    wait_until(lambda: attempt.fencing_error)
-    assert attempt.lease.renew.call_count == 7
+def create_client(replies, write_error=None):
+    outcomes = {"registry.call.side_effect": replies, "records.write_objects.side_effect": write_error}
+    return mock.Mock(**outcomes, **{"registry.is_closed": False})
 
 
-def test_commit_is_repeated_for_as_long_as_the_registry_is_silent(start_attempt):
-    attempt, events = start_attempt(commit=[TIMEOUT_ERROR] * 10 + [None], renew=[TIMEOUT_ERROR] * 9 + [None])
-    attempt.commit_output(Completed(6, {}, result=b"result"))
-    assert events[-1] == "commit_accepted"
+def list_requests(client):
+    return [call.args[0] for call in client.registry.call.call_args_list]
 
 
-def test_commit_fails_if_the_registry_answers_and_the_result_cannot_be_stored(start_attempt):
-    attempt, _ = start_attempt(commit=TIMEOUT_ERROR)
-    with pytest.raises(UnavailableError):
-        attempt.commit_output(Completed(6, {}, result=b"result"))
-    assert attempt.lease.commit.call_count == 2
+def commit_results(client, *results):
+    """Return the attempts, their commits, and the counts of the logged events."""
+    keeper, attempts = LeaseKeeper(client), [create_attempt(index + 1) for index in range(len(results))]
+    commits = {
+        attempt: attempt.prepare_commit(Completed(len(result), {}, result=result), {})
+        for attempt, result in zip(attempts, results, strict=True)
+    }
+    keeper.commit_results(commits)
+    return attempts, list(commits.values()), keeper.event_counts
 
 
-def test_commit_ends_if_the_lease_is_lost_while_the_result_cannot_be_stored(start_attempt):
-    attempt, events = start_attempt(commit=TIMEOUT_ERROR, renew=StaleTokenError("expired"))
-    attempt.commit_output(Completed(6, {}, result=b"result"))
-    assert events[-1] == "commit_refused" and attempt.has_ended.is_set()
+def test_one_message_renews_each_started_lease_until_its_commit_is_sent():
+    client = create_client([RENEWED])
+    attempts = [create_attempt(1), create_attempt(2), create_attempt(3), create_attempt(4, is_started=False)]
+    attempts[1].prepare_commit(Completed(0, {}), {})
+    attempts[2].prepare_commit(Completed(0, {}), {}).is_sent = True
+    LeaseKeeper(client).renew_leases(attempts)
+    assert list_requests(client) == [control.UpdateLeases(renewed_tokens=[1, 2])]
+
+
+def test_renewal_continues_through_timeouts_and_stops_at_a_refusal():
+    client = create_client([TIMEOUT_ERROR] * 5 + [RENEWED, control.LeaseUpdates(closed_tokens=[1]), RENEWED])
+    keeper, attempts = LeaseKeeper(client), [create_attempt(1), create_attempt(2)]
+    for _ in range(8):
+        keeper.renew_leases(attempts)
+    assert [request.renewed_tokens for request in list_requests(client)] == [[1, 2]] * 7 + [[2]]
+    assert [bool(attempt.fencing_error) for attempt in attempts] == [True, False]
+
+
+def test_commit_is_repeated_for_as_long_as_the_registry_is_silent():
+    client = create_client([TIMEOUT_ERROR] * 19 + [RENEWED, ACCEPTED])
+    _, _, event_counts = commit_results(client, b"result")
+    assert (event_counts["commit_delayed"], event_counts["commit_accepted"]) == (10, 1)
+
+
+def test_commit_fails_if_the_registry_answers_and_the_result_cannot_be_stored():
+    client = create_client([PERMITTED, RENEWED] * 2, TIMEOUT_ERROR)
+    (attempt,), (commit,), _ = commit_results(client, LARGE_RESULT)
+    assert commit.error is TIMEOUT_ERROR and not attempt.has_ended
+    assert client.records.write_objects.call_count == 2
+
+
+def test_commit_ends_if_the_lease_is_lost_while_the_result_cannot_be_stored():
+    client = create_client([PERMITTED, control.LeaseUpdates(closed_tokens=[1])], TIMEOUT_ERROR)
+    (attempt,), _, event_counts = commit_results(client, LARGE_RESULT)
+    assert event_counts["commit_refused"] == 1 and attempt.has_ended
+
+
+def test_each_result_of_a_batch_gets_its_own_decision():
+    """The second is small, but the registry has no room for it."""
+    permit, stale = control.WritePermit(b"permit"), Failure.create(StaleTokenError("expired"))
+    replies = [[control.Done(), permit, permit, stale], [control.Done(), control.CodeMismatch("module", "differs")]]
+    client = create_client(list(map(control.LeaseUpdates, replies)))
+    attempts, commits, _ = commit_results(client, b"first", b"second", LARGE_RESULT, b"fourth")
+    assert [commit.is_accepted for commit in commits] == [True, True, False, False]
+    assert [attempt.has_ended for attempt in attempts] == [True, True, False, True]
+    ((objects, _, _),) = (call.args for call in client.records.write_objects.call_args_list)
+    assert [item.payload for item in objects] == [b"second", LARGE_RESULT]
+    assert [request.payload for request in list_requests(client)[1].requests] == [None, None]
+
+
+def test_batch_size_follows_the_wedge_time_and_at_most_doubles():
+    assert choose_batch_size(64, 18.0) == 1
+    assert choose_batch_size(64, BATCH_SECONDS / 8) == 8
+    assert choose_batch_size(3, 1e-6) == 6
+    assert choose_batch_size(64, 1e-6) == 64
 
 
 def test_processor_that_catches_a_read_error_gets_no_partial_result_committed(monkeypatch):

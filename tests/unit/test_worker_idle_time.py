@@ -22,9 +22,9 @@ def refuse_claims(slot, monkeypatch):
     monkeypatch.setattr(slot_module, "time", clock)
 
     def refuse(claim_count, seconds=SHORT_CLAIM_TIMEOUT):
-        slot._context.client.claim_wedge = lambda *_, **__: setattr(clock, "now", clock.now + seconds)
+        slot._context.client.claim_wedges = lambda *_, **__: setattr(clock, "now", clock.now + seconds)
         for _ in range(claim_count):
-            slot._claim_wedge()
+            slot._claim_wedges()
 
     return refuse
 

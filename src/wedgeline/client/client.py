@@ -11,6 +11,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+from msgspec.structs import replace
+
 from wedgeline.client.archive_access import ArchiveAccess
 from wedgeline.client.creation import build_run_request, build_stage_requests, register_run, require_same_parameters
 from wedgeline.client.lease import Lease
@@ -160,16 +162,33 @@ class Client:
         worker_id: str | None = None,
         fingerprint: str | None = None,
         request_key: str | None = None,
-        writes_drafts: bool = False,
-        code_digests: dict[str, bytes] | None = None,
     ) -> Lease | None:
         """Wait for a wedge of a run that names `processor`. Return None if there is none within `timeout`.
 
         The first result of a run pins `fingerprint` (default: `processor`), and other fingerprints get nothing from it.
         A caller that supplies a unique `request_key` can end the wait from another thread with `cancel_claim`.
         Wedges that are only in an archive which this host cannot read are left to other workers.
-        `writes_drafts` is for `wedgeline worker`: it makes archivers wait for the draft of the wedge.
-        So is `code_digests`: a run that has another digest for one of its names grants nothing.
+        """
+        leases = self.claim_wedges(processor, timeout, lease_duration, worker_id, fingerprint, request_key)
+        return leases[0] if leases else None
+
+    def claim_wedges(
+        self,
+        processor: str,
+        timeout: float | None,
+        lease_duration: float,
+        worker_id: str | None,
+        fingerprint: str | None,
+        request_key: str | None,
+        *,
+        writes_drafts: bool = False,
+        code_digests: dict[str, bytes] | None = None,
+        wedge_count: int = 1,
+    ) -> list[Lease]:
+        """Like `claim_wedge`, for `wedgeline worker`. Return up to `wedge_count` leases of one run, in wedge order.
+
+        `writes_drafts` makes archivers wait for the drafts of the wedges. A run that has another digest for a name in
+        `code_digests` grants nothing.
         """
         deadline = time.monotonic() + convert_timeout(timeout)
         is_cancelled = threading.Event()
@@ -189,16 +208,14 @@ class Client:
                 unreadable_run_ids=self._archive_access.list_unreadable_run_ids(),
                 writes_drafts=writes_drafts,
                 code_digests=code_digests or {},
+                wedge_count=wedge_count,
             )
             grace_seconds = max(remaining_seconds - request.wait_seconds, CLAIM_GRACE_SECONDS)
             try:
                 reply = self.registry.call_any(request, grace_seconds)
                 if isinstance(reply, control.Grant):
-                    self._archive_access.add_local_paths(reply)
-                    lease = Lease(self.registry, self.records, self._get_granted_run(reply), reply)
-                    if self._archive_access.check_grant(reply):
-                        return lease
-                    lease.release()
+                    if leases := self._create_leases(reply):
+                        return leases
                     continue
             except RunNotFoundError:
                 continue  # The run was deleted between the grant and the lookup.
@@ -208,7 +225,20 @@ class Client:
             assert isinstance(reply, control.NoWork)
             if remaining_seconds <= MAX_WAIT_SECONDS or time.monotonic() >= deadline or is_cancelled.is_set():
                 self.last_refusal = reply
-                return None
+                return []
+
+    def _create_leases(self, reply: control.Grant) -> list[Lease]:
+        """Return the leases of a claim. Release all of them if this host cannot read one from the archive."""
+        run, leases = self._get_granted_run(reply), []
+        for grant in (reply, *reply.further_grants):
+            self._archive_access.add_local_paths(grant)
+            grant = replace(grant, run_info=None, archived_attachments=reply.archived_attachments, further_grants=[])
+            leases.append(Lease(self.registry, self.records, run, grant))
+        if all(self._archive_access.check_grant(grant) for grant in (reply, *reply.further_grants)):
+            return leases
+        for lease in leases:
+            lease.release()
+        return []
 
     def cancel_claim(self, request_key: str) -> None:
         """Withdraw a claim in the background. If it was granted already, the lease is released."""

@@ -10,32 +10,22 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from wedgeline.client.archive_reader import iter_archived_frames, report_losses
+from wedgeline.client.commits import Commit, commit_results, create_stale_token_error
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
 from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
-from wedgeline.config import Role
 from wedgeline.errors import (
-    CodeMismatchError,
     InvalidRequestError,
     ProtocolError,
     RunNotFoundError,
-    StaleTokenError,
     WedgelineError,
 )
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import FrameGroup
-from wedgeline.protocol.limits import (
-    MAX_INLINE_RESULT_SIZE,
-    MAX_OBJECT_SIZE,
-    MAX_TEXT_LENGTH,
-    convert_timeout,
-    validate_range,
-    validate_type,
-)
-from wedgeline.protocol.messages import unwrap_reply
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, convert_timeout, validate_range, validate_type
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import ROW, ObjectPointer, Payload, Row, decode_bitmap, pack_rows, unpack_rows
-from wedgeline.rpc.record_client import PREFETCH_BYTES, RETRY_DELAY, RecordClient
+from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 
 if TYPE_CHECKING:
@@ -139,20 +129,14 @@ class Lease:
         self.token = grant.token
         self.frame_numbers = get_frame_numbers(grant)
         self.excluded_frames = decode_frame_numbers(grant.excluded_frames)
-        self.read_timer = ReadTimer()
-        self.code_digests: dict[str, bytes] = {}  # A worker sets the digests. See `control.CommitResult`.
+        self._read_timer = ReadTimer()
         self._collector = GroupCollector(run_info.group_by, grant) if run_info.group_by else None
         self._commit_lock = threading.Lock()
         self._pointer: ObjectPointer | None = None
-        self.is_stored = False  # The result has two copies, and the commit request follows at once.
+        self._is_stored = False  # The result has two copies on the receivers.
 
     def __repr__(self) -> str:
         return f"Lease(run_name={self.run_name!r}, wedge_index={self.wedge_index}, token={self.token})"
-
-    @property
-    def is_client_closed(self) -> bool:
-        """Whether its client is closed, so that no further call can succeed."""
-        return self._registry.is_closed
 
     def iter_frames(self, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
         """Yield the frames in order. `timeout` applies to each frame."""
@@ -179,7 +163,7 @@ class Lease:
             frames = iter_table_frames(self._records, run, source, self.token, timeout, check_missing)
             try:
                 with report_losses(self._registry, run.run_id):
-                    for frame in self.read_timer.iter_timed(frames):
+                    for frame in self._read_timer.iter_timed(frames):
                         read_count += 1
                         if self._collector:
                             self._collector.add_frame(frame)
@@ -191,7 +175,10 @@ class Lease:
 
     def renew(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         request = control.RenewLease(self.grant.run_id, self.wedge_index, self.token)
-        self._call_with_token(request, timeout)
+        try:
+            self._registry.call(request, control.Done, timeout)
+        except RunNotFoundError as error:
+            raise create_stale_token_error(self.token, error) from None
 
     def release(self, error: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Give the wedge back. With `error`, the attempt counts as failed, and status shows the text."""
@@ -220,8 +207,8 @@ class Lease:
         Pass `is_complete=False` if the result may omit frames: then no frame counts as a non-hit.
 
         `crystal_counts`, by frame number, and `indexed_frames` count in the groups of a run that has `group_by`. In
-        such a run, the frames that `iter_frames` has not yielded are read first, for their metadata. A worker passes
-        the `groups` that its child process has collected instead.
+        such a run, the frames that `iter_frames` has not yielded are read first, for their metadata. A caller that has
+        collected the `groups` itself passes them instead.
         """
         if groups is None:
             groups = self._collect_groups(crystal_counts or {}, indexed_frames, timeout)
@@ -242,32 +229,16 @@ class Lease:
             valid_counters,
             encoded_hit_frames,
             bool(is_complete),
-            self.read_timer.seconds,
+            self._read_timer.seconds,
             groups,
-            self.code_digests,
         )
-        permit = b""
-        if len(view) <= MAX_INLINE_RESULT_SIZE and not self.is_stored:
-            reply = self._call_with_token(msgspec.structs.replace(request, payload=bytes(view)), timeout)
-            if not isinstance(reply, control.WritePermit):
-                return
-            permit = reply.permit
-        with self._commit_lock:
-            if not self.is_stored:
-                try:
-                    self._store_result(pointer, view, permit, timeout)
-                except RunNotFoundError as error:
-                    raise StaleTokenError(f"token {self.token} is stale: {error}") from None
-                self.is_stored = True
-        self._call_with_token(request, timeout)
-
-    def _store_result(self, pointer: ObjectPointer, payload: Payload, permit: bytes, timeout: float) -> None:
-        deadline = time.monotonic() + convert_timeout(timeout)
-        if not permit and self._registry.credential.role != Role.ADMIN:
-            request = control.PermitResult(self.wedge_index, pointer)
-            permit = self._registry.call(request, control.WritePermit, timeout).permit
-            timeout = round(max(deadline - time.monotonic(), RETRY_DELAY), 2)
-        self._records.write_object(self.grant.run_id, self.token, payload, self.run_info.primaries, timeout, permit)
+        commit = Commit(request, view, self._is_stored)
+        try:
+            commit_results(self._registry, self._records, self.run_info, [commit], timeout)
+        finally:
+            self._is_stored |= commit.is_stored
+        if commit.error:
+            raise commit.error
 
     def _collect_groups(
         self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], timeout: float
@@ -281,12 +252,3 @@ class Lease:
             return {}
         self._collector.read_remaining_frames(fetch_frames)
         return self._collector.create_groups(counts, indexed)
-
-    def _call_with_token(self, request: control.Request, timeout: float) -> control.Done | control.WritePermit:
-        try:
-            reply = self._registry.call_any(request, timeout)
-            if isinstance(reply, control.CodeMismatch):
-                raise CodeMismatchError(reply.reason, reply.name)
-            return reply if isinstance(reply, control.WritePermit) else unwrap_reply(reply, control.Done)
-        except RunNotFoundError as error:
-            raise StaleTokenError(f"token {self.token} is stale: {error}") from None

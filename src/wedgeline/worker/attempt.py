@@ -1,8 +1,9 @@
-"""One lease, from its grant to its commit or release.
+"""Leases, from their grant to their commit or release. Each function handles any number of them with one message.
 
 Rules:
-- The lease is renewed until the commit is sent or the release is answered. A later renewal would reach the registry
-  after the commit, so it could only add load to a coordinator that is late already.
+- A lease is renewed from the start of its attempt until its commit or release is sent. The registry
+  counts no failure for a further lease of a claim that was never renewed. A renewal after the commit could only add
+  load to a coordinator that is late already.
 - No renewal follows `renewal_deadline`, so a lease without a result expires even if the thread of its slot blocks.
 - Silence from the registry ends nothing. Only `StaleTokenError` fences an attempt.
 """
@@ -12,114 +13,189 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 
+from wedgeline.client.client import Client
+from wedgeline.client.commits import Commit, commit_results
 from wedgeline.client.lease import Lease
 from wedgeline.errors import StaleTokenError, UnavailableError, WedgelineError
-from wedgeline.protocol.records import compute_checksum, decode_bitmap
+from wedgeline.observability import ROWS_FIELD
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_RENEWED_TOKEN_COUNT
+from wedgeline.protocol.records import ObjectPointer
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.worker.messages import Completed
 
-RENEWALS_PER_LEASE_DURATION = 4
 MAX_STORE_FAILURE_COUNT = 2  # The first may be a registry outage that has just ended.
 REGISTRY_PROBE_TIMEOUT = 2.0
 
 logger = logging.getLogger(__name__)
 
 
+@dataclass(eq=False, slots=True)
 class Attempt:
-    """`count_event` is called with the name of each event that is logged."""
+    lease: Lease
+    worker_id: str
+    grant_time: float = field(default_factory=time.monotonic)
+    renewal_deadline: float = -math.inf  # The slot sets the deadline when the attempt starts.
+    fencing_error: StaleTokenError | None = None
+    commit: Commit | None = None
+    is_released: bool = False  # The release has been sent.
+    has_ended: bool = False
 
-    def __init__(self, lease: Lease, worker_id: str, lease_duration: float, count_event: Callable[[str], None]) -> None:
-        self.lease = lease
-        self._worker_id = worker_id
-        self._count_event = count_event
-        self.start_time = time.monotonic()
-        self.fencing_error: StaleTokenError | None = None
-        self.has_ended = threading.Event()
-        self.renewal_deadline = math.inf
-        interval = lease_duration / RENEWALS_PER_LEASE_DURATION
-        threading.Thread(target=self._renew_until_ended, args=(interval,), name="renewal", daemon=True).start()
-        self.log_event("granted", failure_count=lease.grant.failure_count)
+    def needs_renewal(self, now: float) -> bool:
+        is_commit_sent = (commit := self.commit) and commit.is_sent
+        is_closed = self.has_ended or self.is_released or self.fencing_error or is_commit_sent
+        return not is_closed and now <= self.renewal_deadline
 
-    def log_event(self, event: str, level: int = logging.INFO, **fields: object) -> None:
-        self._count_event(event)
-        fields |= {
-            "event": event,
-            "run": self.lease.run_name,
-            "wedge": self.lease.wedge_index,
-            "token": self.lease.token,
-            "worker_id": self._worker_id,
-            "monotonic_time": time.monotonic(),
-        }
-        logger.log(level, event.replace("_", " "), extra=fields)
+    def prepare_commit(self, output: Completed, code_digests: dict[str, bytes]) -> Commit:
+        request = control.CommitResult(
+            self.lease.wedge_index,
+            ObjectPointer.create(self.lease.grant.run_id, self.lease.token, output.result),
+            output.counters,
+            output.hit_frames,
+            output.is_complete,
+            output.read_seconds,
+            output.groups,
+            code_digests,
+        )
+        self.commit = Commit(request, output.result)
+        return self.commit
 
-    def commit_output(self, output: Completed) -> bool:
-        """Return whether the registry has accepted the result, which is false if the token is stale.
 
-        Raises if the result cannot be stored, and `CodeMismatchError` if the run has results of other code.
-        """
-        checksum = f"{compute_checksum(output.result):016x}"
-        self.log_event("commit_started", result_checksum=checksum)
+class LeaseKeeper:
+    """Sends and logs the lease events of all slots of a worker. Thread-safe."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self.event_counts: Counter[str] = Counter()
+        self._lock = threading.Lock()  # The lock guards `event_counts`.
+
+    def log_events(
+        self,
+        event: str,
+        attempts: Iterable[Attempt],
+        level: int = logging.INFO,
+        get_fields: Callable[[Attempt], dict[str, object]] = lambda _: {},
+        **fields: object,
+    ) -> None:
+        """Write one line for each of `attempts`, with the common `fields` and those from `get_fields`."""
+        rows = [
+            {
+                "run": attempt.lease.run_name,
+                "wedge": attempt.lease.wedge_index,
+                "token": attempt.lease.token,
+                "worker_id": attempt.worker_id,
+                **get_fields(attempt),
+            }
+            for attempt in attempts
+        ]
+        if rows:
+            with self._lock:
+                self.event_counts[event] += len(rows)
+            fields |= {"event": event, "monotonic_time": time.monotonic(), ROWS_FIELD: rows}
+            logger.log(level, event.replace("_", " "), extra=fields)
+
+    def renew_leases(self, attempts: Iterable[Attempt]) -> None:
+        """Renew those of `attempts` that need it."""
+        now = time.monotonic()
+        attempts = [attempt for attempt in attempts if attempt.needs_renewal(now)]
         try:
-            self._commit_through_outages(output)
-        except StaleTokenError as error:
-            self.log_event("commit_refused", logging.WARNING, result_checksum=checksum, reason=str(error))
-            self.has_ended.set()
-            return False
-        self.log_event("commit_accepted", result_checksum=checksum, seconds=time.monotonic() - self.start_time)
-        self.has_ended.set()
-        return True
+            for start in range(0, len(attempts), MAX_RENEWED_TOKEN_COUNT):
+                self._send_renewal(attempts[start : start + MAX_RENEWED_TOKEN_COUNT], DEFAULT_TIMEOUT)
+        except WedgelineError as error:
+            open_attempts = (attempt for attempt in attempts if not attempt.has_ended)
+            self.log_events("renewal_delayed", open_attempts, logging.WARNING, reason=str(error))
 
-    def release_lease(self) -> None:
-        self.log_event("released")
-        self._send_release(None)
+    def _send_renewal(self, attempts: Sequence[Attempt], timeout: float) -> None:
+        request = control.UpdateLeases(renewed_tokens=[attempt.lease.token for attempt in attempts])
+        closed_tokens = set(self._client.registry.call(request, control.LeaseUpdates, timeout).closed_tokens)
+        for attempt in attempts:
+            if attempt.lease.token in closed_tokens and not attempt.has_ended:
+                try:
+                    attempt.lease.renew(timeout)  # This reply has the reason, unless the lease ended by its commit.
+                except StaleTokenError as error:
+                    attempt.fencing_error = error
 
-    def report_failure(self, reason: str, traceback: str = "") -> None:
-        self.log_event("failed", logging.ERROR, reason=reason, traceback=traceback)
-        self._send_release(reason)
+    def release_leases(self, attempts: Iterable[Attempt]) -> None:
+        """Release those of `attempts` that are open, without counting a failure. They end when the registry answers."""
+        open_attempts = [attempt for attempt in attempts if not (attempt.has_ended or attempt.is_released)]
+        if not open_attempts:
+            return
 
-    def abandon_lease(self) -> None:
-        self.log_event("fenced", logging.WARNING, reason=str(self.fencing_error))
-        self.has_ended.set()
+        def end_attempts(_: object) -> None:
+            for attempt in open_attempts:
+                attempt.has_ended = True
 
-    def _send_release(self, reason: str | None) -> None:
+        self.log_events("released", open_attempts)
+        for attempt in open_attempts:
+            attempt.is_released = True
+        leases = (attempt.lease for attempt in open_attempts)
+        request = control.UpdateLeases(
+            [control.ReleaseLease(lease.grant.run_id, lease.wedge_index, lease.token) for lease in leases]
+        )
+        self._client.registry.start_call(request).add_done_callback(end_attempts)
+
+    def report_failure(self, attempt: Attempt, reason: str, traceback: str = "") -> None:
+        self.log_events("failed", [attempt], logging.ERROR, reason=reason, traceback=traceback)
+        attempt.is_released = True
         with contextlib.suppress(WedgelineError):  # The lease then expires, because it is no longer renewed.
-            self.lease.release(reason)
-        self.has_ended.set()
+            attempt.lease.release(reason)
+        attempt.has_ended = True
 
-    def _commit_through_outages(self, output: Completed) -> None:
-        self.lease.read_timer.seconds = output.read_seconds  # The child process read the frames.
-        hit_frames = None if output.hit_frames is None else decode_bitmap(output.hit_frames)
+    def abandon_lease(self, attempt: Attempt) -> None:
+        self.log_events("fenced", [attempt], logging.WARNING, reason=str(attempt.fencing_error))
+        attempt.has_ended = True
+
+    def commit_results(self, commits: dict[Attempt, Commit]) -> None:
+        """Decide `commits`, which belong to one run, and end each attempt whose result is accepted or token is stale.
+
+        Any other commit has an `error` that the caller must report, such as `CodeMismatchError`.
+        """
+
+        def describe_result(attempt: Attempt) -> dict[str, object]:
+            return {"result_checksum": f"{commits[attempt].request.result.row[2]:016x}"}
+
+        def describe_acceptance(attempt: Attempt) -> dict[str, object]:
+            return describe_result(attempt) | {"seconds": time.monotonic() - attempt.grant_time}
+
+        def describe_refusal(attempt: Attempt) -> dict[str, object]:
+            return describe_result(attempt) | {"reason": str(commits[attempt].error)}
+
+        self.log_events("commit_started", commits, get_fields=describe_result)
+        self._commit_through_outages(commits)
+        accepted = [attempt for attempt, commit in commits.items() if commit.is_accepted]
+        refused = [attempt for attempt, commit in commits.items() if isinstance(commit.error, StaleTokenError)]
+        self.log_events("commit_accepted", accepted, get_fields=describe_acceptance)
+        self.log_events("commit_refused", refused, logging.WARNING, describe_refusal)
+        for attempt in accepted + refused:
+            attempt.has_ended = True
+
+    def _commit_through_outages(self, commits: dict[Attempt, Commit]) -> None:
+        def select_undecided() -> dict[Attempt, Commit]:
+            return {attempt: commit for attempt, commit in commits.items() if not commit.is_decided}
+
+        client, run = self._client, next(iter(commits)).lease.run_info
         store_failure_count = 0
-        while True:
+        while undecided := select_undecided():
             try:
-                return self.lease.commit(
-                    output.result,
-                    output.counters,
-                    hit_frames=hit_frames,
-                    is_complete=output.is_complete,
-                    groups=output.groups,
-                )
-            except UnavailableError as error:
-                # If the registry answers, the receivers are at fault, and another worker may be able to reach them.
-                with contextlib.suppress(UnavailableError):
-                    self.lease.renew(REGISTRY_PROBE_TIMEOUT)
-                    store_failure_count += 1
-                if store_failure_count == MAX_STORE_FAILURE_COUNT or self.lease.is_client_closed:
-                    raise
-                self.log_event("commit_delayed", logging.WARNING, reason=str(error))
-
-    def _renew_until_ended(self, interval: float) -> None:
-        renewal_time = self.start_time
-        while not self.has_ended.wait(renewal_time + interval - time.monotonic()):
-            if self.lease.is_stored or time.monotonic() > self.renewal_deadline:
-                return
-            renewal_time = time.monotonic()
-            try:
-                self.lease.renew()
-            except StaleTokenError as error:
-                self.fencing_error = error
-                return
+                commit_results(client.registry, client.records, run, list(undecided.values()), DEFAULT_TIMEOUT)
             except WedgelineError as error:
-                if not self.has_ended.is_set():
-                    self.log_event("renewal_delayed", logging.WARNING, reason=str(error))
+                undecided = select_undecided()
+                is_final = not isinstance(error, UnavailableError) or client.registry.is_closed
+                # If the registry answers, the receivers are at fault, and another worker may be able to reach them.
+                if not is_final and self._probe_registry(list(undecided)):
+                    store_failure_count += 1
+                for attempt, commit in undecided.items():
+                    if attempt.fencing_error or is_final or store_failure_count == MAX_STORE_FAILURE_COUNT:
+                        commit.set_error(attempt.fencing_error or error)
+                self.log_events("commit_delayed", select_undecided(), logging.WARNING, reason=str(error))
+
+    def _probe_registry(self, attempts: Sequence[Attempt]) -> bool:
+        """Renew `attempts`, and return whether the registry has answered."""
+        with contextlib.suppress(WedgelineError):
+            self._send_renewal(attempts, REGISTRY_PROBE_TIMEOUT)
+            return True
+        return False

@@ -9,6 +9,7 @@ import select
 import signal
 import socket
 import sys
+import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -39,6 +40,7 @@ from wedgeline.worker.interruption import SignalMonitor, reset_ignored_signals
 from wedgeline.worker.loaded_modules import keep_hook_on_python_path
 from wedgeline.worker.named_files import get_dependency_name
 from wedgeline.worker.process_tree import find_process_tree
+from wedgeline.worker.shared_read import SharedRead
 from wedgeline.worker.wedge import Processor, Wedge
 
 MAX_TRACEBACK_LENGTH = 16_000
@@ -145,6 +147,7 @@ class JobRunner:
         self._job: messages.Job
         self._archive = ArchiveMount()
         self._records = RecordClient(credential, lambda: self._job.membership)
+        self._shared_read = SharedRead(self._records, prefetch_bytes)
         # Two runs, because a live run usually overlaps with the backlog of the previous one.
         self._get_attachments = functools.lru_cache(2)(
             lambda run_id: Attachments(ObjectReader(self._records, self._job.run, self._locate_attachments))
@@ -163,6 +166,8 @@ class JobRunner:
         collector = GroupCollector(job.run.group_by, job.grant) if job.run.group_by else None
 
         def fetch_frames(grant: Grant) -> Iterator[Frame]:
+            if grant.table == job.grant.table and (frames := self._shared_read.get_frames(job)):
+                return iter(frames)
             return iter_table_frames(
                 self._records, job.run, grant, grant.token, DEFAULT_TIMEOUT, prefetch_bytes=self._prefetch_bytes
             )
@@ -224,6 +229,7 @@ class JobServer:
         self._connection, self._setup, self._monitor = connection, setup, monitor
         self._is_command = isinstance(setup.processor, messages.CommandProcessor)
         self._code_tracker = None
+        self._code_digests: dict[str, messages.CodeDigest] | None = None  # The latest result had these digests.
         if setup.hashes_code and setup.scratch_directory:
             self._code_tracker = CodeTracker(setup.processor, Path(os.fsdecode(setup.scratch_directory)))
         processor, self.fingerprint = load_processor(setup)
@@ -242,6 +248,17 @@ class JobServer:
         return True
 
     def answer_job(self, job: messages.Job) -> None:
+        reply = self._answer_grant(job)
+        for index, grant in enumerate(job.further_grants, 1):
+            if isinstance(reply, messages.Failed):
+                break
+            if reply.absorbed_signal_count or time.monotonic() > job.start_deadline:
+                self._connection.send_message(messages.Skipped())
+                break
+            reply = self._answer_grant(replace(job, grant=grant, further_grants=job.further_grants[index:]))
+
+    def _answer_grant(self, job: messages.Job) -> messages.Completed | messages.Failed:
+        """Process `job.grant`, and return the reply that was sent."""
         reply: messages.Completed | messages.Failed
         try:
             reply, result = self._run_job(job)
@@ -252,20 +269,26 @@ class JobServer:
         received_signal, is_interruptible = self._monitor.classify_attempt()
         reply = replace(reply, absorbed_signal_count=self._monitor.attempt_absorbed_count)
         if received_signal:
-            self._connection.send_message(describe_interruption(received_signal))
+            reply = describe_interruption(received_signal)
         elif self._has_lost_scratch():
             directory = os.fsdecode(self._setup.scratch_directory or b"")
             reason = f"the scratch directory {directory} was removed; the worker creates a new one"
-            self._connection.send_message(messages.Failed(_limit_text(reason, MAX_TEXT_LENGTH), needs_restart=True))
+            reply = messages.Failed(_limit_text(reason, MAX_TEXT_LENGTH), needs_restart=True)
         elif isinstance(reply, messages.Failed):
             has_left_processes = self._is_command and len(find_process_tree(os.getpid())) > 1
-            self._connection.send_message(replace(reply, needs_restart=reply.needs_restart or has_left_processes))
+            reply = replace(reply, needs_restart=reply.needs_restart or has_left_processes)
         else:
             is_interruptible &= not reply.is_declared
-            is_complete = reply.is_complete and not is_interruptible
-            self._connection.send_message(
-                replace(reply, is_interruptible=is_interruptible, is_complete=is_complete), [result]
+            is_repeat, self._code_digests = reply.code_digests == self._code_digests, reply.code_digests
+            reply = replace(
+                reply,
+                is_interruptible=is_interruptible,
+                is_complete=reply.is_complete and not is_interruptible,
+                code_digests=None if is_repeat else reply.code_digests,
+                end_time=time.monotonic(),
             )
+        self._connection.send_message(reply, [result] if isinstance(reply, messages.Completed) else [])
+        return reply
 
     def _run_job(self, job: messages.Job) -> tuple[messages.Completed, memoryview]:
         if self._code_tracker is None:

@@ -1,8 +1,10 @@
 """Messages between the supervisor and a child, over a socket pair.
 
-The supervisor sends `Setup`, and the child answers `Ready` or `Failed`. After that, each `Job` gets `Completed`,
-followed by the bytes of the result, or `Failed`.
+The supervisor sends `Setup`, and the child answers `Ready` or `Failed`. After that, the child answers each grant of a
+`Job` in order: with `Completed`, followed by the bytes of the result, or with `Failed` or `Skipped`, which end the job.
 """
+
+import math
 
 import msgspec
 
@@ -45,6 +47,10 @@ class Job(msgspec.Struct, frozen=True):
     grant: control.Grant
     membership: Membership
     registry_id: str = ""  # A draft needs the registry id.
+    further_grants: tuple[control.Grant, ...] = ()  # These belong to the same run, and follow `grant`.
+    # The child starts none of `further_grants` after this `time.monotonic`. It reads the clock only after it has sent
+    # the previous reply, so a supervisor that lacks a reply at this time knows that no later wedge will start.
+    start_deadline: float = 0.0
 
 
 class Ready(msgspec.Struct, frozen=True, tag=True):
@@ -73,7 +79,9 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     groups: dict[str, FrameGroup] = {}
     is_declared: bool = False
     absorbed_signal_count: int = 0
-    code_digests: dict[str, CodeDigest] = {}  # The digests are keyed by name. See code_identity.py.
+    # The digests are keyed by name. See code_identity.py. On the socket, None stands for those of the previous result.
+    code_digests: dict[str, CodeDigest] | None = None
+    end_time: float = math.inf  # The child had counted its signals by this `time.monotonic`.
     # The result is empty on the socket, where its bytes follow the message. The supervisor fills it in.
     result: bytes = b""
 
@@ -86,8 +94,12 @@ class Failed(msgspec.Struct, frozen=True, tag=True):
     absorbed_signal_count: int = 0
 
 
+class Skipped(msgspec.Struct, frozen=True, tag=True):
+    """The child has not started this wedge, because of `Job.start_deadline` or a SIGTERM."""
+
+
+Outcome = Completed | Failed | Skipped
+
 setup_decoder = msgspec.msgpack.Decoder(Setup)
 job_decoder = msgspec.msgpack.Decoder(Job)
-reply_decoder: "msgspec.msgpack.Decoder[Ready | Completed | Failed]" = msgspec.msgpack.Decoder(
-    Ready | Completed | Failed
-)
+reply_decoder: "msgspec.msgpack.Decoder[Ready | Outcome]" = msgspec.msgpack.Decoder(Ready | Outcome)

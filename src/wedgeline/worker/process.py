@@ -11,9 +11,9 @@ caller must first end its attempt.
 import contextlib
 import fcntl
 import functools
+import math
 import os
 import resource
-import select
 import signal
 import socket
 import sys
@@ -89,6 +89,7 @@ class ChildProcess:
         self._is_killed = False
         self._needs_tracer = _runs_user_code(processor) and processor.traces_signals and _can_call_ptrace()
         self._tracer: SlotTracer | None = None
+        self._code_digests: dict[str, messages.CodeDigest] | None = None  # The latest result had these digests.
         resource.setrlimit(resource.RLIMIT_NOFILE, (_INHERITED_DESCRIPTOR_LIMITS[1],) * 2)  # Five for each slot.
         with contextlib.ExitStack() as resources:
             scratch_directory = None
@@ -173,11 +174,9 @@ class ChildProcess:
     def wait_for_reply(self, is_cancelled: Callable[[], bool]) -> bool:
         """Return True when a receive will not wait for the processor. A reply that is ready wins over cancellation."""
         self.start_output_forwarding()
-        poller = select.poll()
-        poller.register(self._connection.socket, select.POLLIN)
-        while not poller.poll(POLL_INTERVAL * 1000):
+        while not self._connection.wait_until_readable(POLL_INTERVAL):
             if is_cancelled():
-                return bool(poller.poll(0))
+                return self._connection.wait_until_readable(0)
         return True
 
     def receive_fingerprint(self) -> str:
@@ -194,15 +193,16 @@ class ChildProcess:
             "it must be importable from the current directory, $PYTHONPATH or this Python environment"
         )
 
-    def receive_output(self) -> messages.Completed | messages.Failed:
+    def receive_output(self) -> messages.Outcome:
         reply = self._receive_reply()
         assert not isinstance(reply, messages.Ready)
+        if isinstance(reply, messages.Skipped):
+            return reply
         needs_restart = isinstance(reply, messages.Failed) and reply.needs_restart
-        if (
-            not needs_restart
-            and self._tracer
-            and len(signals := self._tracer.take_signals()) > reply.absorbed_signal_count
-        ):
+        # The child may be in its next attempt already, to which any later signal belongs.
+        end_time = reply.end_time if isinstance(reply, messages.Completed) else math.inf
+        signals = self._tracer.take_signals(end_time) if self._tracer else []
+        if not needs_restart and len(signals) > reply.absorbed_signal_count:
             reply, needs_restart = describe_interruption(signals[0]), True
         if isinstance(reply, messages.Completed) and not reply.is_declared and self.can_miss_signals():
             reply = msgspec.structs.replace(reply, is_complete=False)
@@ -210,11 +210,14 @@ class ChildProcess:
             self.kill()
         return reply
 
-    def _receive_reply(self) -> messages.Ready | messages.Completed | messages.Failed:
+    def _receive_reply(self) -> messages.Ready | messages.Outcome:
         try:
             reply = self._connection.receive_message(messages.reply_decoder)
             if isinstance(reply, messages.Completed):
-                return msgspec.structs.replace(reply, result=self._connection.receive_bytes(reply.result_size))
+                if reply.code_digests is not None:
+                    self._code_digests = reply.code_digests
+                result = self._connection.receive_bytes(reply.result_size)
+                return msgspec.structs.replace(reply, result=result, code_digests=self._code_digests)
             return reply
         except (OSError, ProtocolError):
             return messages.Failed(self._describe_exit(), needs_restart=True)

@@ -16,6 +16,7 @@ DEFAULT_SHUTDOWN_TIMEOUT = 20.0  # Slurm's default interval between SIGTERM and 
 DEFAULT_IDLE_TIMEOUT = 15.0  # Longer than a lease, so that the wedge of a paused worker is not left behind.
 # Seconds from an interruptible result to its commit, in which a signal to the whole job must reach the supervisor.
 COMMIT_DELAY = 5.0
+RENEWALS_PER_LEASE_DURATION = 4
 MAX_DEFAULT_PREFETCH_BYTES = 1 << 30
 MAX_SLOT_COUNT = 1024
 MAX_PROCESSOR_NAME_LENGTH = 256
@@ -51,6 +52,10 @@ class WorkerSettings:
         validate_range("--slots", self.slot_count, 1, MAX_SLOT_COUNT)
         validate_range("--lease-duration", self.lease_duration, MIN_LEASE_DURATION, MAX_LEASE_DURATION)
         validate_range("--attempt-timeout", self.attempt_timeout, 0.01, 10**9)
+
+    @property
+    def renewal_interval(self) -> float:
+        return self.lease_duration / RENEWALS_PER_LEASE_DURATION
 
     def compute_prefetch_bytes(self) -> int:
         """Return how much of its wedge a slot fetches at once, while the receivers still have it in memory.

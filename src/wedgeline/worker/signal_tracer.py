@@ -16,6 +16,7 @@ Rules:
 
 import contextlib
 import ctypes
+import math
 import os
 import queue
 import signal
@@ -25,6 +26,8 @@ import struct
 import subprocess
 import sys
 import threading
+import time
+from collections import deque
 from collections.abc import Callable
 
 from wedgeline.worker.interruption import TERMINATING_SIGNALS, has_signal_in_mask
@@ -143,14 +146,17 @@ class SlotTracer:
 
     def __init__(self, pid: int) -> None:
         self._pid = pid
-        self._signals: queue.SimpleQueue[signal.Signals] = queue.SimpleQueue()
+        self._signals: deque[tuple[float, signal.Signals]] = deque()  # Each has a time before its delivery.
         outcome: queue.SimpleQueue[bool] = queue.SimpleQueue()
         threading.Thread(target=self._trace_slot, args=(outcome,), name="slot-tracer", daemon=True).start()
         self.is_attached = outcome.get()
 
-    def take_signals(self) -> list[signal.Signals]:
-        """Return the terminating signals from outside the slot's session since the previous call."""
-        return [self._signals.get() for _ in range(self._signals.qsize())]
+    def take_signals(self, end_time: float = math.inf) -> list[signal.Signals]:
+        """Return the terminating signals from outside the slot's session, from the previous call up to `end_time`."""
+        signals = []
+        while self._signals and self._signals[0][0] <= end_time:
+            signals.append(self._signals.popleft()[1])
+        return signals
 
     def _trace_slot(self, outcome: "queue.SimpleQueue[bool]") -> None:
         outcome.put(is_attached := self._seize_threads())
@@ -159,7 +165,7 @@ class SlotTracer:
                 if state.si_code == os.CLD_TRAPPED:  # The stop of a tracee needs no WSTOPPED.
                     event, signal_number = divmod(state.si_status, 256)
                     if not event and _is_interruption(state.si_pid, signal_number, self._is_in_session):
-                        self._signals.put(signal.Signals(signal_number))
+                        self._signals.append((time.monotonic(), signal.Signals(signal_number)))
                     _resume_thread(state.si_pid, event, signal_number)
                 elif state.si_pid == self._pid:
                     return

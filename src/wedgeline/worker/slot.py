@@ -1,7 +1,16 @@
 """One child process and the loop that claims wedges for it.
 
-A slot claims only when its child is free, and commits in the background. It stops claiming while an earlier commit is
-unanswered, so it holds at most two leases, plus those of interruptible results that wait for `COMMIT_DELAY`.
+A slot claims only when its child is free. It claims a *batch*: as many wedges as took `BATCH_SECONDS` in the previous
+one, so one at a time unless they are fast. The wedges of a batch share a claim, a message to the child, a read and a
+commit message. Each keeps its own lease, token, attempt timeout and result.
+
+Rules:
+- No wedge waits for a slow one. `START_TIMEOUT` after the start of a batch, its results so far are committed and its
+  unstarted leases are released. The same happens at once when an attempt of the batch fails.
+- Commits run in the background. The slot claims nothing while a commit of the batch before the last is unanswered, so
+  it holds at most two batches, plus the interruptible results that wait for `COMMIT_DELAY`.
+
+See journal/decisions/wedge-cost-on-the-worker.md.
 """
 
 import logging
@@ -9,8 +18,8 @@ import math
 import secrets
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -19,14 +28,19 @@ from wedgeline.backoff import compute_backoff
 from wedgeline.client.archive_reader import send_reports
 from wedgeline.client.client import Client
 from wedgeline.client.lease import Lease
-from wedgeline.errors import CodeMismatchError, ConfigurationError, UnavailableError, WedgelineError
+from wedgeline.errors import CodeMismatchError, ConfigurationError, UnavailableError
 from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_CLAIM_WEDGE_COUNT
+from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.worker import messages
-from wedgeline.worker.attempt import Attempt
+from wedgeline.worker.attempt import Attempt, LeaseKeeper
 from wedgeline.worker.code_reporter import CodeReporter
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
 
+BATCH_SECONDS = 0.1
+START_TIMEOUT = 0.25
+MAX_COMMIT_THREAD_COUNT = 4096  # Each batch that waits for `COMMIT_DELAY` has a thread.
 SHORT_CLAIM_TIMEOUT = 0.25  # A claim has this timeout when the reason for having no work is needed soon.
 CLAIM_TIMEOUT = 10.0
 LATE_CLAIM_SECONDS = 2.0  # A short claim that takes longer shows a late registry, in which no lease expires.
@@ -37,6 +51,8 @@ UNVERIFIED_RESULT_WARNING = (
     "`archive --keep hits` and `run reprocess --hits-only` keep every frame of their wedges"
 )
 
+_Outputs = dict[Attempt, messages.Completed]
+
 logger = logging.getLogger(__name__)
 
 
@@ -46,19 +62,18 @@ class WorkerContext:
 
     settings: WorkerSettings
     client: Client
+    leases: LeaseKeeper
     fingerprint: str
     start_child: Callable[[], ChildProcess]
     stopping: threading.Event = field(default_factory=threading.Event)  # Claim no further wedge.
     aborting: threading.Event = field(default_factory=threading.Event)  # Release the wedges in progress.
-    received_signals: list[int] = field(
-        default_factory=list
-    )  # The terminating ones, including those that stop nothing.
-    event_counts: Counter[str] = field(default_factory=Counter)
-    lock: threading.Lock = field(default_factory=threading.Lock)  # The lock guards `event_counts`.
+    # The list has every terminating signal, including those that stop nothing.
+    received_signals: list[int] = field(default_factory=list)
 
-    def count_event(self, event: str) -> None:
-        with self.lock:
-            self.event_counts[event] += 1
+
+def choose_batch_size(previous_size: int, wedge_seconds: float) -> int:
+    """Return how many wedges to claim. The size at most doubles, so a slot that often fails releases few leases."""
+    return max(int(min(BATCH_SECONDS / wedge_seconds, 2 * previous_size, MAX_CLAIM_WEDGE_COUNT)), 1)
 
 
 class Slot:
@@ -67,11 +82,14 @@ class Slot:
     def __init__(self, context: WorkerContext, index: int, child: ChildProcess) -> None:
         self._context = context
         self._settings = context.settings
+        self._leases = context.leases
         self._worker_id = f"{self._settings.name}/{index}"
         self._child = child
         self._code_reporter = CodeReporter()  # Replaced together with the child.
-        self._attempt: Attempt | None = None
-        self._commit_times: dict[Attempt, float] = {}  # Replaced on each change, because the supervisor reads it.
+        self.attempts: list[Attempt] = []  # The list is replaced on each change. Some attempts may have ended.
+        self._batch_size = 1
+        self._commit_executor = DaemonExecutor(MAX_COMMIT_THREAD_COUNT, "commit")
+        self._commit_times: dict[Future[None], float] = {}  # Each background commit is sent at this time.
         self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
         self._request_key: str | None = None
         self._draft_error: str | None = None
@@ -85,14 +103,16 @@ class Slot:
             # One failing wedge says nothing about the worker, and must not delay the other wedges.
             stopping = self._context.stopping
             while not stopping.wait(compute_backoff(len(self._failed_wedges) - 1, INITIAL_BACKOFF, MAX_BACKOFF)):
-                if self._ensure_child() and (lease := self._claim_wedge()):
-                    self._process_wedge(lease)
+                if self._ensure_child() and (leases := self._claim_wedges()):
+                    earlier_commit_times = self._commit_times.copy()
+                    self._process_batch(leases)
+                    self._wait_for_commits(earlier_commit_times)
         finally:
+            self._commit_executor.shutdown()
             self._child.close()
 
     def count_leases(self) -> int:
-        attempts = {self._attempt, *self._commit_times}
-        return sum(attempt is not None and not attempt.has_ended.is_set() for attempt in attempts)
+        return sum(not attempt.has_ended for attempt in self.attempts)
 
     def cancel_claim(self) -> None:
         """Call only after `stopping` is set: the slot then releases a lease that was granted in the meantime."""
@@ -122,28 +142,28 @@ class Slot:
             )
         return True
 
-    def _claim_wedge(self) -> Lease | None:
+    def _claim_wedges(self) -> list[Lease]:
         client, start_time = self._context.client, time.monotonic()
         is_parked_long = self.refusal is not None and self._settings.idle_timeout is None
         try:
-            lease = self._request_lease(CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT)
-            refusal = None if lease else client.last_refusal
+            leases = self._request_leases(CLAIM_TIMEOUT if is_parked_long else SHORT_CLAIM_TIMEOUT)
+            refusal = None if leases else client.last_refusal
         except UnavailableError as error:
             if not self._context.stopping.is_set():
                 logger.warning("claim delayed", extra={"worker_id": self._worker_id, "reason": str(error)})
             self.refusal = None
-            return None
+            return []
         now = time.monotonic()
         if self.refusal is None or self.count_leases() or now - start_time > LATE_CLAIM_SECONDS:
             self._idle_start_time = now
         self.idle_seconds = now - self._idle_start_time
         self.refusal = refusal
-        return lease
+        return leases
 
-    def _request_lease(self, timeout: float) -> Lease | None:
+    def _request_leases(self, timeout: float) -> list[Lease]:
         self._request_key = secrets.token_hex(16)
         try:
-            return self._context.client.claim_wedge(
+            return self._context.client.claim_wedges(
                 self._settings.processor_name,
                 timeout,
                 self._settings.lease_duration,
@@ -152,46 +172,73 @@ class Slot:
                 self._request_key,
                 writes_drafts=self._settings.prefers_archive and not self._draft_error,
                 code_digests=self._code_reporter.list_conflicts(),
+                wedge_count=self._batch_size,
             )
         finally:
             self._request_key = None
 
-    def _process_wedge(self, lease: Lease) -> None:
-        context = self._context
-        attempt = self._attempt = Attempt(lease, self._worker_id, self._settings.lease_duration, context.count_event)
-        if context.stopping.is_set() or not self._child.is_alive():
-            attempt.release_lease()
+    def _process_batch(self, leases: list[Lease]) -> None:
+        batch = [Attempt(lease, self._worker_id) for lease in leases]
+        self.attempts = [attempt for attempt in self.attempts if not attempt.has_ended] + batch
+        self._leases.log_events("granted", batch, get_fields=_describe_grant)
+        if self._context.stopping.is_set() or not self._child.is_alive():
+            self._leases.release_leases(batch)
             return
-        signal_count = len(context.received_signals)
-        outcome = self._run_processor(attempt)
-        if isinstance(outcome, messages.Completed):
-            attempt.renewal_deadline = math.inf  # A commit waits only for calls that have their own timeouts.
-            is_unobserved = self._child.can_miss_signals() and not (
-                outcome.is_declared or outcome.absorbed_signal_count
-            )
-            if is_unobserved and len(context.received_signals) > signal_count:
-                self._child.kill()
-                attempt.release_lease()
+        start_time = time.monotonic()
+        completed_count, failure = self._run_batch(batch)
+        wedge_seconds = (time.monotonic() - start_time) / max(completed_count, 1)
+        self._batch_size = 1 if failure else choose_batch_size(self._batch_size, wedge_seconds)
+        self._leases.release_leases(batch[completed_count + 1 :] if failure else batch[completed_count:])
+        if failure and not (attempt := batch[completed_count]).is_released:
+            if attempt.fencing_error:
+                self._leases.abandon_lease(attempt)
+            elif self._context.stopping.is_set():  # The signal may have reached the processor too.
+                self._leases.release_leases([attempt])
             else:
-                self._start_commit(attempt, outcome, signal_count)
-        elif attempt.fencing_error:
-            attempt.abandon_lease()
-        elif context.stopping.is_set():  # The signal may have reached the processor too, so it is not a failure.
-            attempt.release_lease()
-        else:
-            self._report_failure(attempt, outcome)
+                self._report_failure(attempt, failure)
         if not self._child.is_alive():
             self._child.close()
 
-    def _run_processor(self, attempt: Attempt) -> messages.Completed | messages.Failed:
-        lease, registry = attempt.lease, self._context.client.registry
-        timeout = self._settings.compute_attempt_timeout(lease.grant.failure_count)
-        attempt.renewal_deadline = time.monotonic() + timeout + FAILURE_REPORT_TIMEOUT
-        grant = lease.grant if self._settings.prefers_archive else replace(lease.grant, archive_offer=None)
-        self._child.send_message(
-            messages.Job(lease.run_info, grant, registry.get_membership(), registry.registry_id or "")
+    def _run_batch(self, batch: list[Attempt]) -> tuple[int, messages.Failed | None]:
+        """Return how many attempts have a result, whose commits have started, and the failure of the next attempt."""
+        signal_count = len(self._context.received_signals)
+        # An unstarted lease is not renewed, so its attempt must start or be given up early in its term.
+        start_deadline = time.monotonic() + min(START_TIMEOUT, self._settings.renewal_interval)
+        self._send_job([attempt.lease for attempt in batch], start_deadline)
+        outputs: _Outputs = {}
+        try:
+            for index, attempt in enumerate(batch):
+                timeout = self._settings.compute_attempt_timeout(attempt.lease.grant.failure_count)
+                deadline = time.monotonic() + timeout
+                attempt.renewal_deadline = deadline + FAILURE_REPORT_TIMEOUT
+                if len(batch) > 1 and not self._child.wait_for_reply(lambda: time.monotonic() > start_deadline):
+                    self._start_commits(outputs, signal_count)
+                    outputs = {}
+                    self._leases.release_leases(batch[index + 1 :])
+                outcome = self._receive_outcome(attempt, timeout, deadline)
+                if not isinstance(outcome, messages.Completed):
+                    return index, outcome if isinstance(outcome, messages.Failed) else None
+                is_observed = outcome.is_declared or outcome.absorbed_signal_count or not self._child.can_miss_signals()
+                if not is_observed and len(self._context.received_signals) > signal_count:
+                    self._child.kill()
+                    return index, None
+                outputs[attempt] = outcome
+            return len(batch), None
+        finally:
+            self._start_commits(outputs, signal_count)
+
+    def _send_job(self, leases: list[Lease], start_deadline: float) -> None:
+        registry = self._context.client.registry
+        grant, *further_grants = (
+            lease.grant if self._settings.prefers_archive else replace(lease.grant, archive_offer=None)
+            for lease in leases
         )
-        deadline = time.monotonic() + timeout
+        run, membership, registry_id = leases[0].run_info, registry.get_membership(), registry.registry_id or ""
+        self._child.send_message(
+            messages.Job(run, grant, membership, registry_id, tuple(further_grants), start_deadline)
+        )
+
+    def _receive_outcome(self, attempt: Attempt, timeout: float, deadline: float) -> messages.Outcome:
         # A stop signal usually reaches a program too, whose result would then be discarded.
         is_program = isinstance(self._settings.processor, messages.CommandProcessor)
         cancellation = self._context.stopping if is_program else self._context.aborting
@@ -205,42 +252,60 @@ class Slot:
     def _report_failure(self, attempt: Attempt, failure: messages.Failed) -> None:
         self._failed_wedges.add((attempt.lease.grant.run_id, attempt.lease.wedge_index))
         send_reports(self._context.client.registry, failure.loss_reports)
-        attempt.report_failure(failure.reason, failure.traceback)
+        self._leases.report_failure(attempt, failure.reason, failure.traceback)
 
-    def _start_commit(self, attempt: Attempt, output: messages.Completed, signal_count: int) -> None:
-        """`signal_count` is the length of `received_signals` at the start of the attempt."""
-        now = time.monotonic()
-        for earlier_attempt, commit_time in self._commit_times.items():
-            if commit_time <= now:
-                earlier_attempt.has_ended.wait()
-        if output.hit_frames is not None and not output.is_complete and not self._context.event_counts["unverified"]:
-            attempt.log_event("unverified", logging.WARNING, reason=UNVERIFIED_RESULT_WARNING)
+    def _start_commits(self, outputs: _Outputs, signal_count: int) -> None:
+        """`signal_count` is the length of `received_signals` at the start of the batch."""
+        outputs_by_delay: dict[float, _Outputs] = {}
+        for attempt, output in outputs.items():
+            attempt.renewal_deadline = math.inf  # A commit waits only for calls that have their own timeouts.
+            self._log_warnings(attempt, output)
+            self._draft_error = output.draft_error
+            self._failed_wedges.clear()
+            outputs_by_delay.setdefault(COMMIT_DELAY if output.is_interruptible else 0.0, {})[attempt] = output
+        for delay, group in outputs_by_delay.items():
+            task = self._commit_executor.submit(self._commit_outputs, group, self._code_reporter, signal_count, delay)
+            self._commit_times[task] = time.monotonic() + delay
+
+    def _log_warnings(self, attempt: Attempt, output: messages.Completed) -> None:
+        if output.hit_frames is not None and not output.is_complete and not self._leases.event_counts["unverified"]:
+            self._leases.log_events("unverified", [attempt], logging.WARNING, reason=UNVERIFIED_RESULT_WARNING)
         if output.draft_error and not self._draft_error:
             level = logging.WARNING if self._settings.archive_directory else logging.INFO
-            attempt.log_event("no_draft", level, reason=output.draft_error)
-        self._draft_error = output.draft_error
-        delay = COMMIT_DELAY if output.is_interruptible else 0.0
-        pending = {other: due_time for other, due_time in self._commit_times.items() if not other.has_ended.is_set()}
-        self._commit_times = pending | {attempt: time.monotonic() + delay}
-        self._failed_wedges.clear()
-        arguments = attempt, output, self._code_reporter, signal_count, delay
-        threading.Thread(target=self._commit_output, args=arguments, name="commit", daemon=True).start()
+            self._leases.log_events("no_draft", [attempt], level, reason=output.draft_error)
 
-    def _commit_output(
-        self, attempt: Attempt, output: messages.Completed, reporter: CodeReporter, signal_count: int, delay: float
-    ) -> None:
+    def _wait_for_commits(self, commit_times: dict[Future[None], float]) -> None:
+        """Wait for those commits that have been sent."""
+        now = time.monotonic()
+        for task, commit_time in commit_times.items():
+            if commit_time <= now:
+                task.result()
+                del self._commit_times[task]
+
+    def _commit_outputs(self, outputs: _Outputs, reporter: CodeReporter, signal_count: int, delay: float) -> None:
         context = self._context
+        if delay and (context.stopping.wait(delay) or len(context.received_signals) > signal_count):
+            self._leases.release_leases(outputs)
+            return
         try:
-            if delay and (context.stopping.wait(delay) or len(context.received_signals) > signal_count):
-                attempt.release_lease()
-            else:
-                run_key = context.client.registry.registry_id, attempt.lease.grant.run_id
-                digests = attempt.lease.code_digests = reporter.select_unreported(run_key, output.code_digests)
-                if attempt.commit_output(output):
-                    reporter.record_acceptance(run_key, digests)
-        except WedgelineError as error:
-            if isinstance(error, CodeMismatchError):
-                reporter.record_conflict(error.name, output.code_digests[error.name])
-            self._report_failure(attempt, messages.Failed(f"the result was not committed: {error}"))
+            run_key = context.client.registry.registry_id, next(iter(outputs)).lease.grant.run_id
+            commits = {
+                attempt: attempt.prepare_commit(output, reporter.select_unreported(run_key, output.code_digests or {}))
+                for attempt, output in outputs.items()
+            }
+            self._leases.commit_results(commits)
+            for attempt, commit in commits.items():
+                if commit.is_accepted:
+                    reporter.record_acceptance(run_key, commit.request.code_digests)
+                elif not attempt.has_ended:
+                    if isinstance(error := commit.error, CodeMismatchError):
+                        reporter.record_conflict(error.name, (outputs[attempt].code_digests or {})[error.name])
+                    self._report_failure(attempt, messages.Failed(f"the result was not committed: {error}"))
         finally:
-            attempt.has_ended.set()
+            for attempt in outputs:
+                attempt.has_ended = True
+                attempt.commit = None  # This frees the result.
+
+
+def _describe_grant(attempt: Attempt) -> dict[str, object]:
+    return {"failure_count": attempt.lease.grant.failure_count}

@@ -18,6 +18,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.messages import describe_reset
 from wedgeline.rpc.futures import Waiter
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.worker.attempt import LeaseKeeper
 from wedgeline.worker.interruption import TERMINATING_SIGNALS
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
@@ -56,7 +57,7 @@ def supervise_worker(
             if is_first:  # Logging is configured after the forks, because a processor configures its own.
                 configure_logging(settings.name, LOG_TIMEOUT)
             client = stack.enter_context(Client(config, settings.archive_directory))
-            context = WorkerContext(settings, client, _receive_fingerprint(children), start_child)
+            context = WorkerContext(settings, client, LeaseKeeper(client), _receive_fingerprint(children), start_child)
             _wait_for_registry(client, None if settings.idle_timeout is None else DEFAULT_TIMEOUT)
             supervisors[:] = [Supervisor(context, [Slot(context, *entry) for entry in enumerate(children)])]
             if is_first:
@@ -115,7 +116,7 @@ class Supervisor:
         return self._is_reset and not set(self._context.received_signals).intersection(STOP_SIGNALS)
 
     def get_metrics(self) -> dict[str, float]:
-        counts = self._context.event_counts
+        counts = self._context.leases.event_counts
         return {
             "worker_slots": len(self._slots),
             "worker_leases": self._count_leases(),
@@ -128,6 +129,8 @@ class Supervisor:
             if signal_number in STOP_SIGNALS or signal.getsignal(signal_number) == signal.SIG_IGN:
                 signal.signal(signal_number, self._handle_signal)
         self._log_event("started", fingerprint=self._context.fingerprint, slot_count=len(self._slots))
+        have_slots_ended = threading.Event()
+        threading.Thread(target=self._renew_leases, args=(have_slots_ended,), name="renewal", daemon=True).start()
         for thread in self._threads:
             thread.start()
         stop_request = self._wait_for_stop_request()
@@ -135,12 +138,19 @@ class Supervisor:
             self._log_event("registry_reset", logging.WARNING, reason=str(stop_request))
             self._context.aborting.set()  # No result of the earlier registry can be committed.
         self._stop_slots()
+        have_slots_ended.set()
         if isinstance(stop_request, RegistryResetError):
             self._is_reset = True
             return
         if isinstance(stop_request, Exception):
             raise stop_request
         self._log_event("stopped", reason="idle" if stop_request is None else signal.Signals(stop_request).name)
+
+    def _renew_leases(self, have_slots_ended: threading.Event) -> None:
+        renewal_time = time.monotonic()
+        while not have_slots_ended.wait(renewal_time + self._settings.renewal_interval - time.monotonic()):
+            renewal_time = time.monotonic()
+            self._context.leases.renew_leases(attempt for slot in self._slots for attempt in slot.attempts)
 
     def _handle_signal(self, signal_number: int, _: object) -> None:
         self._context.received_signals.append(signal_number)

@@ -30,7 +30,9 @@ def try_wedge(
         child.receive_fingerprint()
         child.send_message(messages.Job(run.info, grant, client.registry.get_membership()))
         child.wait_for_reply(lambda: False)
-        return child.receive_output()
+        outcome = child.receive_output()
+        assert not isinstance(outcome, messages.Skipped)
+        return outcome
 
 
 def _create_grant(client: Client, run: Run, wedge_index: int) -> control.Grant:
