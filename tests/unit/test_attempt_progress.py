@@ -55,7 +55,7 @@ def test_caught_error_of_an_attachment_read_fails_the_attempt(monkeypatch):
 
 @contextlib.contextmanager
 def time_out_attempt(blocked_method):
-    """Yield the slot and the lease of an attempt that has timed out, while `blocked_method` of the child does not return."""
+    """Yield the slot and the lease of a timed-out attempt, while `blocked_method` of the child does not return."""
     is_blocked, may_return = threading.Event(), threading.Event()
     process = mock.Mock(**{"wait_for_reply.return_value": False})
     process.is_alive = lambda: not process.wait_for_reply.called

@@ -4,6 +4,7 @@ Whether a frame is a hit, and what it costs, follow from its checksum; for a syn
 from its number. The result is therefore a pure function of the frames and the run's metadata; see `compute_result`.
 """
 
+import os
 import time
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -23,6 +24,8 @@ PARETO_SHAPE = 1.5
 MAX_HIT_COST_FACTOR = 100
 MAX_FRAME_SECONDS = 3600
 BUSY_TIME_COUNTER = "busy_microseconds"  # Computing, waiting for a CPU, or in `sleep_seconds`: not waiting for frames.
+READ_TIME_COUNTER = "read_microseconds"  # This is the rest of the processor's time.
+SUPERVISOR_TIME_COUNTER = "supervisor_microseconds"  # The parent process has used this CPU time since its start.
 
 
 class IntegrationSettings(RunSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -32,7 +35,7 @@ class IntegrationSettings(RunSettings, frozen=True, kw_only=True, forbid_unknown
     frame_seconds: float = 0.0001  # CPU time for each frame.
     hit_seconds: float = 0.0005  # The minimum extra CPU time for a hit. It is Pareto-distributed.
     sleep_seconds: float = 0.0  # Idle time for each frame, so that one host can model more workers than it has cores.
-    counts_time: bool = False  # Adds the counter BUSY_TIME_COUNTER.
+    counts_time: bool = False  # This flag adds the three counters of time.
 
     def __post_init__(self) -> None:
         validate_range("hit_rate", self.hit_rate, 0, 1)
@@ -55,18 +58,24 @@ def integrate_wedge(wedge: Wedge) -> bytes:
     image_settings = _get_image_settings(wedge.metadata)
     rows, hit_frames = [], []
     start_time, start_busy_seconds = time.monotonic(), _get_busy_seconds() if settings.counts_time else 0.0
+    has_cost = settings.frame_seconds or settings.hit_seconds
     for frame in wedge.iter_frames():
         rows.append(row := (frame.number, len(frame.payload), compute_checksum(frame.payload)))
         if image_settings:
             frame.to_array()
         if settings.is_hit(digest := _get_digest(row, image_settings)):
             hit_frames.append(frame.number)
-        _consume_cpu_time(settings.compute_cpu_seconds(digest))
+        if has_cost:
+            _consume_cpu_time(settings.compute_cpu_seconds(digest))
         if settings.sleep_seconds:
             time.sleep(settings.sleep_seconds)
     if settings.counts_time:
         busy_seconds = _get_busy_seconds() - start_busy_seconds + settings.sleep_seconds * len(rows)
-        wedge.counters[BUSY_TIME_COUNTER] = round(min(max(busy_seconds, 0), time.monotonic() - start_time) * 1e6)
+        total_seconds = time.monotonic() - start_time
+        busy_seconds = min(max(busy_seconds, 0), total_seconds)
+        wedge.counters[BUSY_TIME_COUNTER] = round(busy_seconds * 1e6)
+        wedge.counters[READ_TIME_COUNTER] = round((total_seconds - busy_seconds) * 1e6)
+        wedge.counters[SUPERVISOR_TIME_COUNTER] = round(_read_parent_cpu_seconds() * 1e6)
     wedge.counters["hits"] += len(hit_frames)
     wedge.hit_frames.update(hit_frames)
     return encode_result(rows, settings, image_settings)
@@ -101,6 +110,12 @@ def _get_digest(row: Row, image_settings: FrameSettings | None) -> int:
 
 def _get_busy_seconds() -> float:
     return time.process_time() + read_cpu_wait_seconds()
+
+
+def _read_parent_cpu_seconds() -> float:
+    with open(f"/proc/{os.getppid()}/stat", "rb", buffering=0) as file:
+        user_ticks, system_ticks = file.read(4096).rpartition(b")")[2].split()[11:13]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
 def _consume_cpu_time(seconds: float) -> None:

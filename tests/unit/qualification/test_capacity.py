@@ -197,7 +197,9 @@ def test_limit_is_that_of_most_failures_near_the_capacity():
     assert bisection.select_limit(trials, 9).resource == Resource.WORKERS
 
 
-def diagnose(stage=Stage.INGEST, queues=None, cores=None, waits=None, pending=(), worker_busy_share=0.1, has_gil=True):
+def diagnose(
+    stage=Stage.INGEST, queues=None, cores=None, waits=None, pending=(), worker_busy_share=0.1, has_gil=True, **slots
+):
     """Each node's address is its name."""
     samples = {
         name: [
@@ -214,7 +216,10 @@ def diagnose(stage=Stage.INGEST, queues=None, cores=None, waits=None, pending=()
         ]
         for name in (SENDER, *RECEIVERS)
     }
-    return find_limit(stage, samples, Consumers(4, worker_busy_share, 1, None))
+    return find_limit(stage, samples, Consumers(4, worker_busy_share, 1, None, **slots))
+
+
+QUEUE = {"stage": Stage.WORKERS, "has_wedge_queue": True}
 
 
 @pytest.mark.parametrize(
@@ -229,7 +234,13 @@ def diagnose(stage=Stage.INGEST, queues=None, cores=None, waits=None, pending=()
         ({"cores": {SENDER: 2, "r0": 1}}, Resource.SENDER_CPU, SENDER),
         ({"cores": {SENDER: 1, "r0": 3}, "has_gil": False}, Resource.SENDER_CPU, SENDER),
         ({"cores": {SENDER: 1, "r0": 3}, "waits": {"r0": 1}, "has_gil": False}, Resource.RECEIVER_CPU, "r0"),
-        ({"stage": Stage.WORKERS, "cores": {SENDER: 2, "r0": 1}}, Resource.RECEIVER_CPU, "r0"),
+        ({**QUEUE, "worker_read_share": 0.8, "cores": {SENDER: 2, "r0": 1}}, Resource.RECEIVER_CPU, "r0"),
+        ({**QUEUE, "worker_read_share": 0.8, "pending": ["r2"]}, Resource.RECEIVER_DISK, "r2"),
+        ({**QUEUE, "worker_read_share": 0.8}, Resource.WORKER_READS, "frames for 80%"),
+        ({**QUEUE, "worker_busy_share": 0.4, "worker_read_share": 0.3}, Resource.WORKERS, "computed for 40%"),
+        ({**QUEUE, "supervisor_core_counts": {"a": 0.1, "b": 0.9}}, Resource.SUPERVISOR_CPU, "of b used 0.9"),
+        ({**QUEUE, "supervisor_core_counts": {"a": 0.5}, "pending": ["r2"]}, Resource.REGISTRY, "wedges for 90%"),
+        ({"stage": Stage.WORKERS, "cores": {SENDER: 2, "r0": 1}}, Resource.SENDER_CPU, SENDER),
         ({"stage": Stage.WORKERS, "worker_busy_share": 0.9, "pending": ["r2"]}, Resource.WORKERS, "4 slots"),
         ({"stage": Stage.ARCHIVE}, Resource.ARCHIVE, "1 slots"),
         ({}, Resource.UNKNOWN, "ingest"),

@@ -2,15 +2,19 @@
 
 A resource is saturated when work waits for it in nearly every sample. The order of the checks matters: a process
 without a CPU also leaves data queued and writes pending, and slow reads also delay the archivers.
+
+While wedges queue, no slot is idle. Its time then has three parts: computing, waiting for frames, and the time between
+two wedges, in which it waits for its supervisor and the registry. The largest part shows where the limit is.
 """
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import mean
 
 from wedgeline.protocol.data import ResourceUsage
 from wedgeline.qualification.capacity.verdict import Limit, Resource, Stage
+from wedgeline.units import format_duration
 
 SENDER = "the sender"  # No receiver has a space in its name.
 SATURATED_SHARE = 0.75
@@ -29,13 +33,26 @@ class Consumers:
     worker_busy_share: float
     archive_slot_count: int
     archive_error: str | None
+    worker_read_share: float = 0.0  # The slots waited for frames during this share of their time.
+    has_wedge_queue: bool = False  # At the end of the stream, the registry had ready wedges that no slot had claimed.
+    supervisor_core_counts: Mapping[str, float] = field(default_factory=dict)  # The counts are keyed by worker name.
+    registry_reply_seconds: float = 0.0  # This is the median duration of the trial's status requests.
+
+    @property
+    def between_wedges_share(self) -> float:
+        return max(1 - self.worker_busy_share - self.worker_read_share, 0)
+
+    def describe_slots(self) -> str:
+        return (
+            f"{self.worker_slot_count} slots computed for {self.worker_busy_share:.0%} of the trial, waited for frames "
+            f"for {self.worker_read_share:.0%}, and were between wedges for {self.between_wedges_share:.0%}"
+        )
 
 
 def find_limit(stage: Stage, samples: Samples, consumers: Consumers) -> Limit:
     """`stage` is the first one that fell behind."""
     if stage == Stage.WORKERS and consumers.worker_busy_share >= WORKER_BUSY_SHARE:
-        evidence = f"{consumers.worker_slot_count} slots computed for {consumers.worker_busy_share:.0%} of the trial"
-        return Limit(Resource.WORKERS, f"{evidence}; add slots")
+        return Limit(Resource.WORKERS, f"{consumers.describe_slots()}; add slots")
     if stage == Stage.ARCHIVE and (consumers.archive_error or not consumers.archive_slot_count):
         return Limit(Resource.ARCHIVE, consumers.archive_error or "no archiver is running")
     receivers = {name: usages for name, usages in samples.items() if name != SENDER}
@@ -45,11 +62,32 @@ def find_limit(stage: Stage, samples: Samples, consumers: Consumers) -> Limit:
     if stage == Stage.ARCHIVE:
         evidence = f"{consumers.archive_slot_count} slots fell behind, while the workers kept up"
         return Limit(Resource.ARCHIVE, evidence)
+    if stage == Stage.WORKERS and consumers.has_wedge_queue:
+        return _find_slot_limit(receivers, consumers)
     return (
         _find_disk_limit(receivers)
-        or _find_cpu_limit(processes, is_starved=False)
+        or _find_cpu_limit(samples, is_starved=False)
         or Limit(Resource.UNKNOWN, f"{stage} fell behind, but no link, disk or process was saturated")
     )
+
+
+def _find_slot_limit(receivers: Samples, consumers: Consumers) -> Limit:
+    slots = consumers.describe_slots()
+    largest_share = max(consumers.worker_busy_share, consumers.worker_read_share, consumers.between_wedges_share)
+    if consumers.worker_busy_share == largest_share:
+        return Limit(Resource.WORKERS, f"{slots}; add slots")
+    if consumers.worker_read_share == largest_share:
+        return (
+            _find_disk_limit(receivers)
+            or _find_cpu_limit(receivers, is_starved=False)
+            or Limit(Resource.WORKER_READS, f"{slots}, although no link or receiver was saturated; add slots")
+        )
+    core_count, name = max(((count, name) for name, count in consumers.supervisor_core_counts.items()), default=(0, ""))
+    if core_count >= BUSY_CORE_COUNT:
+        evidence = f"the supervisor of {name} used {core_count:.1f} cores; divide its slots among several workers"
+        return Limit(Resource.SUPERVISOR_CPU, f"{slots}; {evidence}")
+    reply_time = format_duration(consumers.registry_reply_seconds)
+    return Limit(Resource.REGISTRY, f"{slots}, waiting for claims and commits; a status request took {reply_time}")
 
 
 def _find_link_limit(samples: Samples) -> Limit | None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import statistics
 import threading
 import time
 from collections import defaultdict
@@ -24,8 +25,9 @@ from wedgeline.qualification.capacity.scratch import ScratchRuns
 from wedgeline.qualification.capacity.verdict import Limit, Resource, Stage, Stall, Trial
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES
 from wedgeline.synthetic import integration
-from wedgeline.synthetic.detector import Detector, Schedule
+from wedgeline.synthetic.detector import BatchingDetector, Detector, Schedule
 from wedgeline.synthetic.frames import FrameSource
+from wedgeline.synthetic.pooled_frames import PooledFrameSource
 from wedgeline.transport.usage import sample_usage
 from wedgeline.units import format_count, format_size
 
@@ -36,6 +38,7 @@ POLL_INTERVAL = 0.05
 SAMPLE_INTERVAL = 0.25
 MIN_OVERLOAD_SECONDS = 3.0  # A trial with a gap lasts this long, for its samples.
 MIN_DRAIN_TIMEOUT = 10.0
+MIN_BATCHING_RATE = 10_000.0  # From this many frames per second, several frames are due after each sleep.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -68,7 +71,11 @@ class TrialRunner:
     ) -> None:
         self._client, self._scratch, self._source, self._load, self._rate = client, scratch, source, load, rate
         frame_count = max(round(rate * seconds), MIN_WEDGE_COUNT)
-        self._detector = Detector(source, range(frame_count - frame_count % self._load.wedge_size), Schedule(rate))
+        frame_count -= frame_count % load.wedge_size
+        if rate >= MIN_BATCHING_RATE and not isinstance(source, PooledFrameSource):
+            self._detector: Detector = BatchingDetector(source, frame_count, rate)
+        else:
+            self._detector = Detector(source, range(frame_count), Schedule(rate))
         self._frame_times = np.arange(len(self._detector.frame_numbers)) / rate
         self._wedge_times = self._frame_times[self._load.wedge_size - 1 :: self._load.wedge_size]
         self._result_times = np.full(len(self._wedge_times), math.inf)
@@ -81,6 +88,8 @@ class TrialRunner:
         self._samples: defaultdict[str, list[tuple[float, ResourceUsage]]] = defaultdict(list)
         self._space_limit: Limit | None = None
         self._worker_slot_count = 0
+        self._has_wedge_queue = False
+        self._status_seconds: list[float] = []
         self._gap_frame_count = 0
         self._has_ended = threading.Event()
 
@@ -135,11 +144,15 @@ class TrialRunner:
         time.sleep(POLL_INTERVAL)
         for task in filter(Future.done, tasks):
             task.result()
+        request_time = time.monotonic()
         self._cluster_status = self._client.get_status()
+        self._status_seconds.append(time.monotonic() - request_time)
         self._space_limit = self._space_limit or self._scratch.check_cluster(self._cluster_status)
         status = next((run for run in self._cluster_status.runs if run.name == self._run.name), None)
         status = status or self._run.get_status(0)
         self._worker_slot_count = max(self._worker_slot_count, status.worker_count)
+        if self._get_time() <= self._duration:
+            self._has_wedge_queue = status.backlog_wedge_count > status.leased_wedge_count
         archived_count = (status.archived_frame_count + status.discarded_frame_count) // self._load.wedge_size
         self._archive_times[:archived_count] = np.minimum(self._archive_times[:archived_count], self._get_time())
 
@@ -236,18 +249,34 @@ class TrialRunner:
             for name, entries in list(self._samples.items())
             if len(entries) > 1
         }
-        busy_seconds = sum(result.counters[integration.BUSY_TIME_COUNTER] for result in self._results) / 1e6
-        archive = self._cluster_status.archive
-        consumers = Consumers(
-            worker_slot_count=self._worker_slot_count,
-            worker_busy_share=busy_seconds / (max(self._worker_slot_count, 1) * self._get_time()),
-            archive_slot_count=archive.slot_count if archive else 0,
-            archive_error=archive.error if archive else None,
-        )
-        limit = find_limit(stage, samples, consumers)
+        limit = find_limit(stage, samples, self._describe_consumers())
         if stall and (self._gap_frame_count or verdict.is_explained_by_stall(stall, lag_growth, self._duration)):
             return Limit(Resource.STALLS, f"{stall.describe()}; {limit.evidence}")
         return limit
+
+    def _describe_consumers(self) -> Consumers:
+        results, archive = self._results.copy(), self._cluster_status.archive
+        slot_microseconds = max(self._worker_slot_count, 1) * self._get_time() * 1e6
+        busy_share, read_share = (
+            sum(result.counters[name] for result in results) / slot_microseconds
+            for name in (integration.BUSY_TIME_COUNTER, integration.READ_TIME_COUNTER)
+        )
+        supervisor_times = defaultdict(list)
+        for result in results:
+            worker_name = result.worker_id.rpartition("/")[0]
+            supervisor_times[worker_name].append(result.counters[integration.SUPERVISOR_TIME_COUNTER] / 1e6)
+        return Consumers(
+            worker_slot_count=self._worker_slot_count,
+            worker_busy_share=busy_share,
+            archive_slot_count=archive.slot_count if archive else 0,
+            archive_error=archive.error if archive else None,
+            worker_read_share=read_share,
+            has_wedge_queue=self._has_wedge_queue,
+            supervisor_core_counts={
+                name: (max(times) - min(times)) / self._get_time() for name, times in supervisor_times.items()
+            },
+            registry_reply_seconds=statistics.median(self._status_seconds),
+        )
 
     def _check_results(self) -> None:
         """Each result holds a digest of every byte that its worker has read."""
