@@ -7,7 +7,7 @@ import time
 import pytest
 
 from tests.support import is_running, pause_process, wait_until
-from tests.support.workers import WorkerPool, assert_results_are_correct, list_event_kinds
+from tests.support.workers import WorkerPool, assert_results_are_correct, get_payload, list_event_kinds
 from wedgeline.worker.settings import DEFAULT_SHUTDOWN_TIMEOUT
 
 SKEWED_CLOCK_MODULE = """
@@ -233,12 +233,14 @@ def test_slot_keeps_its_leases_but_takes_no_third_while_results_cannot_be_stored
     with WorkerPool(cluster, tmp_path) as pool:
         run = pool.create_run(5)
         cluster.signal_node("receiver-1", signal.SIGKILL)
-        worker = pool.start_worker("--lease-duration", "2s")
+        worker = pool.start_worker("--lease-duration", "2s", PROCESSOR_ACTION="return_large_result_slowly")
         worker.wait_for_events("granted", 2)
         time.sleep(4)
         assert [list_event_kinds(run, index) for index in range(3)] == [["granted"], ["granted"], []]
         cluster.start_node("receiver-1")
-        assert_results_are_correct(run)
+        run.wait_until_complete(timeout=120)
+        for index in range(5):
+            assert run.get_result(index).payload == (get_payload(2 * index) + get_payload(2 * index + 1)) * 100
 
 
 def test_repeated_sigterm_during_the_exit_gives_status_0(pool):

@@ -71,6 +71,12 @@ def sleep_for(wedge, seconds):
     time.sleep(float(seconds))
 
 
+def return_large_result_slowly(wedge, _):
+    """The wedge is too slow for a batch, and its result is too large to travel inside its commit."""
+    time.sleep(0.11)
+    return b"".join(frame.payload for frame in wedge.iter_frames()) * 100
+
+
 def hold_gil(wedge, seconds):
     ctypes.PyDLL(None).sleep(int(seconds))
 
