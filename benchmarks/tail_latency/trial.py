@@ -12,8 +12,8 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from multiprocessing.pool import AsyncResult
 from pathlib import Path
@@ -23,7 +23,7 @@ import cyclopts
 import numpy as np
 
 import wedgeline
-from benchmarks.harness import list_pids, start_cluster
+from benchmarks.harness import get_cpu_seconds, list_pids, start_cluster
 from benchmarks.tail_latency import workload
 
 RUN_NAME = "tail-latency"
@@ -102,7 +102,7 @@ def sample_commits(run, load, start_time, tasks):
 
 @contextlib.contextmanager
 def start_launcher(cluster, worker_count, slot_count):
-    """Yield a function that takes the start time of the workers."""
+    """Yield the process, whose input takes the start time of the workers."""
     command = [sys.executable, "-m", "benchmarks.tail_latency.launcher", str(worker_count), "--slots", str(slot_count)]
     command += ["--cluster", cluster.worker_config_path, "--processor", workload.PROCESSOR]
     with (
@@ -110,16 +110,28 @@ def start_launcher(cluster, worker_count, slot_count):
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True) as launcher,
     ):
         assert launcher.stdout.readline(), "the launcher of the workers has failed"
-        yield lambda start_time: print(start_time, file=launcher.stdin, flush=True)
+        yield launcher
 
 
-def schedule_kill(cluster, role, kill_time):
-    def kill_node():
-        nodes = (node for node in cluster.get_nodes() if node.role == role and (node.is_leader or role == "receiver"))
-        cluster.signal_node(next(nodes).name, signal.SIGKILL)
+def kill_node(cluster, role, kill_time):
+    time.sleep(kill_time - time.monotonic())
+    nodes = (node for node in cluster.get_nodes() if node.role == role and (node.is_leader or role == "receiver"))
+    cluster.signal_node(next(nodes).name, signal.SIGKILL)
 
-    (timer := threading.Timer(kill_time - time.monotonic(), kill_node)).start()
-    return timer
+
+def list_descendant_pids(pid):
+    texts = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
+    return [each for child in map(int, " ".join(texts).split()) for each in (child, *list_descendant_pids(child))]
+
+
+def measure_cores(cluster, launcher_pids, start_time, seconds):
+    """Return how many cores each kind of process uses during these seconds."""
+    time.sleep(start_time - time.monotonic())
+    pids = {role: list_pids(cluster, role) for role in ("receiver", "coordinator", "etcd")}
+    pids["worker"] = [pid for launcher_pid in launcher_pids for pid in list_descendant_pids(launcher_pid)]
+    initial_seconds = {role: get_cpu_seconds(pids[role]) for role in pids}
+    time.sleep(seconds)
+    return {role: round((get_cpu_seconds(pids[role]) - initial_seconds[role]) / seconds, 1) for role in pids}
 
 
 def describe_latencies(seconds):
@@ -132,21 +144,23 @@ def run_trial(cluster, client, load):
     run = client.create_run(RUN_NAME, workload.PROCESSOR, wedge_size=load.wedge_size)
     with (
         multiprocessing.get_context("spawn").Pool(2) as pool,
-        start_launcher(cluster, load.initial_worker_count, load.initial_slot_count) as start_initial_workers,
-        start_launcher(cluster, load.joining_worker_count, 1) as start_joining_workers,
+        start_launcher(cluster, load.initial_worker_count, load.initial_slot_count) as initial_launcher,
+        start_launcher(cluster, load.joining_worker_count, 1) as joining_launcher,
+        ThreadPoolExecutor(3) as executor,
     ):
-        start_initial_workers(time.monotonic())
+        print(time.monotonic(), file=initial_launcher.stdin, flush=True)
         start_time = time.monotonic() + LEAD_SECONDS
         phase_times = {name: start_time + index * load.phase_seconds for index, name in enumerate(PHASES)}
-        start_joining_workers(phase_times["workers joined"])
+        print(phase_times["workers joined"], file=joining_launcher.stdin, flush=True)
         sending = pool.apply_async(send_frames, (cluster.config_path, load, start_time))
         following = pool.apply_async(follow_results, (cluster.config_path, load))
-        timers = [schedule_kill(cluster, role, phase_times[f"{role} killed"]) for role in ("receiver", "coordinator")]
+        roles, launcher_pids = ("receiver", "coordinator"), [initial_launcher.pid, joining_launcher.pid]
+        kills = [executor.submit(kill_node, cluster, role, phase_times[f"{role} killed"]) for role in roles]
+        cores = executor.submit(measure_cores, cluster, launcher_pids, phase_times[PHASES[-1]], load.phase_seconds / 2)
         commit_times, commit_counts = sample_commits(run, load, start_time, [sending, following])
         (refused_count, sender_lag), (read_times, served_count) = sending.get(), following.get(DRAIN_TIMEOUT)
-        for timer in timers:
-            timer.join()
-    assert (len(list_pids(cluster, "receiver")), len(list_pids(cluster, "coordinator"))) == (5, 2), "a kill has failed"
+        for kill in kills:
+            kill.result()
     last_frame_times = start_time + np.arange(1, load.wedge_count + 1) / load.wedge_rate
     latencies, pauses = read_times - last_frame_times, np.diff(commit_times)
     backlogs = np.minimum((commit_times - start_time) * load.wedge_rate, load.wedge_count) - commit_counts
@@ -156,6 +170,7 @@ def run_trial(cluster, client, load):
         print(f"{name}: {json.dumps(figures | {'largest backlog': round(backlogs[1:][is_in_phase].max(initial=0))})}")
     final_backlog = round(load.wedge_count - np.interp(last_frame_times[-1], commit_times, commit_counts))
     processing_seconds = np.array([workload.get_processing_seconds(index) for index in range(load.wedge_count)])
+    print(f"cores in the last phase: {json.dumps(cores.result())}")
     print(f"processing alone: {json.dumps(describe_latencies(processing_seconds))}")
     figures = {
         "refused frames": refused_count,
