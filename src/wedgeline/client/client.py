@@ -119,6 +119,7 @@ class Client:
         all_attachments = attachments = attachments or {}
         if image_format is not None:
             from wedgeline.formats.image_format import ImageFormat, encode_attachments  # Imports NumPy, which is slow.
+            from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_start
 
             validate_type("image_format", image_format, ImageFormat)
             all_attachments = {**attachments, **encode_attachments(image_format, attachments)}
@@ -137,8 +138,9 @@ class Client:
             for stage in stage_requests:
                 stage_run = Run(self.registry, self.records, self._fetch_run_info(stage.request.name, timeout))
                 require_same_parameters(stage_run, stage.request, stage.attachments, image_format)
+            return run  # It keeps its stored format, whose encoder may be an earlier one.
         if image_format is not None:
-            run.image_format = image_format
+            run.image_format = image_format.bind_to_start(parse_start(all_attachments[START_ATTACHMENT]))
         return run
 
     def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> Run:

@@ -3,14 +3,17 @@
 A chunk is `CHUNK_HEADER`, then each block with its compressed size. Bitshuffle compresses groups of 8 elements, and
 appends the remaining elements unchanged.
 
-The codec is the bitshuffle C library in hdf5plugin's wheels, called through its public C API: one call for each image,
-without the GIL, into the caller's buffer. journal/decisions/images.md compares the alternatives.
+The kernels in `formats.kernels` encode and decode bslz4, and validate every LZ4 block. They are imported at their first
+use, because LLVM costs 0.05 s and 40 MB. The bitshuffle C library in hdf5plugin's wheels, called through its public C
+API, does the rest. Both run without the GIL. journal/decisions/image-kernels.md compares the alternatives.
 """
 
 import contextlib
 import ctypes
 import functools
 import struct
+from collections.abc import Callable
+from enum import IntEnum
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import numpy as np
@@ -30,6 +33,13 @@ MAX_BLOCK_SIZE = 2**31 - 1
 _BLOCK_HEADER = struct.Struct(">I")  # Compressed size of the block.
 _MAX_BLOCK_OVERHEAD = _BLOCK_HEADER.size + 16  # LZ4 adds at most 16 bytes, and one for each 255, to a block.
 _OUTPUT_PADDING = 256  # An encoder writes whole vectors, so it overwrites some bytes after its output.
+
+
+class EncoderVersion(IntEnum):
+    """Encoders give different, equally valid chunks. Repeats are compared by checksum, so a run keeps its encoder."""
+
+    LIBRARY = 1  # For every run whose start message names no version.
+    KERNEL = 2
 
 
 @functools.cache
@@ -64,7 +74,25 @@ def get_max_blocks_size(size: int) -> int:
     return size + size // 255 + (size // BLOCK_SIZE + 1) * _MAX_BLOCK_OVERHEAD + _OUTPUT_PADDING
 
 
-def compress_blocks(array: "NDArray[Any]", output: memoryview) -> int:
+def load_encoder(element_size: int, version: EncoderVersion) -> Callable[[int, int, int], int]:
+    """Return a function of the input's address and size and the output's address. The first call takes about 0.2 s."""
+    if version is EncoderVersion.LIBRARY:
+        compress = load_codec().bshuf_compress_lz4
+        return lambda source, size, target: compress(
+            source, target, size // element_size, element_size, BLOCK_SIZE // element_size
+        )
+    from wedgeline.formats.kernels import chunks, compiler
+
+    kernel = compiler.load_kernel(chunks.encode_blocks, element_size)
+
+    def run_kernel(source: int, size: int, target: int) -> int:
+        workspace = np.empty(chunks.get_workspace_size(BLOCK_SIZE), "u1")
+        return kernel(source, size, BLOCK_SIZE, target, workspace.ctypes.data)
+
+    return run_kernel
+
+
+def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderVersion = EncoderVersion.KERNEL) -> int:
     """Write the bslz4 blocks of a C-contiguous `array` to `output`, and return their size. Releases the GIL.
 
     Blocks are independent. So `array` may be a part of an image, if it starts at a multiple of `BLOCK_SIZE` bytes and
@@ -72,12 +100,12 @@ def compress_blocks(array: "NDArray[Any]", output: memoryview) -> int:
     """
     if not array.flags.c_contiguous:
         raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")
+    if array.itemsize not in (1, 2, 4, 8):
+        raise ValueError(f"array has elements of {array.itemsize} bytes, expected 1, 2, 4 or 8")
     if len(output) < (required_size := get_max_blocks_size(array.nbytes)):
         raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
     address = ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
-    size: int = load_codec().bshuf_compress_lz4(
-        array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
-    )
+    size = load_encoder(array.itemsize, version)(array.ctypes.data, array.nbytes, address)
     if size < 0:
         raise MemoryError(f"bitshuffle failed with error code {size}")
     return size
@@ -94,44 +122,80 @@ def compress_array(array: "NDArray[Any]") -> bytes:
     return encode_chunk_header(array.nbytes) + output[: compress_blocks(np.ascontiguousarray(array), output)]
 
 
-def _read_header(chunk: memoryview, compression: Compression) -> tuple[int, int]:
+def _read_header(chunk: memoryview, compression: Compression, element_size: int) -> tuple[int, int, int]:
+    """Return the uncompressed size of all blocks, that of one block, and the size of the elements after the blocks."""
     size, block_size = CHUNK_HEADER.unpack_from(chunk)
-    return size, block_size if block_size or compression == "lz4" else DEFAULT_BLOCK_SIZE
-
-
-def validate_blocks(chunk: memoryview, compression: Compression, element_size: int) -> None:
-    """Check that every block is nonempty and lies inside `chunk`, which the codec and the HDF5 filters assume."""
-    size, block_size = _read_header(chunk, compression)
+    if not block_size and compression != "lz4":
+        block_size = DEFAULT_BLOCK_SIZE
     group_size = 1 if compression == "lz4" else 8 * element_size
     if not 0 < block_size <= MAX_BLOCK_SIZE or block_size % group_size:
         raise ProtocolError(f"the {compression} data of the image has an invalid block size of {block_size}")
-    remainder = size % group_size
+    return size - size % group_size, block_size, size % group_size
+
+
+def _validate_block_sizes(chunk: memoryview, compression: Compression, element_size: int) -> None:
+    """Check that every block is nonempty and lies inside `chunk`, which the library and the HDF5 filters assume."""
+    blocks_size, block_size, remainder_size = _read_header(chunk, compression, element_size)
     offset, chunk_size = CHUNK_HEADER.size, len(chunk)
     unpack_header, header_size = _BLOCK_HEADER.unpack_from, _BLOCK_HEADER.size  # A detector's image has 1,000 blocks.
     with contextlib.suppress(struct.error):
-        for _ in range(0, size - remainder, block_size):
+        for _ in range(0, blocks_size, block_size):
             offset += header_size + (unpack_header(chunk, offset)[0] or chunk_size)
-        if offset + remainder <= chunk_size:
+        if offset + remainder_size <= chunk_size:
             return
     raise ProtocolError(f"the {compression} data of the image is truncated, or has an empty block")
+
+
+def _create_corruption_error(chunk: memoryview, compression: Compression, element_size: int) -> ProtocolError:
+    """Return the error for a chunk that a kernel has refused, or the more specific one for its block sizes."""
+    try:
+        _validate_block_sizes(chunk, compression, element_size)
+    except ProtocolError as error:
+        return error
+    return ProtocolError(f"the {compression} data of the image is corrupt")
+
+
+def validate_chunk(chunk: memoryview, compression: Compression, dtype: np.dtype[Any]) -> None:
+    """Raise `ProtocolError` unless every reader can decode `chunk`. LZ4 blocks are only parsed, which is faster.
+
+    The caller has checked that the size in the chunk's header is that of a valid array of `dtype`.
+    """
+    if compression == "bszstd":
+        decompress_chunk(chunk, compression, (CHUNK_HEADER.unpack_from(chunk)[0] // dtype.itemsize,), dtype)
+        return
+    from wedgeline.formats.kernels import chunks, compiler
+
+    blocks_size, block_size, remainder_size = _read_header(chunk, compression, dtype.itemsize)
+    start, kernel = get_address(chunk), compiler.load_kernel(chunks.validate_blocks)
+    end = start + len(chunk)
+    blocks_end = kernel(start + CHUNK_HEADER.size, end, blocks_size, block_size, compression == "lz4")
+    if blocks_end == chunks.CORRUPT or blocks_end + remainder_size > end:
+        raise _create_corruption_error(chunk, compression, dtype.itemsize)
 
 
 def decompress_chunk(
     chunk: memoryview, compression: Compression, shape: tuple[int, ...], dtype: np.dtype[Any]
 ) -> "NDArray[Any]":
     """Return a new array. The caller has checked that the size in the chunk's header is that of `shape` and `dtype`."""
-    validate_blocks(chunk, compression, dtype.itemsize)
-    block_size = _read_header(chunk, compression)[1]
-    array = np.empty(shape, dtype)
-    if compression == "lz4":
+    block_size = _read_header(chunk, compression, dtype.itemsize)[1]
+    array, start = np.empty(shape, dtype), get_address(chunk) + CHUNK_HEADER.size
+    if compression == "bslz4":
+        from wedgeline.formats.kernels import chunks, compiler
+
+        kernel = compiler.load_kernel(chunks.decode_blocks, dtype.itemsize)
+        workspace = np.empty(chunks.get_workspace_size(min(block_size, array.nbytes)), "u1")
+        end = start + len(chunk) - CHUNK_HEADER.size
+        result = kernel(start, end, array.nbytes, block_size, array.ctypes.data, workspace.ctypes.data)
+        is_valid = result != chunks.CORRUPT
+    elif compression == "lz4":
+        validate_chunk(chunk, compression, dtype)
         is_valid = _decompress_lz4_blocks(chunk, block_size, array.reshape(-1).view("u1").data)
     else:
-        library = load_codec()
-        decompress = library.bshuf_decompress_lz4 if compression == "bslz4" else library.bshuf_decompress_zstd
-        address = get_address(chunk) + CHUNK_HEADER.size
-        is_valid = decompress(address, array.ctypes.data, array.size, dtype.itemsize, block_size // dtype.itemsize) >= 0
+        _validate_block_sizes(chunk, compression, dtype.itemsize)
+        decompress = load_codec().bshuf_decompress_zstd
+        is_valid = decompress(start, array.ctypes.data, array.size, dtype.itemsize, block_size // dtype.itemsize) >= 0
     if not is_valid:
-        raise ProtocolError(f"the {compression} data of the image is corrupt")
+        raise _create_corruption_error(chunk, compression, dtype.itemsize)
     return array
 
 

@@ -1,9 +1,10 @@
 """The format of the images that a program sends, and their encoding as Stream V2 messages.
 
 The format is stored as the run's start message, so readers cannot tell these images from a detector's. An image message
-is a pure function of the format, the frame number, the pixels and the metadata, so a repeat has the same bytes.
+is a pure function of the start message, the frame number, the pixels and the metadata, so a repeat has the same bytes.
 """
 
+import copy
 import math
 import operator
 from collections.abc import Mapping
@@ -18,11 +19,12 @@ import numpy as np
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.compression import (
     BLOCK_SIZE,
+    EncoderVersion,
     compress_array,
     compress_blocks,
     encode_chunk_header,
     get_max_blocks_size,
-    load_codec,
+    load_encoder,
 )
 from wedgeline.formats.geometry import Geometry, resolve_modules
 from wedgeline.formats.geometry_checks import validate_geometry
@@ -38,6 +40,7 @@ CHANNEL_NAME = "default"
 MAX_HEADER_SIZE = MAX_METADATA_SIZE + 1024
 MAX_IMAGE_SIZE = 250 << 20  # An incompressible image grows by 0.5%, and its message must still be a valid frame.
 MAX_METADATA_DEPTH = 32
+ENCODER_FIELD = "image_encoder_version"
 OPTIONAL_FIELDS = ("saturation_value", "underload_value", "frame_time", "instrument_name", "source_name")
 _BYTES_HEAD = b"\x5a"  # A byte string whose size follows in `_SIZE_LENGTH` bytes.
 _SIZE_LENGTH = 4
@@ -59,6 +62,8 @@ class ImageFormat:
     instrument_name: str | None = None
     source_name: str | None = None
     channel: str = CHANNEL_NAME  # The name under which each image message holds the pixels.
+    # The encoder of the run that this format was read from. A new run always gets the latest.
+    encoder_version: Any = field(default=EncoderVersion.KERNEL, init=False, repr=False)
 
     def __post_init__(self) -> None:
         shape, dtype = _validate_shape(self.shape), _validate_dtype(self.dtype)
@@ -78,7 +83,11 @@ class ImageFormat:
             validate_geometry(start, is_strict=False)  # A geometry can be corrected later, so it stops no acquisition.
         for name, value in values.items():
             object.__setattr__(self, name, value)
-        load_codec()  # Now, because 0.1 s at the first image would delay a detector.
+        # Now, because a compilation at the first image or in `create_run` would delay a detector.
+        if self.compression is not None:
+            load_encoder(dtype.itemsize, EncoderVersion.KERNEL)
+        if self.pixel_mask is not None:
+            load_encoder(self.pixel_mask.itemsize, EncoderVersion.KERNEL)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ImageFormat) and self._create_start_fields() == other._create_start_fields()
@@ -97,10 +106,17 @@ class ImageFormat:
         image_format = cls(**stored_format, pixel_mask=mask.to_array() if mask else None, **optional_values)
         # Without the check of its units, whose warning would mislead a caller that is correcting them.
         object.__setattr__(image_format, "geometry", geometry and convert_geometry(geometry, image_format.shape))
+        return image_format.bind_to_start(start)
+
+    def bind_to_start(self, start: StartMessage) -> "ImageFormat":
+        """Return a copy that has the encoder of the run whose start message is `start`."""
+        image_format, version = copy.copy(self), start.fields.get(ENCODER_FIELD, EncoderVersion.LIBRARY)
+        object.__setattr__(image_format, "encoder_version", version)
         return image_format
 
     def encode_start(self) -> bytes:
-        return cbor2.dumps({"type": "start", "arm_date": datetime.now(UTC), **self._create_start_fields()})
+        fields = {"type": "start", "arm_date": datetime.now(UTC), ENCODER_FIELD: EncoderVersion.KERNEL.value}
+        return cbor2.dumps(fields | self._create_start_fields())
 
     def _create_start_fields(self) -> dict[str, Any]:
         dtype_name = np.dtype(self.dtype).name
@@ -160,6 +176,14 @@ class ImageEncoder:
         self.shape = image_format.shape
         self.dtype = np.dtype(image_format.dtype)
         self.is_compressed = image_format.compression is not None
+        if image_format.encoder_version not in list(EncoderVersion):
+            raise InvalidRequestError(
+                f"the run's start message has {ENCODER_FIELD} {image_format.encoder_version!r:.100}, "
+                f"expected 1 to {max(EncoderVersion)}; send its images with the version of wedgeline that created it"
+            )
+        self._version = EncoderVersion(image_format.encoder_version)
+        if self.is_compressed:
+            load_encoder(self.dtype.itemsize, self._version)
         self.image_size = math.prod(self.shape) * self.dtype.itemsize
         self.block_count = math.ceil(self.image_size / BLOCK_SIZE)
         self._chunk_header = encode_chunk_header(self.image_size) if self.is_compressed else b""
@@ -218,7 +242,7 @@ class ImageEncoder:
         block_length = BLOCK_SIZE // self.dtype.itemsize
         pixels = np.asarray(array).reshape(-1)[blocks.start * block_length : blocks.stop * block_length]
         if self.is_compressed:
-            return compress_blocks(pixels, output)
+            return compress_blocks(pixels, output, self._version)
         np.copyto(np.frombuffer(output, self.dtype, pixels.size), pixels)
         return pixels.nbytes
 

@@ -9,7 +9,7 @@ from cbor2 import CBORTag
 
 from wedgeline.errors import ProtocolError
 from wedgeline.formats.cbor import Tag
-from wedgeline.formats.compression import CHUNK_HEADER, Compression, decompress_chunk
+from wedgeline.formats.compression import CHUNK_HEADER, Compression, decompress_chunk, validate_chunk
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -38,6 +38,11 @@ class PixelData:
         if self.compression is None:
             return np.frombuffer(self.chunk, self.dtype).reshape(self.shape).copy()
         return decompress_chunk(self.chunk, self.compression, self.shape, self.dtype)
+
+    def validate_chunk(self) -> None:
+        """Raise `ProtocolError` exactly if `to_array` would, at a fraction of its cost."""
+        if self.compression is not None:
+            validate_chunk(self.chunk, self.compression, self.dtype)
 
 
 def is_unsigned(item: object) -> TypeGuard[int]:

@@ -42,7 +42,7 @@ def find_image_format(
     image_format = ImageFormat(shape, dtype, pixel_mask=mask, channel=channel, **values)
     # Without the check of its units, whose warning would mislead a caller that is correcting them.
     object.__setattr__(image_format, "geometry", _find_geometry(start, shape))
-    return image_format
+    return image_format.bind_to_start(start)
 
 
 def _find_geometry(start: StartMessage, shape: tuple[int, ...]) -> Geometry | None:

@@ -436,8 +436,7 @@ def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
     try:
         image = parse_image(payload)
         for pixels in image.channels.values():
-            if pixels.compression:  # A corrupt chunk would fail every read that includes it.
-                pixels.to_array()
+            pixels.validate_chunk()  # A corrupt chunk would fail every read that includes it.
     except ProtocolError:
         return _ParsedFrame(number, payload, image, [])
     channels = [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]

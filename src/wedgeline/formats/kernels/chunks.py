@@ -1,0 +1,101 @@
+"""The kernels that encode, decode and validate the blocks of a chunk. `formats.compression` describes the format."""
+
+from wedgeline.formats.kernels import lz4_decoder, lz4_encoder
+from wedgeline.formats.kernels.bitshuffle import SHORT_BLOCK_BUFFER_SIZE, shuffle_block, unshuffle_block
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I32, FunctionBuilder, Value, Variable
+
+CORRUPT = lz4_decoder.CORRUPT
+BLOCK_HEADER_SIZE = 4
+# A workspace has, from its first whole cache line: the buffer for a short block, the encoder's tables and the planes.
+_PLANES_OFFSET = SHORT_BLOCK_BUFFER_SIZE + lz4_encoder.WORKSPACE_SIZE + -lz4_encoder.WORKSPACE_SIZE % CACHE_LINE_SIZE
+
+
+def get_workspace_size(block_size: int) -> int:
+    return CACHE_LINE_SIZE + _PLANES_OFFSET + block_size + lz4_decoder.OUTPUT_PADDING
+
+
+def _split_workspace(workspace: Value) -> tuple[Value, Value, Value]:
+    """Return the addresses of the buffer for a short block, of the encoder's tables and of the planes."""
+    start = workspace + (CACHE_LINE_SIZE - 1) & -CACHE_LINE_SIZE
+    return start, start + SHORT_BLOCK_BUFFER_SIZE, start + _PLANES_OFFSET
+
+
+def encode_blocks(
+    code: FunctionBuilder,
+    element_size: int,
+    elements: Value,
+    size: Value,
+    block_size: Value,
+    output: Value,
+    workspace: Value,
+) -> Value:
+    """Write the bslz4 blocks of `size` bytes of `elements`, and return their size.
+
+    `block_size` is at most 64 KiB. `output` must hold the worst case of LZ4, and `lz4_encoder.COPY_SIZE` more bytes.
+    """
+    short_buffer, tables, planes = _split_workspace(workspace)
+    shuffled_size, target = size & -8 * element_size, code.create_variable(output)
+    with code.loop_range(0, shuffled_size, block_size) as offset:
+        current_size = code.select_minimum(shuffled_size - offset, block_size)
+        plane_size, block_start = current_size // (8 * element_size), target + BLOCK_HEADER_SIZE
+        # Each of the two steps prefetches half of the next block, so the memory is busy all the time.
+        next_block = elements + offset + current_size
+        shuffle_block(code, element_size, elements + offset, planes, plane_size, short_buffer, next_block)
+        target.assign(block_start)
+        lz4_encoder.encode_planes(
+            code, planes, plane_size, current_size, target, tables, next_block + (current_size >> 1)
+        )
+        code.store(block_start - BLOCK_HEADER_SIZE, (target - block_start).truncate(I32).swap_bytes())
+    code.copy_memory(target, elements + shuffled_size, size - shuffled_size)
+    return target - output + size - shuffled_size
+
+
+def _read_block_header(code: FunctionBuilder, source: Variable, end: Value) -> Value:
+    """Return the address of the block whose header is at `source`, and advance `source` to the end of that block."""
+    block_start = source + BLOCK_HEADER_SIZE
+    code.return_if(block_start > end, CORRUPT)
+    source.assign(block_start + code.load(source, I32).swap_bytes().extend())
+    code.return_if(source > end, CORRUPT)
+    return block_start
+
+
+def decode_blocks(
+    code: FunctionBuilder,
+    element_size: int,
+    start: Value,
+    end: Value,
+    size: Value,
+    block_size: Value,
+    elements: Value,
+    workspace: Value,
+) -> Value:
+    """Decode the bslz4 blocks from `start` to `end` to `size` bytes of `elements`. Return 0 or `CORRUPT`.
+
+    `block_size` is a positive multiple of 8 elements.
+    """
+    short_buffer, _, planes = _split_workspace(workspace)
+    shuffled_size, source = size & -8 * element_size, code.create_variable(start)
+    with code.loop_range(0, shuffled_size, block_size) as offset:
+        current_size = code.select_minimum(shuffled_size - offset, block_size)
+        block_start = _read_block_header(code, source, end)
+        lz4_decoder.decode_block(code, block_start, source, end, planes, current_size)
+        unshuffle_block(code, element_size, planes, elements + offset, current_size // (8 * element_size), short_buffer)
+    code.return_if(source + size - shuffled_size > end, CORRUPT)
+    code.copy_memory(elements + shuffled_size, source, size - shuffled_size)
+    return code.create_constant(0)
+
+
+def validate_blocks(
+    code: FunctionBuilder, start: Value, end: Value, size: Value, block_size: Value, allows_raw_blocks: Value
+) -> Value:
+    """Return the address after the LZ4 blocks that decode to `size` bytes, or `CORRUPT`. `block_size` is positive.
+
+    If `allows_raw_blocks` is 1, a block with as many bytes as its content is that content, as in HDF5's LZ4 filter.
+    """
+    source = code.create_variable(start)
+    with code.loop_range(0, size, block_size) as offset:
+        current_size = code.select_minimum(size - offset, block_size)
+        block_start = _read_block_header(code, source, end)
+        with code.branch_if((allows_raw_blocks == 0) | (source - block_start != current_size)):
+            lz4_decoder.decode_block(code, block_start, source, end, None, current_size)
+    return source
