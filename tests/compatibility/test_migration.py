@@ -23,7 +23,7 @@ from tests.compatibility.old_directories import (
     unpack_fixture,
 )
 from tests.compatibility.stored_data import create_result
-from tests.support import WEDGELINE_COMMAND
+from tests.support import WEDGELINE_COMMAND, run_cli
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.result_file import ResultFile, format_checksum, get_version_directory, list_result_files
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
@@ -233,3 +233,26 @@ def test_command_has_an_exit_status_for_each_outcome(tmp_path):
     shutil.rmtree(tmp_path / "released_manifests")
     result = run_migrate(tmp_path, "--jobs", 1)
     assert (result.returncode, "has no intact manifest" in result.stderr) == (1, True)
+
+
+def test_master_file_of_0_4_0_gets_guards(tmp_path):
+    path = unpack_fixture("exports/0.4.0", tmp_path) / "released_master.h5"
+    with h5py.File(path) as file:
+        assert "guards" not in file
+        expected_images = file["/entry/data/data"][()].tobytes()
+    migrate_directory(tmp_path)
+    with h5py.File(path) as file:
+        assert "guards" in file
+        assert file["/entry/data/data"][()].tobytes() == expected_images
+
+
+def test_wedge_file_of_the_present_format_with_damaged_metadata_is_reported(tmp_path):
+    path = unpack_fixture("exports/0.4.0", tmp_path) / "released_data_000000.h5"
+    with h5py.File(path) as file:
+        offset = h5py.h5o.get_info(file["/entry/data/data"].id).addr + 20
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.unlink()
+    path.write_bytes(data)
+    assert f"the metadata of {path.name} is damaged" in run_cli("migrate", tmp_path, expected_status=3).stderr
+    assert path.read_bytes() == data

@@ -35,7 +35,7 @@ def open_archive(client: Client, directory: Path, keeps_only_hits: bool, may_rel
     """Make `directory` the cluster's archive. If the registry knows the path, create nothing: it may be unmounted."""
     while True:
         with name_path_in_errors("read", directory):
-            marker_id = read_marker(directory)  # First, because it triggers an automount.
+            marker_id = read_marker(directory)  # The marker is read first, because that triggers an automount.
             if missing_mount := describe_missing_mount(directory):
                 marker_id = ""
             marker_inode = (directory / MARKER_NAME).stat().st_ino if marker_id else 0
@@ -67,7 +67,7 @@ def check_file_system(directory: Path) -> None:
         (subdirectory := Path(name, "subdirectory")).mkdir()
         path = Path(name, "file")
         temporary_path = write_staged_file(path, b"wedgeline", Staging(subdirectory))
-        with DiskReader(temporary_path):  # Refuses a file system without O_DIRECT.
+        with DiskReader(temporary_path):  # `DiskReader` refuses a file system without O_DIRECT.
             pass
         if not _supports_hard_link(lambda: publish_once(temporary_path, path)):
             raise StorageError(
@@ -94,7 +94,7 @@ def _supports_hard_link(create_link: Callable[[], None]) -> bool:
 
 def _create_marker(directory: Path) -> None:
     def write_marker(staging: Staging) -> None:
-        if not read_marker(directory):  # Another archiver can have been first.
+        if not read_marker(directory):  # Another archiver may have written the marker meanwhile.
             staging.get_temporary_path(path).write_text(f"{secrets.token_hex(16)}\n")
             staging.publish_file(path)
 
@@ -106,7 +106,7 @@ def _create_marker(directory: Path) -> None:
 class Destination:
     path: Path
     marker_id: str
-    mount_point: control.HostPath | None = None  # Where an archiver has seen the marker.
+    mount_point: control.HostPath | None = None  # This is the mount point below which an archiver has seen the marker.
 
     def validate_marker(self) -> str:
         """Return the id in the marker."""
@@ -126,7 +126,7 @@ class Destination:
 
         A second marker is always a conflict: two archivers started at once, and either may have the wrong disk.
         """
-        with contextlib.suppress(OSError):  # A job reports it.
+        with contextlib.suppress(OSError):  # The next job reports the error.
             try:
                 self.validate_marker()
             except StorageError as error:
@@ -145,7 +145,7 @@ class Destination:
         descriptor: RunDescriptor,
         sources: Sequence[control.FrameLocation],
     ) -> tuple[RunDirectory, bool]:
-        """Also return whether the registry has recorded that directory for the run, as `sources` show."""
+        """Return the run's directory, and whether `sources` show that the registry has recorded it for the run."""
         recorded_names = [get_layout(each).path.name for each in sources if each.run_id == info.run_id]
         name = info.archive_name
         directory = choose_run_directory(self.path, descriptor, name, name in recorded_names)

@@ -69,7 +69,7 @@ def take_draft(
         if problem is None:
             return contents
     logger.warning("the draft of %s is not used: %s", path, problem, extra={"event": "draft_refused"})
-    temporary_path.rename(f"{temporary_path}.refused")  # It is removed with the staging directory.
+    temporary_path.rename(f"{temporary_path}.refused")  # The refused file is removed with the staging directory.
     return None
 
 
@@ -77,5 +77,5 @@ def remove_unneeded_drafts(directory: ExportLayout) -> None:
     """Remove the drafts, complete or not, of the wedge files that exist."""
     for draft_path in directory.path.glob(f"*{DRAFT_SUFFIX}"):
         if (directory.path / f"{draft_path.name.rpartition('.h5.')[0]}.h5").exists():
-            with contextlib.suppress(OSError):  # Its worker can have renamed it.
+            with contextlib.suppress(OSError):  # The worker may have renamed the draft.
                 draft_path.unlink()

@@ -46,9 +46,9 @@ class FrameExport(msgspec.Struct, kw_only=True):
     written_wedge_count: int
     written_bytes: int
     gaps: list[Gap]
-    unexported_frames: list[tuple[int, int]]  # First and last, inclusive.
+    unexported_frames: list[tuple[int, int]]  # Each pair is the first and the last frame number, inclusive.
     other_format_frames: list[tuple[int, int]]
-    excluded_frames: list[Gap]  # Exported like any other if they are saved.
+    excluded_frames: list[Gap]  # An excluded frame that is saved is exported like any other.
     discarded_frames: list[tuple[int, int]]
     lost_attachments: list[str]
     missing_start_fields: list[str]
@@ -137,7 +137,7 @@ def _export_once(
     job_count: int,
     report_progress: Callable[[int, int], None],
 ) -> tuple[FrameExport, BitMap]:
-    """Also return the saved frames of the partition that are neither in a file nor listed as gaps."""
+    """Return the report, and the saved frames of the partition that are neither in a file nor listed as gaps."""
     partition, follow = settings.partition, settings.follows
     while True:
         try:
@@ -150,7 +150,8 @@ def _export_once(
                 raise
             logger.warning("the export to %s waits for the cluster: %s", output_directory, error)
             time.sleep(MAX_BACKOFF)
-    frame_counts: dict[int, int] = {}  # This and the next are by wedge index, because a job can be repeated.
+    # `frame_counts` and `written_sizes` are keyed by wedge index, because a job can be repeated.
+    frame_counts: dict[int, int] = {}
     written_sizes: dict[int, int] = {}
     with SlotPool(partial(_iter_outcomes, client.config, client.registry.registry_id, settings, destination)) as pool:
         pool.start_slots(job_count if follow else min(job_count, status.wedge_count))
@@ -165,7 +166,8 @@ def _export_once(
                 if event.written_bytes:
                     written_sizes[event.wedge_index] = event.written_bytes
                 report_progress(len(frame_counts), max(len(frame_counts), status.wedge_count // partition.count))
-    status = run.get_status()  # Before the master file, which then has at least its frames.
+    # The status is read before the master file is written, so that file has at least the frames in the status.
+    status = run.get_status()
     next(final_slot.iter_outcomes())
     assert final_slot.last_master is not None
     master = final_slot.last_master

@@ -110,7 +110,7 @@ def _fill_run(
             stage_run = client.get_run(control.format_stage_run_name(run.name, stage.name))
             stage_filled_gaps = filled_gaps | (arrived_frames & stage_manifest.find_gap_exclusions())
             for reason, frames in _group_exclusions(stage_manifest, stage_filled_gaps).items():
-                if reason != control.NON_HIT_REASON:  # The new results of the parent decide those.
+                if reason != control.NON_HIT_REASON:  # The parent's new results decide which frames are non-hits.
                     stage_run.exclude_frames(frames, reason)
 
     def set_pause_reason(reason: str | None) -> None:

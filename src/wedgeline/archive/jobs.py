@@ -57,12 +57,12 @@ class Slot:
     def __init__(
         self, client: Client, settings: control.ArchiveSettings | control.ExportSettings, destination: Destination
     ) -> None:
-        self.last_master: MasterContents | None = None  # Of the last run job.
+        self.last_master: MasterContents | None = None  # This describes the master file of the last run job.
         self._client = client
         self._settings = settings
         self._destination = destination
         self._get_run = functools.lru_cache(CACHED_RUN_COUNT)(self._fetch_run)
-        self._run_files: dict[int, RunFiles] = {}  # By run id, least recently used first.
+        self._run_files: dict[int, RunFiles] = {}  # The entries are keyed by run id, least recently used first.
 
     def iter_outcomes(self) -> Iterator[WedgeOutcome | None]:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
@@ -90,7 +90,7 @@ class Slot:
                     self._handle_error(error)
 
     def _handle_error(self, error: WedgelineError) -> None:
-        """An archiver outlasts every error, a following export outages, and any other export none."""
+        """An archiver continues after every error, an export with `--follow` after outages, and no other export."""
         settings = self._settings
         if isinstance(settings, control.ExportSettings) and not (
             settings.follows and isinstance(error, UnavailableError)
@@ -105,7 +105,9 @@ class Slot:
                 self._destination.validate_marker()
                 if isinstance(job, control.WedgeJob):
                     commit, outcome = self._write_wedge(job)
-                    yield outcome  # Before the commit, which another coordinator may refuse although the file stays.
+                    # The outcome precedes the commit, because another coordinator may refuse the commit although the
+                    # file stays.
+                    yield outcome
                 else:
                     commit = self._write_run_files(job)
         except (RunNotFoundError, StaleTokenError):
@@ -185,7 +187,7 @@ class Slot:
 
     def _write_wedge(self, job: control.WedgeJob) -> tuple[control.CommitArchiveJob, WedgeOutcome]:
         files, history = self.open_run_files(job.run_ids[0], job.sources), self._create_history(job)
-        if START_ATTACHMENT in files.lost_attachments:  # Its receivers may be back.
+        if START_ATTACHMENT in files.lost_attachments:  # The receivers that hold the attachment may be reachable again.
             files.update_attachments()
         self._link_absent_files(files, job.sources, history, job.wedge_index)
         numbers, frames, non_hits = range(job.first_frame, job.stop_frame), job.frames, job.non_hits

@@ -49,12 +49,13 @@ WEDGE_CHECKSUM_DTYPE = np.dtype([("wedge_index", "<u4"), ("checksum", "<u8")])
 class MasterContents:
     frame_count: int
     wedge_file_count: int
-    channels: list[Channel]  # Empty if no frame is an image.
-    gaps: list[Gap]  # Frames that are in no file because the cluster cannot provide them.
-    unexported_frames: BitMap  # Saved, but in no file.
-    other_format_frames: BitMap  # In a wedge file, but masked in the image datasets.
-    discarded_frames: BitMap  # In no file, because they are no hits.
-    warnings: list[str] = field(default_factory=list)  # Values that stop a reader, and metadata that the file lacks.
+    channels: list[Channel]  # The list is empty if no frame is an image.
+    gaps: list[Gap]  # These frames are in no file, because the cluster cannot provide them.
+    unexported_frames: BitMap  # These frames are saved, but are in no file.
+    other_format_frames: BitMap  # These frames are in a wedge file, but are masked in the image datasets.
+    discarded_frames: BitMap  # These frames are in no file, because they are non-hits.
+    # The warnings name values that stop a reader, and metadata that the file lacks.
+    warnings: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -62,8 +63,8 @@ class MasterWriter:
     layout: ExportLayout
     start: StartMessage | None
     manifest: Manifest
-    summaries: Mapping[int, WedgeSummary]  # By wedge index, in ascending order.
-    corrupt_frames: BitMap  # Listed in `summaries`, but to be masked.
+    summaries: Mapping[int, WedgeSummary]  # The summaries are keyed by wedge index, in ascending order.
+    corrupt_frames: BitMap  # These frames are listed in `summaries`, but must be masked.
 
     def list_frames(self) -> BitMap:
         return BitMap.union(BitMap(), *(summary.frames for summary in self.summaries.values()))
@@ -173,7 +174,8 @@ class MasterWriter:
 
     def _link_wedge_files(self, group: h5py.Group) -> None:
         for wedge_index, summary in self.summaries.items():
-            file_name = self.layout.get_wedge_path(wedge_index).name  # Relative, so the directory can be moved.
+            # The name is relative, so that the directory can be moved.
+            file_name = self.layout.get_wedge_path(wedge_index).name
             group[get_link_path(wedge_index)] = h5py.ExternalLink(file_name, summary.root_path)
 
     def _list_image_wedges(self, contents: MasterContents) -> dict[int, range]:

@@ -44,7 +44,7 @@ class SlotPool(Generic[_Report]):
 
     def start_slots(self, slot_count: int) -> None:
         context = multiprocessing.get_context("spawn")  # A client has threads, so fork is unsafe.
-        multiprocessing.resource_tracker.ensure_running()  # Its start would unblock SIGINT.
+        multiprocessing.resource_tracker.ensure_running()  # A later start of the resource tracker would unblock SIGINT.
         for _ in range(slot_count):
             connection, child_connection = context.Pipe()
             process = context.Process(target=_run_slot, args=(self._iter_reports, child_connection))

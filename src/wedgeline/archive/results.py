@@ -68,7 +68,8 @@ from wedgeline.storage.files import sync_file
 
 logger = logging.getLogger(__name__)
 
-MIN_POLL_INTERVAL = 0.25  # Between these two, a following export pauses for as long as its last update took.
+# An export with `--follow` pauses for as long as its last update took, within these two bounds in seconds.
+MIN_POLL_INTERVAL = 0.25
 MAX_POLL_INTERVAL = 5.0
 COMPARISON_SIZE = 1 << 20
 

@@ -61,12 +61,13 @@ from wedgeline.storage.files import sync_directory
 
 @dataclass(frozen=True)
 class DerivedFiles:
-    """What the derived files show."""
+    """The frames that the derived files show."""
 
     master: MasterContents
-    frames: BitMap  # This and the next are in the indexes of the current wedge files, which were not read in full.
+    # `frames` and `stub_frames` come from the indexes of the current wedge files, which were not read in full.
+    frames: BitMap
     stub_frames: BitMap
-    corrupt_frames: BitMap  # Those of `frames` that the master file masks.
+    corrupt_frames: BitMap  # This is the subset of `frames` that the master file masks.
 
 
 class RunDirectory:
@@ -85,7 +86,8 @@ class RunDirectory:
         self.layout = ExportLayout(path, run_name or descriptor.name, data_name or info.file_run_name)
         origin = FileOrigin(descriptor.registry_id, descriptor.frame_set_id) if descriptor.registry_id else None
         self._store = WedgeStore(self.layout, origin, file_wedge_size or info.file_wedge_size, None, None)
-        self._manifest_path: Path | None = None  # The last one that was found to be this run's.
+        # This is the path of the last manifest that was found to describe this run.
+        self._manifest_path: Path | None = None
 
     @classmethod
     def open(cls, path: Path, run_name: str) -> Self:
@@ -134,7 +136,7 @@ class RunDirectory:
         paths = (layout.description_path, layout.master_path, layout.attachment_directory, layout.batch_directory)
         if not (any(map(os.path.lexists, paths)) or own_layout.list_wedge_indexes() or layout.list_manifest_paths()):
             return False
-        if manifest := read_manifest(layout):  # Another writer can have claimed it meanwhile.
+        if manifest := read_manifest(layout):  # Another writer may have claimed the directory meanwhile.
             return not manifest.describes_run(self.descriptor)
         identity = layout.read_identity()
         if identity and identity.creation_time == self.descriptor.creation_time:
@@ -435,7 +437,7 @@ def create_directory(path: Path) -> None:
 
 
 def sync_ancestors(path: Path) -> None:
-    for directory in (path, *path.resolve().parents):  # Any of them can be new.
+    for directory in (path, *path.resolve().parents):  # Any of these directories may have been created just now.
         if os.access(directory, os.R_OK | os.W_OK):
             sync_directory(directory)
 

@@ -36,10 +36,10 @@ EARLIER_ARCHIVE_REASON = "only in an earlier archive, at {}"
 
 @dataclass(frozen=True)
 class ArchivedResults:
-    objects: list[RecordSet]  # The results and attachments that were read back from the disk.
+    objects: list[RecordSet]  # These results and attachments were read back from the disk.
     accepted_wedges: BitMap
-    earlier_wedges: BitMap  # Their results are only in an earlier archive.
-    is_complete: bool  # No other result or attachment is absent.
+    earlier_wedges: BitMap  # The results of these wedges are only in an earlier archive.
+    is_complete: bool  # This is True if no result or attachment is absent, apart from those in an earlier archive.
 
 
 def get_frame_extent(status: RunStatus) -> int:
@@ -48,7 +48,8 @@ def get_frame_extent(status: RunStatus) -> int:
 
 
 def fetch_descriptor(client: Client, run: Run) -> RunDescriptor:
-    creation_time = run.get_status(0).creation_time  # First, because the client learns the id from a reply.
+    # This request comes first, because the client learns `registry_id` from a reply.
+    creation_time = run.get_status(0).creation_time
     return RunDescriptor.create(client.registry.registry_id or "", run.info, creation_time)
 
 

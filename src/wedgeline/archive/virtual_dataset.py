@@ -50,7 +50,7 @@ class _Mapping:
     indexes: range
     source_path: str
     source_index: int
-    wedge_index: int | None = None  # None unless the source is in a wedge file.
+    wedge_index: int | None = None  # The index is None unless the source is in a wedge file.
 
 
 def get_link_path(wedge_index: int) -> str:
@@ -151,7 +151,8 @@ def _write_unfillable_dataset(file: h5py.File, path: str, shape: tuple[int, ...]
         block = (len(mapping.indexes), *shape[1:])
         virtual_space = h5py.h5s.create_simple(shape)
         virtual_space.select_hyperslab((mapping.indexes.start, *image_origin), block_counts, block=block)
-        source_space = h5py.h5s.create_simple((mapping.source_index + block[0], *shape[1:]))  # It can be longer.
+        # The source dataset can be longer than this dataspace.
+        source_space = h5py.h5s.create_simple((mapping.source_index + block[0], *shape[1:]))
         source_space.select_hyperslab((mapping.source_index, *image_origin), block_counts, block=block)
         properties.set_virtual(virtual_space, b".", mapping.source_path.encode(), source_space)
     h5py.h5d.create(file.id, path.encode(), unconvertible_type, h5py.h5s.create_simple(shape), dcpl=properties)

@@ -73,7 +73,8 @@ class LinkHistory:
     """`linked_frames` has a frame of each wedge whose primary path may ever have been a link file."""
 
     linked_frames: BitMap = field(default_factory=BitMap)
-    persist_frames: Callable[[BitMap], None] = lambda _: None  # Returns once further such frames are durable.
+    # The callback adds frames to the stored `linked_frames`, and returns once they are durable.
+    persist_frames: Callable[[BitMap], None] = lambda _: None
 
     def has_link(self, frame_numbers: range) -> bool:
         start, stop = (min(number, MAX_FRAME_COUNT) for number in (frame_numbers.start, frame_numbers.stop))
@@ -87,29 +88,32 @@ class LinkHistory:
 
 @dataclass(frozen=True)
 class WedgeUpdate:
-    wedge: Wedge  # The records to keep.
-    frames: Iterable[tuple[int, bytes]] = ()  # Numbers and payloads, in ascending order. None of them is in `wedge`.
+    wedge: Wedge  # The update keeps the records of this wedge.
+    # These are the numbers and payloads of the frames to add, in ascending order. None of them is in `wedge`.
+    frames: Iterable[tuple[int, bytes]] = ()
     stubs: Sequence[FrameStub] = ()
-    # Moves a verified file with exactly `frames` to the given path, or returns None. Only a first file can use it.
+    # The callback moves a verified file with exactly `frames` to the given path, or returns None. It is used only for a
+    # wedge's first file.
     take_draft: Callable[[Path], WedgeContents | None] = lambda _: None
 
 
 @dataclass(frozen=True)
 class UpdatedWedge:
     wedge: Wedge
-    current_file: RecordFile | None  # None if no record is intact.
+    current_file: RecordFile | None  # The file is None if no record is intact.
     is_written: bool = False
 
 
 @dataclass
 class WedgeStore:
     layout: ExportLayout
-    origin: FileOrigin | None  # None for a directory from before 0.3.0, whose files name no cluster.
+    origin: FileOrigin | None  # The origin is None if the run's descriptor names no registry.
     wedge_size: int
-    start: StartMessage | None  # Of the directory's run.
-    record_start: StartMessage | None  # Of the run after which the record files are named.
-    ignores_primary_file: bool = False  # It has an earlier format. It is not read, and not replaced by a link file.
-    # By wedge index: the versions of the record files at the last scan, and the summary of the current file.
+    start: StartMessage | None  # This is the start message of the directory's run.
+    record_start: StartMessage | None  # This is the start message of the run after which the record files are named.
+    # If this is True, the file at the primary path is neither read nor replaced by a link file.
+    ignores_primary_file: bool = False
+    # This maps a wedge index to the versions of its record files at the last scan, and its current file's summary.
     _scans: dict[int, tuple[dict[Path, FileVersion], WedgeSummary | None]] = field(default_factory=dict)
 
     def get_frame_numbers(self, wedge_index: int, frame_count: int | None = None) -> range:
@@ -306,8 +310,9 @@ class WedgeStore:
                 except FileNotFoundError:
                     if source_path.exists():
                         raise
-                    return  # An update of the source has removed it.
-                if read_stamp(temporary_path) is None:  # Or it has replaced it with a link file.
+                    return  # An update of the source directory has removed the file.
+                # Such an update may also have replaced the file with a link file.
+                if read_stamp(temporary_path) is None:
                     publish_once(temporary_path, path)
 
         update_file(self.layout.get_wedge_path(wedge_index), link_file)
@@ -387,7 +392,7 @@ class WedgeStore:
                 summary = update_file(primary_path, partial(self._repair_link, wedge_index, summary, history))
                 summary = summary or self._merge_files(wedge_index, frame_numbers, history)
         except ForeignFileError:
-            return None  # The next update of the wedge reports it.
+            return None  # The next update of the wedge reports the error.
         if summary and not self.layout.has_own_wedge_files:
             self._update_own_link(wedge_index, summary, verifies_links)
         return summary

@@ -21,7 +21,7 @@ def get_frame_numbers(rows: Iterable[Row]) -> BitMap:
 
 @dataclass(frozen=True)
 class WedgeSummary:
-    """What the derived files need to know about a record file. It comes from the index, so a frame may be corrupt."""
+    """The input of the derived files. It comes from the index of a record file, so a listed frame may be corrupt."""
 
     path: Path
     file_version: FileVersion
@@ -32,7 +32,7 @@ class WedgeSummary:
     stub_frames: BitMap
     metadata: MetadataTable
     rows_checksum: int
-    root_path: str  # The group through which other files link to `entry`.
+    root_path: str  # Other files link to `entry` through this group.
 
     @classmethod
     def create(cls, path: Path, file_version: FileVersion, contents: WedgeContents) -> "WedgeSummary":
@@ -54,13 +54,15 @@ class WedgeSummary:
 class RecordFile:
     path: Path
     file_version: FileVersion
-    rows: frozenset[Row]  # The frames whose bytes match their checksums.
+    rows: frozenset[Row]  # These are the rows of the frames whose bytes match their checksums.
     stubs: list[FrameStub]
-    contents: WedgeContents | None  # None if the metadata is damaged. The number of a frame can then be wrong too.
+    # The contents are None if the metadata is damaged. The number of a frame can then be wrong too.
+    contents: WedgeContents | None
 
     @classmethod
     def read(cls, path: Path) -> "RecordFile":
-        file_version = get_file_version(path)  # First, so that a concurrent write makes the version out of date.
+        # The version is read first, so that a concurrent write makes it out of date.
+        file_version = get_file_version(path)
         rows, contents = read_intact_rows(path), read_contents(path)
         stubs = list(contents.stubs.values()) if contents else read_stubs(path)
         return cls(path, file_version, frozenset(rows), stubs, contents)
@@ -83,9 +85,10 @@ class RecordFile:
 
 @dataclass(frozen=True)
 class Wedge:
-    files: list[RecordFile]  # Those of the data directory, newest first, and then the primary path.
+    # The files of the data directory come first, newest first, and then the file at the primary path.
+    files: list[RecordFile]
     rows: frozenset[Row]
-    stubs: list[FrameStub]  # Of frames that are not in `rows`.
+    stubs: list[FrameStub]  # These are the stubs of the frames that are not in `rows`.
 
     @classmethod
     def create(cls, files: list[RecordFile], saved_rows: Sequence[Row] = ()) -> "Wedge":

@@ -40,15 +40,15 @@ LocationFilter = Callable[[list[control.FrameLocation]], list[control.FrameLocat
 class WedgeOutcome:
     wedge_index: int
     verified_frames: BitMap
-    stub_frames: BitMap  # Their metadata was read back, and the file has no pixels of them.
-    skipped_frames: BitMap  # Saved and needed, but no read returns them.
-    written_bytes: int  # 0 if the file was up to date.
-    summary: WedgeSummary | None  # None if no record is intact.
+    stub_frames: BitMap  # The metadata of these frames was read back, and the file has none of their pixels.
+    skipped_frames: BitMap  # These frames are saved and needed, but no read returns them.
+    written_bytes: int  # The count is 0 if the file was up to date.
+    summary: WedgeSummary | None  # The summary is None if no record is intact.
 
 
 @dataclass(frozen=True)
 class _Comparison:
-    """What the files of a wedge hold, and what they lack."""
+    """The records that the files of a wedge hold, and those that they lack."""
 
     wedge: Wedge
     table: control.FrameTable
@@ -117,7 +117,8 @@ class WedgeExporter:
     def _compare_files(
         self, files: list[RecordFile], frame_numbers: range, frames: AbstractBitMap, non_hits: AbstractBitMap
     ) -> _Comparison:
-        table = self._fetch_table(frame_numbers)  # After the read, because a writer can have had a newer table.
+        # The table is fetched after the files were read, so that it is at least as new as that of their writer.
+        table = self._fetch_table(frame_numbers)
         wedge = Wedge.create(files, saved_rows := unpack_rows(table.table))
         saved_rows = restore_lost_rows(saved_rows, [*(stub.row for stub in wedge.stubs), *wedge.rows])
         described_frames = wedge.frames | wedge.stub_frames
@@ -155,7 +156,7 @@ class WedgeExporter:
         unreadable_frames = {row[0] for row in rows if not row[1]}  # A size of 0 means that the checksum is lost too.
 
         def read_frames(rows: list[Row], timeout: float) -> Iterator[Frame]:
-            # A new table for each further attempt, because the frames can have been released since the last.
+            # Each retry fetches a new table, because the frames may have been released since the last attempt.
             table = unused_tables.pop() if unused_tables else self._fetch_table(range(rows[0][0], rows[-1][0] + 1))
             table = msgspec.structs.replace(table, table=pack_rows(rows))
             try:

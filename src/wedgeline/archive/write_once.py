@@ -19,11 +19,11 @@ from wedgeline.storage.fenced_file import Staging
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
 UNPUBLISHED_SUFFIX = ".unpublished"
-UNPUBLISHED_RETENTION_SECONDS = 60.0  # A younger file probably belongs to a writer that is at work.
+UNPUBLISHED_RETENTION_SECONDS = 60.0  # A younger file probably belongs to an active writer.
 WRITE_PERMISSIONS = stat.S_IWUSR | stat.S_IWGRP | stat.S_IWOTH
 NO_HARD_LINK_ERRNOS = frozenset({errno.EPERM, errno.EXDEV, errno.EOPNOTSUPP, errno.EMLINK})
 
-FileVersion = tuple[int, int, int]  # The inode, the size and the modification time.
+FileVersion = tuple[int, int, int]  # The values are the inode number, the size and the modification time.
 
 
 def create_unique_name(suffix: str) -> str:
@@ -55,7 +55,7 @@ def publish_once(temporary_path: Path, path: Path, verified_version: FileVersion
             os.fchmod(descriptor, mode & ~WRITE_PERMISSIONS)
         sync_file(descriptor)
     hidden_path = path.with_name(f".{secrets.token_hex(8)}{UNPUBLISHED_SUFFIX}")
-    temporary_path.rename(hidden_path)  # Fails if another writer has fenced this one.
+    temporary_path.rename(hidden_path)  # The rename fails if another writer has fenced this one.
     try:
         if verified_version not in (None, get_file_version(hidden_path)):
             raise StorageError(f"the new version of {path} was overwritten after its verification; write it again")

@@ -17,7 +17,7 @@ OTHER_FORMAT_REASON = "exported, but not a decodable image with the channels of 
 
 @dataclass
 class FrameLists:
-    """What the master file knows, and the wedge files do not."""
+    """The values of the whole run, which the master file has and the wedge files lack."""
 
     frame_count: int = 0
     exported_frames: BitMap = field(default_factory=BitMap)
@@ -28,7 +28,7 @@ class FrameLists:
     # These frames are saved, but are in no file of the directory.
     unexported_frames: BitMap = field(default_factory=BitMap)
     is_finished: bool = False
-    expected_frame_count: int = 0  # 0 if the run has none.
+    expected_frame_count: int = 0  # The count is 0 if the run declares none.
     is_frame_count_uncertain: bool = False  # Frames past `frame_count` may be lost.
     wedge_size: int = 0
     # This maps a wedge index to the checksum of the sorted rows of that wedge.

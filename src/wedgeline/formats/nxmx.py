@@ -47,7 +47,7 @@ class Channel(msgspec.Struct, frozen=True):
 
 
 def get_array_types(channels: list[Channel]) -> tuple[tuple[str, tuple[int, ...], str], ...]:
-    """Images with equal results can share datasets, whatever their compression."""
+    """Return the name, shape and type of each channel. Images for which these are equal can share datasets."""
     return tuple((channel.name, channel.shape, channel.dtype) for channel in channels)
 
 
@@ -149,7 +149,8 @@ def _write_experiment(
 
 def _write_sample(sample: h5py.Group, run_name: str, start: StartMessage) -> None:
     write_field(sample, "name", run_name)
-    write_field(sample, "depends_on", ".")  # Still images. Stream V2 gives a goniometer axis no direction.
+    # The images are described as stills, because Stream V2 gives a goniometer axis no direction.
+    write_field(sample, "depends_on", ".")
     for axis_name, axis in start.goniometer.items():
         goniometer = create_group(sample, "goniometer", "NXcollection")
         write_field(goniometer, f"{escape_name(axis_name)}_start", axis.start, "deg")

@@ -31,7 +31,8 @@ from wedgeline.protocol.gaps import format_gaps
 from wedgeline.storage.fenced_file import name_path_in_errors
 from wedgeline.storage.migration_lock import lock_for_migration
 
-TASKS_PER_PROCESS = 2  # Submitted at a time, so that the completion of a run does not wait behind all other wedges.
+# Only this many tasks are submitted at a time, so that the completion of a run does not wait behind all other wedges.
+TASKS_PER_PROCESS = 2
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ class Finding(NamedTuple):
 @dataclass
 class MigrationReport:
     migrated_run_count: int = 0
-    current_run_count: int = 0  # They had the present format, and only their derived files were checked.
+    current_run_count: int = 0  # These runs had the present format, and only their derived files were checked.
     converted_wedge_count: int = 0
     converted_bytes: int = 0
     findings: list[Finding] = field(default_factory=list)
@@ -155,8 +156,9 @@ class _Migration:
         self._max_task_count = max_task_count
         self._report_finding = report_finding
         self._report_progress = report_progress
-        self._runs: dict[Path, list[RunPlan]] = {}  # By directory.
-        self._pending_counts: Counter[tuple[Path, str]] = Counter()  # Of wedges, by directory and run name.
+        self._runs: dict[Path, list[RunPlan]] = {}  # The plans are keyed by directory.
+        # This counts the unconverted wedges for each directory and run name.
+        self._pending_counts: Counter[tuple[Path, str]] = Counter()
         self._failed_runs: set[tuple[Path, str]] = set()
         self._ready_runs: deque[RunPlan] = deque()
 

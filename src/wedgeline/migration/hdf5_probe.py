@@ -23,7 +23,8 @@ BYTES_PER_CPU_SECOND = 20e6
 CORRUPTION_SIGNALS = (signal.SIGPROF, signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT, signal.SIGFPE)
 
 _lock = threading.Lock()
-_children: dict[int, subprocess.Popen[bytes]] = {}  # By the id of their parent, because a fork must start its own.
+# The child processes are keyed by their parent's process id, because a forked process must start its own.
+_children: dict[int, subprocess.Popen[bytes]] = {}
 os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 
 
@@ -59,7 +60,7 @@ def _get_child() -> subprocess.Popen[bytes]:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,
-            process_group=0,  # Ctrl-C is for the parent.
+            process_group=0,  # Only the parent must receive the SIGINT of Ctrl-C.
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "PYTHONPATH": os.pathsep.join(filter(None, sys.path))},
         )
     return child

@@ -34,7 +34,7 @@ from wedgeline.protocol.status import Gap
 
 UNKNOWN_REGISTRY_ID = ""
 JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError)
-# The reasons in the `gaps` of a master file that are not those of a frame which was never saved.
+# In the `gaps` of a master file, these reasons mark frames that were saved. Any other marks a frame that never was.
 UNEXPORTED_REASON = "not exported yet"
 DISCARDED_REASON = "discarded: no hit"
 MASKED_IMAGE_REASONS = (
@@ -57,7 +57,8 @@ class _RunInfo(msgspec.Struct, frozen=True):
     processor: str | None
     wedge_size: int
     metadata_json: bytes
-    attachments: dict[str, tuple[int, int, int, bytes]]  # The collection, object id, size and little-endian checksum.
+    # Each value is the collection id, the object id, the size and the little-endian checksum.
+    attachments: dict[str, tuple[int, int, int, bytes]]
     expected_frame_count: int | None = None
     original_run: tuple[str, int] | None = None
     on_gap: GapPolicy = "wait"
@@ -75,13 +76,13 @@ class _Description(msgspec.Struct, frozen=True):
     metadata: dict[str, Any]
     registry_id: str | None = None
     info: _RunInfo | None = None
-    format_version: int | None = None  # Set in the file of a migrated run.
+    format_version: int | None = None  # The version is set only in the file of a migrated run.
 
 
 @dataclass(frozen=True)
 class OldDescription:
-    descriptor: RunDescriptor  # Without attachments and with `UNKNOWN_REGISTRY_ID` if it is from before 0.3.0.
-    checksum_state: ChecksumState  # Also `INVALID` if the file has two different copies of a value.
+    descriptor: RunDescriptor  # A descriptor from before 0.3.0 has no attachments, and has `UNKNOWN_REGISTRY_ID`.
+    checksum_state: ChecksumState  # The state is also `INVALID` if the file has two different copies of a value.
 
 
 def read_old_description(path: Path) -> OldDescription | None:
@@ -143,10 +144,10 @@ class OldMaster:
     finish_reason: str | None
     is_frame_count_uncertain: bool
     expected_frame_count: int | None
-    data_name: str | None  # None before 0.3.0, when the wedge files always had the run's own name.
-    absent_frames: list[Gap]  # In no wedge file, for any reason.
+    data_name: str | None  # The name is None before 0.3.0, when the wedge files always had the run's own name.
+    absent_frames: list[Gap]  # These frames are in no wedge file, for any reason.
     excluded_frames: list[Gap]
-    wedge_indexes: BitMap  # The wedges that had a file.
+    wedge_indexes: BitMap  # These wedges had a file.
     wedge_checksums: dict[int, int] = field(default_factory=dict)
 
     def get_exported_frames(self) -> BitMap:
@@ -248,7 +249,7 @@ def _are_equal(first: "np.ndarray[Any, Any]", second: "np.ndarray[Any, Any]") ->
 
 
 class _FrameLocation(msgspec.Struct, array_like=True):
-    directory: tuple[str, bytes]  # The host and the path.
+    directory: tuple[str, bytes]  # The values are the host name and the path.
 
 
 class _EarlierFrames(msgspec.Struct):

@@ -39,14 +39,15 @@ BEAM_PATH = "/entry/instrument/beam"
 @dataclass(frozen=True)
 class OldWedgeIndex:
     is_verified: bool  # A checksum covers the values below. Otherwise any of them can be corrupt.
-    is_link_file: bool = False  # The file of a reprocessed run or a stage, which has no records and no further value.
+    # A link file belongs to a reprocessed run or a stage. It has no records, and the fields below keep their defaults.
+    is_link_file: bool = False
     first_frame: int = 0
     frame_count: int = 0
     rows: list[Row] = field(default_factory=list)
     stubs: list[FrameStub] = field(default_factory=list)
     has_unreadable_stubs: bool = False
-    has_geometry: bool = False  # Or other values of a start message.
-    origin: FileOrigin | None = None  # None unless `is_verified`.
+    has_geometry: bool = False  # This is True if the file has the geometry or any other value of a start message.
+    origin: FileOrigin | None = None  # The origin is None unless `is_verified`.
 
 
 def has_trailer(path: Path) -> bool:

@@ -40,7 +40,8 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_name
 from wedgeline.storage.fenced_file import name_path_in_errors
 from wedgeline.units import format_count
 
-MIGRATED_GENERATION = 0  # Of the manifest. An archiver or an export replaces it with one of a higher generation.
+# A migration's manifest has this generation. An archiver or an export replaces it with one of a higher generation.
+MIGRATED_GENERATION = 0
 UNKNOWN_CREATION_TIME = 0.0
 DEFAULT_WEDGE_SIZE = 100
 SAMPLE_FILE_COUNT = 9
@@ -52,11 +53,12 @@ class RunPlan:
     descriptor: RunDescriptor
     file_wedge_size: int
     is_unmigrated: bool
-    is_archived: bool = False  # Its results are records of an archive, and not the output of `export results`.
+    # If this is True, the run's results are records of an archive, and not the output of `export results`.
+    is_archived: bool = False
     master: OldMaster | None = None
     has_damaged_description: bool = False
     has_old_wedge_files: bool = False
-    limits: list[str] = field(default_factory=list)  # What no checksum confirms.
+    limits: list[str] = field(default_factory=list)  # Each text names data that no checksum confirms.
 
     @property
     def data_names(self) -> set[str]:
@@ -78,11 +80,11 @@ class DirectoryPlan:
 
 @dataclass(frozen=True)
 class _FileSample:
-    """What the wedge files with one data name say about themselves."""
+    """The values that are read from the wedge files with one data name."""
 
-    wedge_sizes: list[int]  # The most common one first.
+    wedge_sizes: list[int]  # The most common size comes first.
     origin: FileOrigin | None
-    first_frame_count: int  # The number of images in the file of wedge 0.
+    first_frame_count: int  # This is the number of images in the file of wedge 0.
 
 
 def plan_directory(path: Path) -> DirectoryPlan:

@@ -20,12 +20,12 @@ import msgspec
 from pyroaring import BitMap
 
 LAST_CONVERTED_VERSION = 3
-SESSION_ENDED = 3  # The stored values of `SessionState.ENDED` and `SenderState.CLOSED`.
+SESSION_ENDED = 3  # These are the stored values of `SessionState.ENDED` and `SenderState.CLOSED`.
 SENDER_CLOSED = 3
 
-Fields = dict[str, Any]  # The values of a record by field name, in stored order.
+Fields = dict[str, Any]  # This maps each field name of a record to its value, in stored order.
 
-# The name and the default of each field in format 3, by the `KIND` of a record or the name of a nested struct.
+# This maps the `KIND` of a record, or the name of a nested struct, to the names and defaults of its fields in format 3.
 FORMAT_3_FIELDS: dict[str, Fields] = {
     "head": dict.fromkeys(["registry_id", "position", "first_batch", "writer_id", "node_name"])
     | {"recovery_epoch": 0, "halt_reason": None, "digest": None},

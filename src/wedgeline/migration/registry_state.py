@@ -54,7 +54,8 @@ class PresentArchiveRecord(schema.Record):
 class ArchivedRunRecord(schema.Record):
     KIND = "archived-run"
     run_id: int
-    version: list[int]  # The archive's id and the run's counts, when its results and master file were written.
+    # These are the archive's id and the run's counts at the time when its results and master file were written.
+    version: list[int]
 
 
 OLD_RECORD_TYPES = (PresentArchiveRecord, UnlocatedExportRecord, ExportDirectoryRecord, ArchivedRunRecord)
@@ -74,7 +75,8 @@ def migrate_records(
     state: State, scheduler: Scheduler, converted_records: list[schema.Record], records: list[schema.Record]
 ) -> None:
     """`records` are those of `OLD_RECORD_TYPES`, in that order. All others are loaded into `state`."""
-    for record in converted_records:  # First, so that an interrupted migration repeats it.
+    # These steps precede the storing of the converted records, so that an interrupted migration repeats them.
+    for record in converted_records:
         if isinstance(record, schema.FrameSetRecord):
             _mark_wedges_as_linked(state, record.frame_set_id)
         elif isinstance(record, schema.RunRecord):

@@ -43,17 +43,17 @@ class OldResultIndex(msgspec.Struct, frozen=True):
     creation_time: float
     size: int
     results: list[ExportedResult]
-    generation: int | None = None  # Set in an archive since 0.3.0.
+    generation: int | None = None  # The generation is set in an archive since 0.3.0.
     lost_wedges: list[tuple[int, int]] = []
     excluded_frames: list[Gap] = []
-    chunk_count: int | None = None  # This and the next are set in an export that has no whole results.
+    chunk_count: int | None = None  # `chunk_count` or `group` is set in an export that has no whole results.
     group: str | None = None
 
 
 @dataclass(frozen=True)
 class _ResultFile:
     path: Path
-    index: OldResultIndex | None  # None unless it is readable, and describes whole results of the run.
+    index: OldResultIndex | None  # The index is None unless it is readable and describes whole results of the run.
 
     @property
     def entries(self) -> list[ExportedResult]:

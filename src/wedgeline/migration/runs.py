@@ -29,6 +29,7 @@ from wedgeline.migration.results import (
     upgrade_exported_indexes,
 )
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.protocol.status import Gap
 from wedgeline.storage.fenced_file import name_path_in_errors
@@ -58,8 +59,21 @@ def complete_run(run: RunPlan) -> tuple[list[str], list[Gap]]:
             prefixes = [f"{name}_data_" for name in run.data_names]
             prefixes += [f"{layout.run_name}_{suffix}" for suffix in ("run.", "master.", "results.", "earlier.")]
             problems += describe_kept_files(layout.path, prefixes)
-        directory.regenerate_derived_files()
+        derived = directory.regenerate_derived_files()
+        problems += _describe_damaged_wedge_files(directory, derived.frames | derived.stub_frames)
     return problems, earlier_gaps
+
+
+def _describe_damaged_wedge_files(directory: RunDirectory, listed_frames: BitMap) -> list[str]:
+    """Return a problem for each wedge file that the master file omits because the file's metadata is damaged."""
+    layout, listed_wedges = directory.layout, find_wedges(listed_frames, directory.wedges.wedge_size)
+    return [
+        f"the metadata of {path.relative_to(layout.path)} is damaged, so the master file masks its frames"
+        for wedge_index in layout.list_wedge_indexes()
+        if wedge_index >= MAX_FRAME_COUNT or wedge_index not in listed_wedges
+        for path in list_record_paths(layout, wedge_index)
+        if read_contents(path) is None
+    ]
 
 
 def _replace_links_to_migrated_files(directory: RunDirectory) -> None:

@@ -46,23 +46,23 @@ class FileSeries:
     wedge_size: int
     run_name: str
     encoded_descriptor: bytes
-    origin: FileOrigin | None  # None if neither the description nor a wedge file has one.
+    origin: FileOrigin | None  # The origin is None if neither the description nor a wedge file has one.
 
 
 @dataclass(frozen=True)
 class MasterListing:
-    """What the run's old master file says about one wedge."""
+    """The values of one wedge in the run's old master file."""
 
     frames: BitMap = field(default_factory=BitMap)
     rows_checksum: int | None = None
-    final_frame_count: int | None = None  # Set if the run was finished, and this wedge had no file.
+    final_frame_count: int | None = None  # The count is set if the run was finished, and this wedge had no file.
 
 
 @dataclass(frozen=True)
 class OldWedge:
     series: FileSeries
     wedge_index: int
-    paths: list[Path]  # In the order of their authority.
+    paths: list[Path]  # The paths are in descending order of precedence.
     listing: MasterListing
     keeps_geometry: bool = False  # The start message and the master file are lost, so the old file has the last copy.
 
@@ -75,9 +75,10 @@ class OldWedge:
 class _Source:
     path: Path
     index: OldWedgeIndex | None
-    rows: set[Row] = field(default_factory=set)  # This and the next are the records that are taken from the file.
+    rows: set[Row] = field(default_factory=set)  # `rows` and `stubs` are the records that are taken from the file.
     stubs: list[FrameStub] = field(default_factory=list)
-    problem: str | None = None  # Why the file is kept even if the new file has all that it lists.
+    # The text says why the file is kept even if the new file has every record that it lists.
+    problem: str | None = None
 
 
 def convert_wedge(wedges: Sequence[OldWedge]) -> int | None:
@@ -225,14 +226,15 @@ def _iter_frames(sources: list[_Source], first_frame: int) -> Iterator[tuple[int
 
 def _remove_source(wedge: OldWedge, source: _Source, new: Wedge, staging: Staging) -> None:
     if not os.path.lexists(source.path) or is_present_format(source.path):
-        return  # A concurrent migration has been first.
+        return  # A concurrent migration has already done this step.
     reason = source.problem or _describe_remainder(wedge, source, new)
     if reason is None and wedge.keeps_geometry and source.rows and source.index and source.index.has_geometry:
         reason = "has the geometry and the mask of the run, whose start message is absent or damaged"
     if reason is None and source.path.is_symlink():
         source.path.unlink()
     elif reason is None:
-        source.path.replace(staging.get_temporary_path(source.path))  # It is removed with the staging directory.
+        # The old file is removed with the staging directory.
+        source.path.replace(staging.get_temporary_path(source.path))
     else:
         keep_file(source.path, wedge.series.directory, reason)
 

@@ -25,7 +25,8 @@ from typing import TypeVar
 from wedgeline.errors import StorageError
 from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
 
-IDLE_WRITER_TIMEOUT = 1.0  # Seconds without a write before a writer is fenced. Doubles each time the caller is fenced.
+# A writer is fenced after this many seconds without a write. The timeout doubles each time the caller is fenced.
+IDLE_WRITER_TIMEOUT = 1.0
 POLL_INTERVAL = 0.05
 
 _Value = TypeVar("_Value")
