@@ -2,8 +2,8 @@
 
     python tests/support/flip_master_bits.py MASTER_FILE FIRST_BIT BIT_STRIDE
 
-It needs only h5py, so any build of HDF5 can run it. The wedge files must be uncompressed. Each read runs in a child
-process, because HDF5 can crash or hang on a corrupt global heap.
+It needs only h5py, so any build of HDF5 can run it. The run must have two channels of six uncompressed images.
+Each read runs in a child process, because HDF5 can crash or hang on a corrupt global heap.
 """
 
 import json
@@ -13,24 +13,30 @@ import sys
 from collections import Counter
 
 import h5py
+import numpy as np
 
 DATASET_PATHS = ("/entry/data/data", "/entry/channels/channel_1")
+SELECTIONS = (np.s_[1], np.s_[2], np.s_[5], np.s_[:], np.s_[:, 3, 4])
+UNWRITTEN_VALUE = 171  # No image has this value, so it shows a read that leaves the buffer unchanged.
 PADDING_SIZE = 64  # A byte with this many zeros on both sides is unused, and is skipped.
 READ_TIMEOUT = 2
 OUTCOMES = {0: "right", 1: "error", 2: "wrong", -signal.SIGALRM: "hang"}
 
 
-def read_selections(path):
-    """Return the pixels of each image, of all images, and of one pixel of all images. A failed read gives None."""
-    results = []
+def read_selection(path, dataset_path, selection):
+    """Return the pixels, or None if the read fails. The file is reopened, because HDF5 can fail only a first read."""
     with h5py.File(path, "r", locking=False) as file:
-        for dataset in map(file.__getitem__, DATASET_PATHS):
-            for selection in (*range(len(dataset)), slice(None), (slice(None), 3, 4)):
-                try:
-                    results.append(dataset[selection].tobytes())
-                except OSError:
-                    results.append(None)
-    return results
+        dataset = file[dataset_path]
+        pixels = np.full_like(np.empty(dataset.shape, dataset.dtype)[selection], UNWRITTEN_VALUE, order="C")
+        try:
+            dataset.read_direct(pixels, selection)
+        except OSError:
+            return None
+        return pixels.tobytes()
+
+
+def read_selections(path):
+    return [read_selection(path, dataset_path, selection) for dataset_path in DATASET_PATHS for selection in SELECTIONS]
 
 
 def run_reader(path, expected):
@@ -42,9 +48,7 @@ def run_reader(path, expected):
         results = read_selections(path)
     except Exception:
         os._exit(1)
-    is_wrong = len(results) != len(expected) or any(
-        result not in (None, expected_result) for result, expected_result in zip(results, expected, strict=False)
-    )
+    is_wrong = any(result not in (None, pixels) for result, pixels in zip(results, expected, strict=True))
     os._exit(2 if is_wrong else int(None in results))
 
 

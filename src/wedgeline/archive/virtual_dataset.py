@@ -15,6 +15,10 @@ If damage hides an intermediate dataset, its guard fails the read. If damage hid
 still gives the pixels. One flipped bit cannot hide both, because their paths share only the root group, without which
 the outer dataset cannot be opened either, and their mappings are in different global heap collections.
 
+That argument needs a lookup to fail for the guard if it has failed for the outer dataset. But HDF5 1.10 reports a
+damaged continuation chunk of an object header only once, and then uses the rest of that header. So no object on the
+path to an intermediate dataset has a continuation chunk.
+
 No frame may be left unmapped. HDF5 writes the fill value only if the mappings of a read add up to fewer elements than
 the read has, and it counts the guards too.
 
@@ -38,8 +42,9 @@ from wedgeline.formats.wedge_file import FRAMES_PATH
 from wedgeline.protocol.records import iter_ranges
 
 WEDGES_PATH = f"{FRAMES_PATH}/wedges"
-SOURCES_PATH = f"{FRAMES_PATH}/sources"
+SOURCES_PATH = "/sources"
 GUARDS_PATH = "/guards"
+DENSE_LINK_COUNT = 9  # From this number of links on, HDF5 stores those of a group outside its object header.
 MAX_SOURCE_COUNT = 128  # Opening and reading a virtual dataset take time in proportion to its number of mappings.
 
 
@@ -80,6 +85,9 @@ def write_virtual_dataset(
     # Reopening the file starts a new global heap collection. A collection has no checksum, so one flipped bit can hide
     # several of its objects, or give one the index of another, such as that of another channel.
     with create_file(path, "r+") as file:
+        if SOURCES_PATH not in file:
+            for index in range(DENSE_LINK_COUNT):
+                file[f"{SOURCES_PATH}/padding_{index}"] = h5py.SoftLink(no_op_path)
         file.create_dataset(mask_path, shape, channel.dtype, chunks=(1, *channel.shape), fillvalue=channel.mask_value)
         _write_no_op_dataset(file, no_op_path, shape, channel.dtype)
         second_half = _Mapping(range(frame_count, 2 * frame_count), no_op_path, 0)

@@ -8,6 +8,7 @@ import os
 import resource
 import subprocess
 import sys
+from pathlib import PurePosixPath
 
 import cbor2
 import h5py
@@ -130,7 +131,7 @@ def test_fill_value_of_an_intermediate_dataset_is_unreadable(tmp_path, monkeypat
     """This is what HDF5 1.x reads in place of a file that it cannot open, so it is checked with any version."""
     monkeypatch.setattr("wedgeline.archive.virtual_dataset.MAX_SOURCE_COUNT", 2)
     with h5py.File(write_export(tmp_path, [0, 2]).master_path) as file:
-        dataset = file["/entry/frames/sources/channel_0_000002%"].astype(dtype)
+        dataset = file["/sources/channel_0_000002%"].astype(dtype)
         assert (dataset[4] == 4).all()
         with pytest.raises(OSError, match="normalization"):
             dataset[2]
@@ -165,9 +166,17 @@ def test_each_source_name_is_an_external_link_to_its_images(tmp_path, monkeypatc
 
 def test_flipped_bit_in_a_master_file_gives_right_pixels_or_an_error(tmp_path, python):
     path = write_export(tmp_path, [0, 2]).master_path
-    counts = json.loads(subprocess.check_output([python, flip_master_bits.__file__, path, "0", "601"]))
+    counts = json.loads(subprocess.check_output([python, flip_master_bits.__file__, path, "0", "1201"]))
     assert "wrong" not in counts
     assert counts["error"] > 20
+
+
+@pytest.mark.parametrize("wedge_indexes", [[0], [0, 2], range(150)])
+def test_no_object_on_the_path_to_a_source_has_a_continuation_chunk(tmp_path, wedge_indexes):
+    with h5py.File(write_export(tmp_path, wedge_indexes, start_fields={}).master_path) as file:
+        names = [source.dset_name[:-1] for source in file["/entry/data/data"].virtual_sources()[::2]]
+        paths = {str(path) for name in names for path in (name, *PurePosixPath(name).parents)}
+        assert {h5py.h5o.get_info(file[path].id).hdr.nchunks for path in paths} == {1}
 
 
 def test_guards_share_no_global_heap_collection_with_their_sources(tmp_path):
