@@ -169,8 +169,7 @@ def compress_with_kernel(generator, pixels):
     source = allocate_guarded(generator, pixels.shape, pixels.dtype)
     source[:] = pixels
     output = allocate_guarded(generator, compression.get_max_blocks_size(pixels.nbytes), "u1").data
-    with guard_allocations(generator):
-        size = compression.compress_blocks(source, output)
+    size = compression.compress_blocks(source, output)
     return compression.encode_chunk_header(pixels.nbytes) + output[:size]
 
 

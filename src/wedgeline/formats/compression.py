@@ -74,22 +74,17 @@ def get_max_blocks_size(size: int) -> int:
     return size + size // 255 + (size // BLOCK_SIZE + 1) * _MAX_BLOCK_OVERHEAD + _OUTPUT_PADDING
 
 
-def load_encoder(element_size: int, version: EncoderVersion) -> Callable[[int, int, int], int]:
-    """Return a function of the input's address and size and the output's address. The first call takes about 0.2 s."""
+def load_encoder(element_size: int, version: EncoderVersion) -> Callable[..., int]:
+    """Return a thread-safe `ctypes` function that lasts as long as the process. The first call takes about 0.2 s.
+
+    Its arguments are the addresses of the elements and of the output, the number of elements, `element_size` and the
+    number of elements in `BLOCK_SIZE` bytes. It returns the size of the output, or a negative error code.
+    """
     if version is EncoderVersion.LIBRARY:
-        compress = load_codec().bshuf_compress_lz4
-        return lambda source, size, target: compress(
-            source, target, size // element_size, element_size, BLOCK_SIZE // element_size
-        )
+        return load_codec().bshuf_compress_lz4
     from wedgeline.formats.kernels import chunks, compiler
 
-    kernel = compiler.load_kernel(chunks.encode_blocks, element_size)
-
-    def run_kernel(source: int, size: int, target: int) -> int:
-        workspace = np.empty(chunks.get_workspace_size(BLOCK_SIZE), "u1")
-        return kernel(source, size, BLOCK_SIZE, target, workspace.ctypes.data)
-
-    return run_kernel
+    return compiler.load_kernel(chunks.encode_blocks, element_size, BLOCK_SIZE)
 
 
 def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderVersion = EncoderVersion.KERNEL) -> int:
@@ -105,7 +100,8 @@ def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderV
     if len(output) < (required_size := get_max_blocks_size(array.nbytes)):
         raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
     address = ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
-    size = load_encoder(array.itemsize, version)(array.ctypes.data, array.nbytes, address)
+    encode_blocks = load_encoder(array.itemsize, version)
+    size = encode_blocks(array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize)
     if size < 0:
         raise MemoryError(f"bitshuffle failed with error code {size}")
     return size

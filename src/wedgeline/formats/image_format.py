@@ -181,9 +181,9 @@ class ImageEncoder:
                 f"the run's start message has {ENCODER_FIELD} {image_format.encoder_version!r:.100}, "
                 f"expected 1 to {max(EncoderVersion)}; send its images with the version of wedgeline that created it"
             )
-        self._version = EncoderVersion(image_format.encoder_version)
+        self.version = EncoderVersion(image_format.encoder_version)
         if self.is_compressed:
-            load_encoder(self.dtype.itemsize, self._version)
+            load_encoder(self.dtype.itemsize, self.version)
         self.image_size = math.prod(self.shape) * self.dtype.itemsize
         self.block_count = math.ceil(self.image_size / BLOCK_SIZE)
         self._chunk_header = encode_chunk_header(self.image_size) if self.is_compressed else b""
@@ -242,7 +242,7 @@ class ImageEncoder:
         block_length = BLOCK_SIZE // self.dtype.itemsize
         pixels = np.asarray(array).reshape(-1)[blocks.start * block_length : blocks.stop * block_length]
         if self.is_compressed:
-            return compress_blocks(pixels, output, self._version)
+            return compress_blocks(pixels, output, self.version)
         np.copyto(np.frombuffer(output, self.dtype, pixels.size), pixels)
         return pixels.nbytes
 

@@ -139,6 +139,12 @@ class FunctionBuilder:
         variable.assign(value)
         return variable
 
+    def allocate_on_stack(self, size: int) -> Value:
+        """Return the address of `size` undefined bytes, which last until the kernel returns."""
+        with self._builder.goto_entry_block():
+            pointer = self._builder.alloca(ir.ArrayType(I8, size))
+        return Value(self._builder, self._builder.ptrtoint(pointer, I64))
+
     def _convert_operand(self, operand: Operand) -> Value:
         return operand if isinstance(operand, Value) else self.create_constant(operand)
 

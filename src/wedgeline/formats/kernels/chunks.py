@@ -23,17 +23,20 @@ def _split_workspace(workspace: Value) -> tuple[Value, Value, Value]:
 def encode_blocks(
     code: FunctionBuilder,
     element_size: int,
+    block_size: int,
     elements: Value,
-    size: Value,
-    block_size: Value,
     output: Value,
-    workspace: Value,
+    element_count: Value,
+    _element_size: Value,
+    _block_length: Value,
 ) -> Value:
-    """Write the bslz4 blocks of `size` bytes of `elements`, and return their size.
+    """Write the bslz4 blocks of `elements`, and return their size. The arguments are those of `bshuf_compress_lz4`.
 
     `block_size` is at most 64 KiB. `output` must hold the worst case of LZ4, and `lz4_encoder.COPY_SIZE` more bytes.
+    The workspace, about 85 kB, is on the stack, so that native threads can call the kernel.
     """
-    short_buffer, tables, planes = _split_workspace(workspace)
+    short_buffer, tables, planes = _split_workspace(code.allocate_on_stack(get_workspace_size(block_size)))
+    size = element_count * element_size
     shuffled_size, target = size & -8 * element_size, code.create_variable(output)
     with code.loop_range(0, shuffled_size, block_size) as offset:
         current_size = code.select_minimum(shuffled_size - offset, block_size)
