@@ -168,7 +168,8 @@ def collect_outcomes(outcomes, processes, workload):
 
 def measure_system(start_system, directory, workload):
     """Return the frames/s until the last acknowledgment and the last comparison, and the core-s/GB by role."""
-    context = multiprocessing.get_context("spawn")
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload(["__main__"])  # The imports of this program must not count as the clients' CPU time.
     with start_system(directory) as (pids, producers, consumer):
         barrier, messages = context.Barrier(len(producers) + PROCESS_COUNT + 1), context.Queue()
         groups = []

@@ -1,6 +1,7 @@
 """Which receivers hold a record. Senders and readers compute the same answer without asking anyone."""
 
 import enum
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -61,9 +62,20 @@ class Partition(msgspec.Struct, frozen=True):
         return distance < self.block_size or modulus - distance < other.block_size
 
 
-def choose_stripe_size(frame_size: int) -> int:
-    """Return how many consecutive frames share their receivers, in a frame set whose first frame has this size."""
+def get_base_stripe_size(frame_size: int) -> int:
+    """Return the stripe size of a frame in a frame set that has recorded none."""
     return next((stripe_size for size_limit, stripe_size in STRIPE_SIZES if frame_size < size_limit), 1)
+
+
+def choose_stripe_size(frame_size: int, wedge_size: int) -> int:
+    """Return how many consecutive frames share their receivers, in a frame set whose first frame has `frame_size`.
+
+    A wedge costs one read for each stripe that it touches. So the result is a multiple or a divisor of `wedge_size` if
+    one lies within a factor of two of the base size: the next larger one, or else the next smaller one.
+    """
+    base_size = get_base_stripe_size(frame_size)
+    sizes = itertools.chain(range(base_size, min(2 * base_size, MAX_STRIPE_SIZE)), range(base_size, base_size // 2, -1))
+    return next((size for size in sizes if size % wedge_size == 0 or wedge_size % size == 0), base_size)
 
 
 class Placement:

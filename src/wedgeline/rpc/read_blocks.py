@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from wedgeline.protocol.columns import list_numbers, list_sizes
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT
-from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, get_base_stripe_size
 from wedgeline.protocol.records import ROW, validate_table
 
 BLOCK_SIZE = 2 << 20  # No stripe starts in a block with a record that ends beyond this.
@@ -28,7 +28,7 @@ def split_into_blocks(table: bytes, stripe_size: int | None) -> Iterator[Block]:
     """`stripe_size` is None for a frame set that placed each frame by its own size."""
     validate_table(table)
     sizes = list_sizes(table)
-    stripe_sizes = itertools.repeat(stripe_size) if stripe_size else map(choose_stripe_size, sizes)
+    stripe_sizes = itertools.repeat(stripe_size) if stripe_size else map(get_base_stripe_size, sizes)
     stripe_indexes = list(map(operator.floordiv, list_numbers(table), stripe_sizes))
     offsets = list(itertools.accumulate(sizes, initial=0))
     start = 0

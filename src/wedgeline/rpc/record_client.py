@@ -2,10 +2,10 @@
 
 import itertools
 import operator
+import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
 
@@ -45,6 +45,8 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, descri
 
 PREFETCH_BYTES = 48 << 20
 PREFETCH_REQUEST_COUNT = 6
+MAX_IDLE_EXECUTOR_COUNT = 4
+MIN_SEPARATE_SIZE = 256 << 10  # From this mean size on, a system call for each record costs less than a copy.
 READ_SILENCE_TIMEOUT = 1.0  # `READ_SILENCE_TIMEOUT` and `QUEUE_TIMEOUT` double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
 QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
@@ -52,6 +54,7 @@ AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
 RETRY_DELAY = 0.1
 MAX_WRITE_RETRY_DELAY = 1.0
 
+Records = Iterator[tuple[int, bytes]]
 _Value = TypeVar("_Value")
 
 
@@ -73,6 +76,8 @@ class RecordClient:
         self._get_membership, self._check_membership = get_membership, check_membership
         self._executor = DaemonExecutor(64, "wedgeline-records")
         self._failure_times: dict[str, float] = {}
+        self._lock = threading.Lock()
+        self._idle_executors: list[DaemonExecutor] = []
 
     def iter_records(
         self,
@@ -85,7 +90,7 @@ class RecordClient:
         timeout: float = DEFAULT_TIMEOUT,
         check_missing: Callable[[list[Row]], None] | None = None,
         prefetch_bytes: int = PREFETCH_BYTES,
-    ) -> Iterator[tuple[int, bytes]]:
+    ) -> Records:
         """Yield (number, payload) for each row of `table` in order, verified.
 
         Up to `prefetch_bytes`, or one block if that is larger, are fetched ahead of the caller at the receivers' pace.
@@ -96,21 +101,44 @@ class RecordClient:
         placement = Placement(collection_id, primaries, membership)
         request = data.ReadRecords(collection_id, origin, b"", priority)
         fetch = partial(self._fetch_block, membership.registry_id, request)
-        executor = DaemonExecutor(PREFETCH_REQUEST_COUNT, "wedgeline-prefetch")
-        window: deque[tuple[int, Future[Iterator[tuple[int, bytes]]]]] = deque()
+        executor: DaemonExecutor | None = None
+        # Each entry holds the size of a block, and the function that returns its records.
+        window: deque[tuple[int, Callable[[], Records]]] = deque()
         window_bytes = 0
         try:
             for block in split_into_blocks(table, stripe_size):
                 while window and window_bytes + block.size > prefetch_bytes:
                     window_bytes -= window[0][0]
-                    yield from window.popleft()[1].result()
-                fetching = executor.submit(fetch, block, placement, timeout, check_missing)
-                window.append((block.size, fetching))
+                    yield from window.popleft()[1]()
+                fetch_block = partial(fetch, block, placement, timeout, check_missing)
+                if window:
+                    executor = executor or self._take_prefetch_executor()
+                    window.append((block.size, executor.submit(fetch_block).result))
+                else:  # The caller would only wait for this block, so its own thread fetches it.
+                    window.append((block.size, fetch_block))
                 window_bytes += block.size
             while window:
-                yield from window.popleft()[1].result()
-        finally:
-            executor.shutdown(wait=False, cancel_futures=True)
+                yield from window.popleft()[1]()
+        except BaseException:
+            if executor:  # Its threads may be busy with blocks that nobody needs any more.
+                executor.shutdown(wait=False, cancel_futures=True)
+            raise
+        if executor:
+            self._return_prefetch_executor(executor)
+
+    def _take_prefetch_executor(self) -> DaemonExecutor:
+        with self._lock:
+            if self._idle_executors:
+                return self._idle_executors.pop()
+        return DaemonExecutor(PREFETCH_REQUEST_COUNT, "wedgeline-prefetch")
+
+    def _return_prefetch_executor(self, executor: DaemonExecutor) -> None:
+        """Keep its threads for a later read, because starting them costs more than reading a wedge of small frames."""
+        with self._lock:
+            if not self.connections.is_closed and len(self._idle_executors) < MAX_IDLE_EXECUTOR_COUNT:
+                self._idle_executors.append(executor)
+                return
+        executor.shutdown(wait=False)
 
     def read_object(self, pointer: ObjectPointer, primaries: Sequence[str], timeout: float = DEFAULT_TIMEOUT) -> bytes:
         table = pack_rows([pointer.row])
@@ -166,6 +194,9 @@ class RecordClient:
     def close(self) -> None:
         self.connections.close()
         self._executor.shutdown(wait=False)
+        with self._lock:
+            while self._idle_executors:
+                self._idle_executors.pop().shutdown(wait=False)
 
     def _sort_by_health(self, receivers: Iterable[ReceiverInfo]) -> list[ReceiverInfo]:
         threshold = time.monotonic() - AVOIDANCE_SECONDS
@@ -195,7 +226,7 @@ class RecordClient:
         placement: Placement,
         timeout: float,
         check_missing: Callable[[list[Row]], None] | None,
-    ) -> Iterator[tuple[int, bytes]]:
+    ) -> Records:
         """Fetch every record now. The result raises UnavailableError at the first one that no receiver returned."""
         deadline = time.monotonic() + timeout
         latest_deadline = deadline + (QUEUED_TIMEOUT_FACTOR - 1) * timeout
@@ -218,7 +249,12 @@ class RecordClient:
                 exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
                 silence_timeout = min(READ_SILENCE_TIMEOUT * scale, attempt_timeout)
                 try:
-                    payloads |= self.connections.run_exchange(receiver, silence_timeout, exchange, registry_id)
+                    valid_table, received = self.connections.run_exchange(
+                        receiver, silence_timeout, exchange, registry_id
+                    )
+                    if valid_table == block.table:
+                        return zip(numbers, received, strict=True)
+                    payloads.update(zip(list_numbers(valid_table), received, strict=True))
                     problems.pop(receiver.name, None)
                 except RegistryResetError as error:
                     return _yield_then_raise([], error)
@@ -269,13 +305,28 @@ def _yield_then_raise(values: Iterable[_Value], error: Exception) -> Iterator[_V
     raise error
 
 
-def _read_records(request: data.ReadRecords, queue_timeout: float, connection: Connection) -> dict[int, bytes]:
-    """Return the payloads that arrived intact, by number."""
+def _read_records(
+    request: data.ReadRecords, queue_timeout: float, connection: Connection
+) -> tuple[bytes, Iterable[bytes]]:
+    """Return the table of the records that arrived intact, and their payloads.
+
+    Small payloads are copied out of the reply only as they are consumed. Each then reuses the memory of the previous
+    one, which is in the CPU's cache and needs no page fault.
+    """
     connection.send_message(request)
     table = receive_reply(connection, data.Records, queue_timeout).table
     if table != request.table and not set(unpack_rows(table)) <= set(unpack_rows(request.table)):
         raise ProtocolError("the reply lists records that were not requested")
-    body = connection.receive_bytes(sum(list_sizes(table)))
-    payloads = list(split_payloads(table, body))  # Does not copy a body that is a single record.
-    is_valid = map(operator.eq, map(compute_checksum, payloads), list_checksums(table))
-    return dict(itertools.compress(zip(list_numbers(table), payloads, strict=True), is_valid))
+    sizes = list_sizes(table)
+    payloads: Iterable[bytes]
+    views: Iterable[Payload]
+    if (total_size := sum(sizes)) >= MIN_SEPARATE_SIZE * len(sizes):
+        payloads = views = list(map(connection.receive_bytes, sizes))
+    else:
+        body = connection.receive_bytes(total_size)
+        payloads, views = split_payloads(table, body), split_payloads(table, memoryview(body))
+    checksums = list(map(compute_checksum, views))
+    if checksums == list_checksums(table).tolist():
+        return table, payloads
+    is_valid = list(map(operator.eq, checksums, list_checksums(table)))
+    return pack_rows(itertools.compress(unpack_rows(table), is_valid)), itertools.compress(payloads, is_valid)

@@ -322,7 +322,8 @@ class SenderCore:
                 self._unchecked.setdefault(key, []).append(part)
 
     def _enqueue_batch(self, batch: FrameBatch) -> None:
-        self.stripe_size = self.stripe_size or choose_stripe_size(len(batch.remote_payload or batch.payloads[0]))
+        frame_size = len(batch.remote_payload or batch.payloads[0])
+        self.stripe_size = self.stripe_size or choose_stripe_size(frame_size, self._run.wedge_size)
         self._pending_numbers |= batch.number_set
         self.queue.add_batch(batch)
 

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from wedgeline.errors import FrameRefusedError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
-from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, get_base_stripe_size
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.driver import SenderDriver
 from wedgeline.sender.intake import Reservation
@@ -120,7 +120,7 @@ class ImagePipeline:
             min_stripe_size = min(IMAGE_STRIPE_SIZE, MAX_STRIPE_BYTES // len(message))
             with self._driver.core_lock:
                 core = self._driver.core
-                core.stripe_size = core.stripe_size or max(choose_stripe_size(len(message)), min_stripe_size)
+                core.stripe_size = core.stripe_size or max(get_base_stripe_size(len(message)), min_stripe_size)
                 self._intake.stripe_size = core.stripe_size
         return self._pool.copy_payload(message)
 

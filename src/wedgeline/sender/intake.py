@@ -345,7 +345,7 @@ class Intake:
         """Return the batch that took the frames, and whether it is new or has filled."""
         self._latest_batch = None
         frame_size = len(payloads[0])
-        stripe_size = self.stripe_size = self.stripe_size or choose_stripe_size(frame_size)
+        stripe_size = self.stripe_size = self.stripe_size or choose_stripe_size(frame_size, self._wedge_size)
         if frame_size * stripe_size < MIN_STRIPE_BYTES:
             stripe_size = MAX_STRIPE_SIZE
         if stripe_size != self._filling_stripe_size:

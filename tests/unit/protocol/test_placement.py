@@ -1,10 +1,18 @@
 from collections import Counter
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyroaring import BitMap
 
-from wedgeline.protocol.placement import Membership, Partition, Placement, ReceiverInfo, ReceiverState
+from wedgeline.protocol.placement import (
+    Membership,
+    Partition,
+    Placement,
+    ReceiverInfo,
+    ReceiverState,
+    choose_stripe_size,
+)
 from wedgeline.protocol.records import iter_ranges
 
 partitions = st.integers(1, 6).flatmap(
@@ -67,3 +75,19 @@ def test_primary_that_an_outdated_membership_lacks_is_omitted():
     receivers = [ReceiverInfo(name, "host", 1, name) for name in "ab"]
     placement = Placement(0, ["a", "b", "added"], Membership(1, receivers))
     assert list(placement.get_preference_list(0)) == receivers
+
+
+@pytest.mark.parametrize(
+    ("frame_size", "wedge_size", "expected"),
+    [
+        (5000, 100, 1000),
+        (20_000, 100, 300),
+        (64_000, 100, 100),
+        (200_000, 100, 20),
+        (9_000_000, 100, 1),
+        (5000, 2048, 1024),
+        (200_000, 97, 16),
+    ],
+)
+def test_stripes_align_with_wedges_where_a_similar_size_does(frame_size, wedge_size, expected):
+    assert choose_stripe_size(frame_size, wedge_size) == expected

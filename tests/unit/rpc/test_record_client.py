@@ -1,6 +1,8 @@
 """Reads against receivers that are modeled by a replacement of `run_exchange`."""
 
+import io
 import random
+import threading
 import time
 
 import pytest
@@ -37,14 +39,16 @@ def test_read_follows_a_receiver_to_its_new_address():
         memberships.append(create_membership(2, 2, port=2))
         if receiver.port == 1:
             raise ConnectionRefusedError
-        return {0: b"frame"}
+        return (pack_rows(ROWS), [b"frame"])
 
     assert read_records(lambda: memberships[-1], run_exchange) == [(0, b"frame")]
 
 
 def test_read_succeeds_with_a_membership_that_is_older_than_the_run():
     primaries = ["receiver-0", "receiver-1", "receiver-2"]
-    assert read_records(lambda: create_membership(1, 2, 1), lambda *_: {0: b"frame"}, primaries) == [(0, b"frame")]
+    assert read_records(lambda: create_membership(1, 2, 1), lambda *_: (pack_rows(ROWS), [b"frame"]), primaries) == [
+        (0, b"frame")
+    ]
 
 
 def test_read_from_silent_receivers_ends_at_its_timeout():
@@ -69,6 +73,7 @@ class ModelReceivers:
         self.payloads = payloads
         self.holders = [placement.get_preference_list(get_stripe_index(number))[:2] for number in range(len(payloads))]
         self.replies = []
+        self.threads = set()
         self.client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), lambda: membership)
         self.client.connections.run_exchange = lambda receiver, _, exchange, _registry_id: exchange(
             ModelConnection(self, receiver)
@@ -88,12 +93,11 @@ class ModelConnection:
     def send_message(self, request):
         self._rows = [row for row in unpack_rows(request.table) if self._receiver in self._model.holders[row[0]]]
         self._model.replies.append((self._receiver, self._rows))
+        self._model.threads.add(threading.current_thread())
 
     def receive_message(self, *_):
+        self.receive_bytes = io.BytesIO(b"".join(self._model.payloads[row[0]] for row in self._rows)).read
         return data.Records(pack_rows(self._rows))
-
-    def receive_bytes(self, _):
-        return b"".join(self._model.payloads[row[0]] for row in self._rows)
 
 
 def test_frames_placed_by_their_sizes_are_read_in_few_requests_from_their_primaries():
@@ -134,3 +138,19 @@ def test_prefetch_fills_its_limit_while_the_caller_holds_the_first_frame(prefetc
     for number, _ in records:
         wait_until(lambda: len(model.replies) >= expected_count)
         assert len(model.replies) <= expected_count + number
+
+
+def test_wedge_in_one_stripe_is_one_request_on_the_calling_thread():
+    model = ModelReceivers([bytes([number]) * 20_000 for number in range(100)], lambda _: 0)
+    assert list(model.iter_records(300)) == list(enumerate(model.payloads))
+    assert (len(model.replies), model.threads) == (1, {threading.current_thread()})
+
+
+def test_consecutive_reads_share_their_prefetch_threads_until_the_client_closes():
+    model = ModelReceivers([bytes(2 << 20)] * 4, lambda number: number)
+    for _ in range(10):
+        assert sum(1 for _ in model.iter_records(1)) == 4
+    prefetch_threads = model.threads - {threading.current_thread()}
+    assert 1 <= len(prefetch_threads) <= record_client.PREFETCH_REQUEST_COUNT
+    model.client.close()
+    wait_until(lambda: not any(thread.is_alive() for thread in prefetch_threads))

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from wedgeline.protocol.control import Verify
-from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement, choose_stripe_size
+from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement, get_base_stripe_size
 from wedgeline.protocol.records import RecordSet, Series, count_overlaps
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -135,7 +135,7 @@ class Trimmer:
         placement = Placement(collection_id, frame_set.record.primaries, state.membership)
         stripe_size = OBJECT_STRIPE_SIZE
         if series.holds_frames:
-            stripe_size = frame_set.record.stripe_size or choose_stripe_size(record_size)
+            stripe_size = frame_set.record.stripe_size or get_base_stripe_size(record_size)
         while numbers:
             stripe_index = numbers.min() // stripe_size
             stripe = numbers & bitmaps.create_range(stripe_index * stripe_size, (stripe_index + 1) * stripe_size)
