@@ -37,6 +37,11 @@ class RecentEntries:
         self.has_filled_pool = threading.Event()
         pool.reclaim = self._reclaim_buffer
 
+    @property
+    def needs_pins(self) -> bool:
+        """Whether slow readers should unpin their buffers: half of the limit is pinned, or ingest waits for memory."""
+        return self._pinned_bytes > self._pool.size * MAX_PINNED_SHARE / 2 or self._pool.has_waiters
+
     def add_entry(self, location: EntryLocation, buffer: Buffer) -> None:
         """The entries of one segment must be added in file order."""
         if buffer.offset is None or location.segment_id is None:

@@ -1,5 +1,10 @@
-"""The read path: from the cache of recent entries, or from the disk with verification."""
+"""The read path: from the cache of recent entries, or from the disk with verification.
 
+A slow reader gives up the memory of its reply as soon as others need it, and gets the rest from the disk.
+"""
+
+import os
+import socket
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -21,15 +26,17 @@ from wedgeline.storage.index import pack_table
 from wedgeline.storage.store import ReadPlan
 from wedgeline.transport.buffer_pool import Buffer
 from wedgeline.transport.connection import Connection
-from wedgeline.transport.shared_memory import send_without_copy
+from wedgeline.transport.shared_memory import locate_payload
 
 PROGRESS_INTERVAL = 0.25
 SEND_INTERVAL = 0.05
 SEND_STALL_TIMEOUT = 0.5
 SLOW_BYTES_PER_SECOND = 20e6
 SLOW_READ_SIZE = 512 << 10
+MAX_SENDFILE_SIZE = 4 << 20  # The socket's timeout applies to each 64 KiB of a call, so only this bounds its duration.
 
 _CLASSES_BY_PRIORITY = {data.ARCHIVE_READ_PRIORITY: TrafficClass.ARCHIVE, data.BULK_READ_PRIORITY: TrafficClass.BULK}
+_MORE_FLAG = int(socket.MSG_MORE)
 _SINGLE_RECORD_BOUNDS = np.array([0, 1])
 
 
@@ -90,37 +97,56 @@ def serve_records(
             operation.moved_bytes = size
             context.scheduler.finish_disk_read(operation)
         reply, order = data.Records(pack_table(locations)), sorted(payloads)
-        unsent_size = 0
-        if is_cached:  # A cached entry outlives the socket's reference to it, unless the reader is about to miss it.
-            send_without_copy(connection, reply, [payloads[first] for first in order])
-        else:
-            unsent_size = _send_from_pool(context, connection, reply, [payloads[first] for first in order])
+        unsent_size = _send_from_memory(
+            connection,
+            reply,
+            [payloads[first] for first in order],
+            # A cached entry outlives the socket's reference to it, unless the reader is about to miss it.
+            partial(_send_part_without_copy, connection) if is_cached else connection.send_part,
+            lambda: (bool(pinned) and context.cache.needs_pins) or (not is_cached and context.read_pool.has_waiters),
+        )
     if unsent_size:
         _send_from_disk(context, connection, [spans_by_index[first] for first in order], size - unsent_size)
     context.add_total("read_bytes", size)
     return True
 
 
-def _send_from_pool(
-    context: ReceiverContext, connection: Connection, reply: data.Records, payloads: list[memoryview]
+def _send_from_memory(
+    connection: Connection,
+    reply: data.Records,
+    payloads: list[memoryview],
+    send_part: Callable[[list[Payload]], list[Payload]],
+    is_memory_needed: Callable[[], bool],
 ) -> int:
-    """Stop early if the reader is slow while others wait for the read pool. Return the unsent bytes of `payloads`."""
+    """Return the unsent bytes of `payloads`. Stop early if the reader stalls, or is slow while `is_memory_needed`."""
     buffers: list[Payload] = [encode_message(reply), *payloads]
     unsent_size, progress_time = sum(map(len, buffers)), time.monotonic()
     with connection.limit_send_time(SEND_INTERVAL):
-        while buffers:
+        while True:
             start_time, previous_size = time.monotonic(), unsent_size
             with suppress(BlockingIOError):
                 while buffers and time.monotonic() < start_time + SEND_INTERVAL:
-                    buffers = connection.send_part(buffers)
-            unsent_size = sum(map(len, buffers))
-            is_slow = previous_size - unsent_size < SLOW_BYTES_PER_SECOND * SEND_INTERVAL
-            progress_time = time.monotonic() if unsent_size < previous_size else progress_time
-            if (is_slow and context.read_pool.has_waiters) or time.monotonic() > progress_time + SEND_STALL_TIMEOUT:
+                    buffers = send_part(buffers)
+            if not buffers:
+                return 0
+            unsent_size, now = sum(map(len, buffers)), time.monotonic()
+            is_slow = previous_size - unsent_size < SLOW_BYTES_PER_SECOND * (now - start_time)
+            progress_time = now if unsent_size < previous_size else progress_time
+            if (is_slow and is_memory_needed()) or now > progress_time + SEND_STALL_TIMEOUT:
                 break
     if len(buffers) > len(payloads):
         connection.send_buffers([buffers.pop(0)])
     return sum(map(len, buffers))
+
+
+def _send_part_without_copy(connection: Connection, buffers: list[Payload]) -> list[Payload]:
+    """Like `Connection.send_part`, but the socket only refers to the pages of a large payload."""
+    if location := locate_payload(first := buffers[0]):
+        memory, offset = location
+        size = os.sendfile(connection.socket.fileno(), memory.descriptor, offset, min(len(first), MAX_SENDFILE_SIZE))
+        return [first[size:], *buffers[1:]] if size < len(first) else buffers[1:]
+    count = next((index for index, buffer in enumerate(buffers) if locate_payload(buffer)), len(buffers))
+    return connection.send_part(buffers[:count], _MORE_FLAG if count < len(buffers) else 0) + buffers[count:]
 
 
 def _send_from_disk(context: ReceiverContext, connection: Connection, spans: list[Span], sent_size: int) -> None:
