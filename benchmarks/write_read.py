@@ -6,11 +6,13 @@ consumers claim and commit each wedge. SeaweedFS has neither, and twelve writers
 """
 
 import contextlib
+import itertools
 import multiprocessing
 import os
 import queue
 import random
 import resource
+import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -28,6 +30,8 @@ OFFSET_COUNT = 65_521  # Frames are slices of one random buffer, at this many di
 PROCESS_COUNT = 3  # There are this many consumer processes, and as many producer processes for SeaweedFS.
 THREAD_COUNT = 4
 CLIENT_TIMEOUT = 300
+
+_durations = []  # For each wedge of this consumer process, these are the seconds of its claim, read and commit.
 
 
 @dataclass
@@ -75,12 +79,15 @@ def verify_wedges(config_path, workload, barrier, messages):
     def run_claims(client):
         frame_count = 0
         while True:
-            is_sent = not messages.empty()
+            is_sent, claim_time = not messages.empty(), time.monotonic()
             if lease := client.claim_wedge("verifier", timeout=0 if is_sent else 0.1, lease_duration=120):
+                read_time = time.monotonic()
                 for frame in lease.iter_frames():
                     workload.verify_frame(frame.number, frame.payload)
                     frame_count += 1
+                commit_time = time.monotonic()
                 lease.commit(b"verified")
+                _durations.append((read_time - claim_time, commit_time - read_time, time.monotonic() - commit_time))
             elif is_sent:
                 return frame_count
 
@@ -140,7 +147,7 @@ def start_seaweedfs(directory):
 
 
 def run_client(function, workload, barrier, messages, outcomes):
-    """Report the frame count, the end time and the CPU seconds since the barrier."""
+    """Report the frame count, the end time, the CPU seconds since the barrier, and `_durations`."""
 
     def get_cpu_seconds():
         return sum(sum(resource.getrusage(who)[:2]) for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
@@ -151,23 +158,23 @@ def run_client(function, workload, barrier, messages, outcomes):
             self.cpu_seconds = get_cpu_seconds()
 
     frame_count = function(workload, start := TimedBarrier(), messages)
-    outcomes.put((frame_count, time.monotonic(), get_cpu_seconds() - start.cpu_seconds))
+    outcomes.put((frame_count, time.monotonic(), get_cpu_seconds() - start.cpu_seconds, _durations))
 
 
 def collect_outcomes(outcomes, processes, workload):
-    """Return the last end time and the CPU seconds of `processes`."""
+    """Return the last end time, the CPU seconds and the `_durations` of `processes`."""
     rows = []
     while len(rows) < len(processes):
         assert not any(process.exitcode for process in processes), "a client has failed"
         with contextlib.suppress(queue.Empty):
             rows.append(outcomes.get(timeout=1))
-    frame_counts, end_times, cpu_seconds = zip(*rows, strict=True)
+    frame_counts, end_times, cpu_seconds, durations = zip(*rows, strict=True)
     assert sum(frame_counts) == workload.frame_count, f"{sum(frame_counts)} frames, expected {workload.frame_count}"
-    return max(end_times), sum(cpu_seconds)
+    return max(end_times), sum(cpu_seconds), [*itertools.chain(*durations)]
 
 
 def measure_system(start_system, directory, workload):
-    """Return the frames/s until the last acknowledgment and the last comparison, and the core-s/GB by role."""
+    """Return the frames/s until the last acknowledgment and until the end, the core-s/GB by role, and `_durations`."""
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["__main__"])  # The imports of this program must not count as the clients' CPU time.
     with start_system(directory) as (pids, producers, consumer):
@@ -181,14 +188,14 @@ def measure_system(start_system, directory, workload):
                 process.start()
         barrier.wait(CLIENT_TIMEOUT)
         start_time, cpu_starts = time.monotonic(), {role: harness.get_cpu_seconds(pids[role]) for role in pids}
-        write_end_time, producer_seconds = collect_outcomes(*groups[0])
+        write_end_time, producer_seconds, _ = collect_outcomes(*groups[0])
         for _ in range(PROCESS_COUNT * THREAD_COUNT):
             messages.put(None)
-        end_time, consumer_seconds = collect_outcomes(*groups[1])
+        end_time, consumer_seconds, durations = collect_outcomes(*groups[1])
         seconds = {role: harness.get_cpu_seconds(pids[role]) - cpu_starts[role] for role in pids}
     seconds |= {"all servers": sum(seconds.values()), "producers": producer_seconds, "consumers": consumer_seconds}
     rates = [workload.frame_count / (moment - start_time) for moment in (write_end_time, end_time)]
-    return *rates, {role: value / workload.gigabytes for role, value in seconds.items()}
+    return *rates, {role: value / workload.gigabytes for role, value in seconds.items()}, durations
 
 
 SYSTEMS = {"wedgeline": start_wedgeline, "seaweedfs": start_seaweedfs}
@@ -210,7 +217,7 @@ def run_benchmark(
             disk_rate = roofline.measure_disk(directory, 2e9 * workload.gigabytes)
             print(f"disk: {disk_rate / 1e9:.2f} GB/s, or {disk_rate / 2 / frame_size:.0f} frames/s with two copies")
         for system in systems or SYSTEMS:
-            write_rate, rate, costs = measure_system(SYSTEMS[system], directory, workload)
+            write_rate, rate, costs, durations = measure_system(SYSTEMS[system], directory, workload)
             share = f" ({rate * frame_size * 2 / disk_rate:.0%} of the disk)" if has_roofline else ""
             print(
                 f"{system}: {rate:.0f} frames/s{share}, acknowledged {write_rate:.0f}; core-s/GB: "
@@ -218,6 +225,9 @@ def run_benchmark(
                 + f"; load average {os.getloadavg()[0]:.0f}",
                 flush=True,
             )
+            if durations:
+                means = (f"{statistics.fmean(column) * 1e3:.1f}" for column in zip(*durations, strict=True))
+                print(f"  mean ms of a claim, a read and a commit: {', '.join(means)}", flush=True)
 
 
 if __name__ == "__main__":
