@@ -9,6 +9,7 @@ from tests.support import wait_until
 from tests.support.receivers import connect_to_receiver
 from wedgeline.errors import SessionSealedError
 from wedgeline.protocol import data
+from wedgeline.protocol.limits import MAX_INLINE_RESULT_SIZE
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
 
@@ -33,6 +34,7 @@ main()
 CORRUPTING_RECEIVER_PROGRAM = """
 import sys
 from wedgeline.cli.main import main
+from wedgeline.protocol.limits import MAX_INLINE_RESULT_SIZE
 from wedgeline.protocol import data
 from wedgeline.receiver import reads
 from wedgeline.transport.connection import Connection
@@ -80,6 +82,7 @@ def check_operation_waits_for_sync(gate_path, start_operation):
 
 
 def test_acknowledgment_waits_for_fdatasync_of_each_copy(create_cluster, tmp_path):
+    result = bytes(MAX_INLINE_RESULT_SIZE + 1)
     cluster = start_cluster(create_cluster, GATED_RECEIVER_PROGRAM, tmp_path)
     with wedgeline.connect(cluster.config_path) as client, concurrent.futures.ThreadPoolExecutor() as executor:
         run = client.create_run("run", processor="run", wedge_size=1)
@@ -87,7 +90,9 @@ def test_acknowledgment_waits_for_fdatasync_of_each_copy(create_cluster, tmp_pat
             for number, name in enumerate(["receiver-0", "receiver-1"]):
                 check_operation_waits_for_sync(tmp_path / name, lambda number=number: sender.send_frame(number, b"a"))
                 lease = client.claim_wedge("run", timeout=60, lease_duration=120)
-                check_operation_waits_for_sync(tmp_path / name, lambda lease=lease: executor.submit(lease.commit, b"b"))
+                check_operation_waits_for_sync(
+                    tmp_path / name, lambda lease=lease: executor.submit(lease.commit, result)
+                )
 
 
 def test_receiver_refuses_frames_of_an_ended_session(shared_cluster, client):
