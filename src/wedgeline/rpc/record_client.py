@@ -321,7 +321,8 @@ def _read_records(
     payloads: Iterable[bytes]
     views: Iterable[Payload]
     if (total_size := sum(sizes)) >= MIN_SEPARATE_SIZE * len(sizes):
-        payloads = views = list(map(connection.receive_bytes, sizes))
+        payloads = list(map(connection.receive_bytes, sizes))
+        views = payloads
     else:
         body = connection.receive_bytes(total_size)
         payloads, views = split_payloads(table, body), split_payloads(table, memoryview(body))
