@@ -118,6 +118,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [promise-check-0.3](measurements/promise-check-0.3.md): Independent check of the archive and the promises, for 0.3.0
 - [promise-check](measurements/promise-check.md): Independent check of the promises
 - [rare-seeds](measurements/rare-seeds.md): Rare simulation seeds
+- [rsync-backups](measurements/rsync-backups.md): Backups with real rsync
 - [scale](measurements/scale.md): Scale
 - [tcp-tuning](measurements/tcp-tuning.md): From 5 to 10 GB/s without a disk
 - [ten-thousand-workers](measurements/ten-thousand-workers.md): Ten thousand workers
