@@ -10,7 +10,6 @@ import cyclopts
 
 from wedgeline.cli.receiver import run_receiver
 from wedgeline.protocol import data
-from wedgeline.protocol.tables import view_table
 from wedgeline.receiver import cache, reads
 from wedgeline.storage import files
 from wedgeline.storage.index import pack_table
@@ -18,8 +17,8 @@ from wedgeline.storage.index import pack_table
 COMMAND = [sys.executable, "-m", "experiments.page_cache_receiver"]
 
 
-def serve_records(context, connection, request, may_read_disk=True):
-    locations = context.store.locate(request.collection_id, request.origin, view_table(request.table))
+def serve_records(context, connection, request, rows, operation=None):
+    locations = context.store.locate(request.collection_id, request.origin, rows)
     connection.send_message(data.Records(pack_table(locations)))
     for _, size, _, segment_id, offset in locations.tolist():
         with files.open_descriptor(context.store._catalog.get_segment(segment_id).path, os.O_RDONLY) as source:

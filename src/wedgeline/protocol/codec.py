@@ -61,6 +61,16 @@ def decode_message(decoder: "msgspec.msgpack.Decoder[_Message]", data: Payload |
         raise ProtocolError(f"invalid message: {error}") from None
 
 
+def decode_framed(decoder: "msgspec.msgpack.Decoder[_Message]", prefix: Payload, encoded: Payload) -> _Message:
+    _verify_checksum(prefix, encoded)
+    return decode_message(decoder, encoded)
+
+
+def _verify_checksum(prefix: Payload, encoded: Payload) -> None:
+    if compute_checksum(encoded) != _PREFIX.unpack_from(prefix)[2]:
+        raise ProtocolError("the message does not match its checksum: it was corrupted in transit")
+
+
 class MessageParser(Generic[_Message]):
     """Splits a stream into messages. It is an iterator over those that are complete, and resumes after `feed_bytes`."""
 
@@ -96,8 +106,7 @@ class MessageParser(Generic[_Message]):
         if len(self._buffer) < end:
             raise StopIteration
         encoded = self._buffer[PREFIX_SIZE:end]
-        if compute_checksum(encoded) != _PREFIX.unpack_from(self._buffer)[2]:
-            raise ProtocolError("the message does not match its checksum: it was corrupted in transit")
+        _verify_checksum(self._buffer, encoded)
         del self._buffer[:end]
         return decode_message(self._decoder, encoded)
 

@@ -19,7 +19,7 @@ from wedgeline.protocol.limits import MAX_OBJECT_SIZE
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.permits import is_write_permitted
 from wedgeline.protocol.records import pack_rows
-from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.context import ReceiverContext, parse_table
 from wedgeline.receiver.incoming import MAX_PRIVATE_BUFFER_SIZE, IncomingEntry
 from wedgeline.receiver.reads import serve_records
 from wedgeline.receiver.request_queue import KEEPALIVE_INTERVAL
@@ -118,4 +118,4 @@ class ObjectServer:
             connection.send_message(data.Queued())
         with ExitStack() as slot:
             slot.callback(self._read_slots.release)
-            serve_records(self._context, connection, request, on_read=slot.close)
+            serve_records(self._context, connection, request, parse_table(request.table)[0], on_read=slot.close)

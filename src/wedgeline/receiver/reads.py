@@ -3,12 +3,14 @@
 A slow reader gives up the memory of its reply as soon as others need it, and gets the rest from the disk.
 """
 
+import itertools
 import os
 import socket
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -37,22 +39,30 @@ MAX_SENDFILE_SIZE = 4 << 20  # The socket's timeout applies to each 64 KiB of a 
 
 _CLASSES_BY_PRIORITY = {data.ARCHIVE_READ_PRIORITY: TrafficClass.ARCHIVE, data.BULK_READ_PRIORITY: TrafficClass.BULK}
 _MORE_FLAG = int(socket.MSG_MORE)
-_SINGLE_RECORD_BOUNDS = np.array([0, 1])
+
+
+class _Part(NamedTuple):
+    """Records that are adjacent in a segment and in a reply."""
+
+    first_index: int  # This is the index of the first record in the reply.
+    span: Span
+    payload: memoryview
 
 
 def schedule_read(context: ReceiverContext, connection: Connection, request: data.ReadRecords) -> None:
     """Try the cache first, so that a read from memory never waits for the disk."""
     traffic_class = _CLASSES_BY_PRIORITY.get(request.priority, TrafficClass.WORKER)
+    rows, size = parse_table(request.table)
     for resources in ((Resource.OUTBOUND_LINK,), (Resource.DISK, Resource.OUTBOUND_LINK)):
         operation = ScheduledOperation(
             TrafficClass.REPAIR if request.is_repair else traffic_class,
             resources,
-            parse_table(request.table)[1],
+            size,
             request.priority,
             tcp_socket=connection.socket,
         )
-        with context.scheduler.start_operation(operation, partial(connection.send_message, data.Queued())):
-            if serve_records(context, connection, request, operation):
+        with context.scheduler.start_operation(operation, lambda: connection.send_message(data.Queued())):
+            if serve_records(context, connection, request, rows, operation):
                 return
 
 
@@ -60,55 +70,70 @@ def serve_records(
     context: ReceiverContext,
     connection: Connection,
     request: data.ReadRecords,
+    rows: RecordArray,
     operation: ScheduledOperation | None = None,
     on_read: Callable[[], object] = int,
 ) -> bool:
     """Return False, having sent nothing, if a record is not in the cache and `operation` may not use the disk.
 
-    `on_read` is called when the records are in memory, before they are sent.
+    `rows` is the parsed table of `request`. `on_read` is called when the records are in memory, before they are sent.
     """
-    locations = context.store.locate(request.collection_id, request.origin, parse_table(request.table)[0])
+    locations = context.store.locate(request.collection_id, request.origin, rows)
     spans, bounds = _split_into_spans(locations)
-    with ExitStack() as buffers:
-        pinned: set[Buffer] = set()
-        buffers.callback(context.cache.unpin_buffers, pinned)
+    pinned: set[Buffer] = set()
+    buffer = None
+    try:
         views = context.cache.pin_spans(spans, pinned)
-        payloads = {first: view for first, view in zip(bounds.tolist(), views, strict=False) if view is not None}
-        is_cached = len(payloads) == len(spans)
-        spans_by_index = dict(zip(bounds.tolist(), spans, strict=False))
-        if not is_cached:
+        payloads = [view for view in views if view is not None]
+        if len(payloads) < len(spans):
             if operation and Resource.DISK not in operation.resources:
                 return False
             indexes = np.flatnonzero(np.repeat([view is None for view in views], np.diff(bounds)))
             plan = ReadPlan(locations.take(indexes))
             buffer = context.read_pool.allocate(plan.buffer_size)
-            buffers.callback(buffer.release)
-            with context.watch_disk_read(buffer):
-                offsets, is_valid = context.store.read(plan, buffer.view)
-            context.add_total("disk_read_bytes", plan.buffer_size)
-            spans, bounds = _split_into_spans(plan.locations.compress(is_valid), indexes[is_valid])
-            firsts = np.flatnonzero(is_valid)[bounds[:-1]]
-            for first, offset, span in zip(indexes[firsts].tolist(), offsets[firsts].tolist(), spans, strict=True):
-                payloads[first], spans_by_index[first] = buffer.view[offset : offset + span.size], span
-            locations = np.delete(locations, indexes[~is_valid]) if not is_valid.all() else locations
+            parts, invalid_indexes = _read_from_disk(context, plan, indexes, buffer)
+            cached = zip(bounds, spans, views, strict=False)
+            parts += [_Part(first_index, span, view) for first_index, span, view in cached if view is not None]
+            parts.sort(key=lambda part: part.first_index)
+            spans, payloads = [part.span for part in parts], [part.payload for part in parts]
+            locations = np.delete(locations, invalid_indexes) if len(invalid_indexes) else locations
         on_read()
-        size = sum(map(len, payloads.values()))
+        size = sum(map(len, payloads))
         if operation:
             operation.moved_bytes = size
             context.scheduler.finish_disk_read(operation)
-        reply, order = data.Records(pack_table(locations)), sorted(payloads)
         unsent_size = _send_from_memory(
             connection,
-            reply,
-            [payloads[first] for first in order],
+            data.Records(request.table if len(locations) == len(rows) else pack_table(locations)),
+            payloads,
             # A cached entry outlives the socket's reference to it, unless the reader is about to miss it.
-            partial(_send_part_without_copy, connection) if is_cached else connection.send_part,
-            lambda: (bool(pinned) and context.cache.needs_pins) or (not is_cached and context.read_pool.has_waiters),
+            connection.send_part if buffer else partial(_send_part_without_copy, connection),
+            lambda: (bool(pinned) and context.cache.needs_pins) or (bool(buffer) and context.read_pool.has_waiters),
         )
+    finally:
+        context.cache.unpin_buffers(pinned)
+        if buffer:
+            buffer.release()
     if unsent_size:
-        _send_from_disk(context, connection, [spans_by_index[first] for first in order], size - unsent_size)
+        _send_from_disk(context, connection, spans, size - unsent_size)
     context.add_total("read_bytes", size)
     return True
+
+
+def _read_from_disk(
+    context: ReceiverContext, plan: ReadPlan, indexes: IndexArray, buffer: Buffer
+) -> tuple[list[_Part], IndexArray]:
+    """Return the valid parts of `plan`, whose records have `indexes` in the reply, and the indexes of the others."""
+    with context.watch_disk_read(buffer):
+        offsets, is_valid = context.store.read(plan, buffer.view)
+    context.add_total("disk_read_bytes", plan.buffer_size)
+    spans, bounds = _split_into_spans(plan.locations.compress(is_valid), indexes[is_valid])
+    firsts = np.flatnonzero(is_valid)[bounds[:-1]]
+    parts = [
+        _Part(first_index, span, buffer.view[offset : offset + span.size])
+        for first_index, offset, span in zip(indexes[firsts].tolist(), offsets[firsts].tolist(), spans, strict=True)
+    ]
+    return parts, indexes[~is_valid]
 
 
 def _send_from_memory(
@@ -163,24 +188,26 @@ def _send_from_disk(context: ReceiverContext, connection: Connection, spans: lis
         sent_size = max(sent_size - size, 0)
 
 
-def _split_into_spans(locations: RecordArray, indexes: IndexArray | None = None) -> tuple[list[Span], IndexArray]:
+def _split_into_spans(locations: RecordArray, indexes: IndexArray | None = None) -> tuple[list[Span], list[int]]:
     """Join records that are adjacent in a segment, and in the reply, where they have `indexes`.
 
     Returns the spans, and their bounds in `locations`: the first record of each, and then the number of records.
     """
-    if len(locations) == 1:  # Every large frame: this saves a dozen NumPy calls.
-        _, size, _, segment_id, offset = locations.item()
-        return [Span(segment_id, offset, size)], _SINGLE_RECORD_BOUNDS
-    starts, segment_ids = locations["offset"], locations["segment_id"]
-    ends = starts + locations["size"]
-    is_bound = np.ones(len(locations) + 1, np.bool_)
-    is_bound[1:-1] = (starts[1:] != ends[:-1]) | (segment_ids[1:] != segment_ids[:-1])
-    if indexes is not None:
-        is_bound[1:-1] |= np.diff(indexes) != 1
-    bounds = np.flatnonzero(is_bound)
-    firsts, lasts = bounds[:-1], bounds[1:] - 1
-    sizes = ends[lasts] - starts[firsts]
-    return list(map(Span, segment_ids[firsts].tolist(), starts[firsts].tolist(), sizes.tolist())), bounds
+    if not len(locations):
+        return [], [0]
+    bounds = [0, len(locations)]
+    if len(locations) > 1:
+        starts, segment_ids = locations["offset"], locations["segment_id"]
+        is_bound = (starts[1:] != (starts + locations["size"])[:-1]) | (segment_ids[1:] != segment_ids[:-1])
+        if indexes is not None:
+            is_bound |= np.diff(indexes) != 1
+        bounds[1:1] = [index + 1 for index in is_bound.nonzero()[0].tolist()]
+    spans = []
+    for start, stop in itertools.pairwise(bounds):
+        _, _, _, segment_id, offset = locations.item(start)
+        _, last_size, _, _, last_offset = locations.item(stop - 1)
+        spans.append(Span(segment_id, offset, last_offset + last_size - offset))
+    return spans, bounds
 
 
 def describe_records(context: ReceiverContext, connection: Connection, request: data.DescribeRecords) -> None:

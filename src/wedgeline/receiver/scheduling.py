@@ -30,13 +30,15 @@ SLOT_TIMEOUT = 1.0
 MAX_OVERDUE_REPLY_COUNT = 16
 EXPIRY_INTERVAL = 0.1
 _TCP_INFO = struct.Struct("68xI48xQ20xI24xQ")  # tcpi_rtt, tcpi_bytes_acked, tcpi_min_rtt and tcpi_rwnd_limited.
+_STARTED: Future[None] = Future()
+_STARTED.set_result(None)
 
 
 @dataclass(slots=True, eq=False)
 class ScheduledOperation(Operation):
     # The reply is sent on this socket, if the operation uses the outbound link.
     tcp_socket: socket.socket | None = None
-    started: Future[None] = field(default_factory=Future)
+    started: Future[None] = _STARTED  # Only an operation that has to wait gets a future of its own.
     held_bytes: dict[Resource, int] = field(default_factory=dict)
     moved_bytes: int = 0  # The thread of the operation sets this count.
     is_running: bool = False
@@ -87,36 +89,40 @@ class SchedulerDriver:
         with self._lock:
             self.core.record_ingest(load, size, time.monotonic())
 
-    @contextlib.contextmanager
-    def queue_operation(self, operation: ScheduledOperation) -> Iterator[Future[None]]:
-        """The caller waits for the future, and then performs the operation."""
+    def add_operation(self, operation: ScheduledOperation) -> None:
+        """The caller waits for `operation.started`, performs the operation, and calls `end_operation` in any case."""
         with self._lock:
             self.core.add_operation(operation)
             self._start_operations()
             if not operation.is_running:
+                operation.started = Future()
                 self._has_waiters.notify()
-        try:
-            yield operation.started
-        finally:
-            with self._lock:
-                operation.is_cancelled = True
-                if operation.is_running:
-                    operation.is_running = False
-                    self._running.remove(operation)
-                    operation.final_bytes += operation.moved_bytes - operation.size
-                    self.core.finish_operation(operation, operation.moved_bytes)
-                    self._hold_bytes(operation, Resource.DISK, 0)
-                    self._hold_bytes(operation, Resource.INBOUND_LINK, 0)
-                    if operation.tcp_socket:
-                        self._poll_reply(operation, time.monotonic())
+
+    def end_operation(self, operation: ScheduledOperation) -> None:
+        with self._lock:
+            operation.is_cancelled = True
+            if operation.is_running:
+                operation.is_running = False
+                self._running.remove(operation)
+                operation.final_bytes += operation.moved_bytes - operation.size
+                self.core.finish_operation(operation, operation.moved_bytes)
+                for resource in operation.resources:
+                    if resource is not Resource.OUTBOUND_LINK:
+                        self._hold_bytes(operation, resource, 0)
+                if operation.tcp_socket:
+                    self._poll_reply(operation, time.monotonic())
+                if self.core.waiting_count:
                     self._start_operations()
 
     @contextlib.contextmanager
     def start_operation(self, operation: ScheduledOperation, send_keepalive: Callable[[], object]) -> Iterator[None]:
-        with self.queue_operation(operation) as started:
-            while not started.done() and not wait([started], KEEPALIVE_INTERVAL).done:
+        self.add_operation(operation)
+        try:
+            while operation.started is not _STARTED and not wait([operation.started], KEEPALIVE_INTERVAL).done:
                 send_keepalive()
             yield
+        finally:
+            self.end_operation(operation)
 
     @contextlib.contextmanager
     def run_operation(
@@ -170,7 +176,8 @@ class SchedulerDriver:
                 operation.acknowledged_bytes, _, operation.earlier_limited_seconds = _read_tcp_info(operation)
                 operation.final_bytes = operation.acknowledged_bytes + operation.size
                 self._replies.add(operation)
-            operation.started.set_result(None)
+            if operation.started is not _STARTED:
+                operation.started.set_result(None)
 
     def _expire_operations(self, now: float) -> None:
         self._expiry_time = now + EXPIRY_INTERVAL

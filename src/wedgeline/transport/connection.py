@@ -15,9 +15,9 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from wedgeline.config import Credential
+from wedgeline.config import IS_FREE_THREADED, Credential
 from wedgeline.errors import WedgelineError
-from wedgeline.protocol.codec import MessageParser, encode_message
+from wedgeline.protocol.codec import PREFIX_SIZE, decode_framed, decode_length, encode_message
 from wedgeline.protocol.handshake import CHALLENGE, ClientHandshake
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.records import Payload
@@ -167,7 +167,7 @@ class Connection:
         return buffer[: max(received_size, 0)]
 
     def wait_until_readable(self, timeout: float | None = None) -> bool:
-        if self._try_receive(1, _PEEK_FLAGS):
+        if not IS_FREE_THREADED and self._try_receive(1, _PEEK_FLAGS):
             return True
         poller = select.poll()
         poller.register(self.socket, select.POLLIN)
@@ -195,10 +195,12 @@ class Connection:
     def receive_message(
         self, decoder: "msgspec.msgpack.Decoder[_Message]", size_limit: int = MAX_CONTROL_MESSAGE_SIZE
     ) -> _Message:
-        parser = MessageParser(decoder, size_limit)
-        while size := parser.missing_size:
-            parser.feed_bytes(self._try_receive(size) or self.socket.recv(size, socket.MSG_WAITALL))
-        return next(parser)
+        prefix = self._receive_header_bytes(PREFIX_SIZE)
+        return decode_framed(decoder, prefix, self._receive_header_bytes(decode_length(prefix, size_limit)))
+
+    def _receive_header_bytes(self, size: int) -> bytes:
+        content = b"" if IS_FREE_THREADED else self._try_receive(size)
+        return content if len(content) == size else content + self.receive_bytes(size - len(content))
 
     def receive_bytes(self, size: int) -> bytes:
         if size >= 4 * WAKEUP_SIZE:

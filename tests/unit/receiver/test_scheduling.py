@@ -35,7 +35,8 @@ def queue_read(stack, driver, traffic_class=TrafficClass.WORKER, resources=(OUTB
         reader_socket = stack.enter_context(socket.create_connection(listener.getsockname()))
         tcp_socket = stack.enter_context(listener.accept()[0])
     operation = ScheduledOperation(traffic_class, resources, SIZE, tcp_socket=tcp_socket)
-    stack.enter_context(driver.queue_operation(operation))
+    driver.add_operation(operation)
+    stack.callback(driver.end_operation, operation)
     return operation, reader_socket
 
 
