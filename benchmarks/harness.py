@@ -6,7 +6,6 @@ import math
 import os
 import random
 import tempfile
-import time
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
@@ -54,7 +53,7 @@ def sum_receiver_metric(cluster, name):
 def start_cluster(
     directory, receiver_count=6, worker_count=0, receiver_command=None, registry_directory=None, **settings
 ):
-    """Yield (cluster, client) once the receivers have faulted their pools in. Delete the data afterwards."""
+    """Yield (cluster, client). Delete the data afterwards."""
     with (
         tempfile.TemporaryDirectory(dir=directory, prefix="wedgeline-benchmark-") as path,
         contextlib.ExitStack() as stack,
@@ -64,10 +63,6 @@ def start_cluster(
             node.data_directory.symlink_to(stack.enter_context(tempfile.TemporaryDirectory(dir=registry_directory)))
         cluster.receiver_command = receiver_command or cluster.receiver_command
         with cluster, wedgeline.connect(cluster.config_path) as client:
-            pool_size, deadline = cluster.config.receivers[0].buffer_pool, time.monotonic() + 60
-            for pid in list_pids(cluster, "receiver"):
-                while get_memory_bytes(pid) < pool_size and time.monotonic() < deadline:
-                    time.sleep(0.1)
             yield cluster, client
     os.sync()
 

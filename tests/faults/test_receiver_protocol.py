@@ -34,19 +34,16 @@ main()
 CORRUPTING_RECEIVER_PROGRAM = """
 import sys
 from wedgeline.cli.main import main
-from wedgeline.protocol.limits import MAX_INLINE_RESULT_SIZE
-from wedgeline.protocol import data
 from wedgeline.receiver import reads
-from wedgeline.transport.connection import Connection
 
-send_message = Connection.send_message
+send_from_memory = reads._send_from_memory
 
-def send_corrupt_message(connection, message, payloads=()):
-    if isinstance(message, data.Records) and "receiver-0" in sys.argv:
+def send_corrupt_payloads(connection, reply, payloads, *arguments):
+    if "receiver-0" in sys.argv:
         payloads = [bytes([payload[0] ^ 1]) + bytes(payload[1:]) for payload in payloads]
-    send_message(connection, message, payloads)
+    return send_from_memory(connection, reply, payloads, *arguments)
 
-Connection.send_message = reads.send_without_copy = send_corrupt_message
+reads._send_from_memory = send_corrupt_payloads
 main()
 """
 

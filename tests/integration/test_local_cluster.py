@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -18,6 +19,23 @@ from wedgeline.cluster.node_process import NodeProcess, get_start_time
 from wedgeline.errors import UnavailableError
 
 SMALL_POOL = {"buffer_pool": "64MiB"}
+# This receiver starts to fault its pools in two seconds after it has reached the registry.
+SLOW_POOL_RECEIVER_PROGRAM = """
+import time
+from wedgeline.cli.main import main
+from wedgeline.receiver.context import ReceiverContext
+
+populate_pools = ReceiverContext.populate_pools
+
+def populate_pools_late(context):
+    while not context.admission.is_serving:
+        time.sleep(0.02)
+    time.sleep(2)
+    populate_pools(context)
+
+ReceiverContext.populate_pools = populate_pools_late
+main()
+"""
 
 
 def read_nodes(directory):
@@ -111,6 +129,15 @@ time.sleep(1)
     start_time = get_start_time(child_pid)
     stopped_cluster.stop()
     assert get_start_time(child_pid) != start_time
+
+
+def test_cluster_is_ready_only_when_its_pools_are_resident(stopped_cluster):
+    stopped_cluster.receiver_command = [sys.executable, "-c", SLOW_POOL_RECEIVER_PROGRAM, "receiver", "serve"]
+    stopped_cluster.start()
+    for node in stopped_cluster.get_nodes():
+        if node.role == "receiver":
+            status = Path(f"/proc/{node.pid}/status").read_text()
+            assert int(status.split("RssShmem:")[1].split()[0]) >= 64 << 10
 
 
 def test_reused_pid_is_not_signalled(stopped_cluster):

@@ -344,6 +344,8 @@ class LocalCluster:
                 continue
             if not (name in receivers and receivers[name].is_up and name in reports and reports[name].is_serving):
                 return f"{name} has not reached the registry"
+            if reports[name].is_populating_pools:
+                return f"{name} is still faulting its buffer pools in"
         return None
 
     def _raise_if_registry_is_blocked(self) -> None:

@@ -172,6 +172,7 @@ class ReceiverReport(Message, frozen=True):
     is_of_other_cluster: bool = False  # The receiver's directories have the id of a cluster with another secret.
     # These are all earlier registries that the receiver knows of, with or without records.
     earlier_registry_ids: list[str] = []
+    is_populating_pools: bool = False  # Until its initial pools are faulted in, it takes frames at a reduced rate.
 
 
 class ListStoredRegistries(Message, frozen=True):

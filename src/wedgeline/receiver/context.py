@@ -62,6 +62,7 @@ class ReceiverContext:
         self.object_pool = BufferPool(unit)
         self.ingest_pool = BufferPool(pool_size - 6 * unit, pool_size_limit - 6 * unit)
         self.cache = RecentEntries(self.ingest_pool)
+        self.is_populating_pools = True
         self.totals: Counter[str] = Counter()
         self._totals_lock = threading.Lock()
         self._read_start_times: dict[Buffer, float] = {}
@@ -88,6 +89,7 @@ class ReceiverContext:
         """Blocks until the cache has filled the initial pool, so that an idle receiver takes no more memory."""
         for pool in (self.copy_pool, self.ingest_pool, self.read_pool, self.object_pool):
             pool.populate()
+        self.is_populating_pools = False
         self.cache.has_filled_pool.wait()
         self.ingest_pool.grow()
 

@@ -199,6 +199,7 @@ class Receiver:
             context.store.binding.generation,
             context.store.binding.is_of_other_cluster,
             context.store.binding.earlier_registry_ids,
+            context.is_populating_pools,
         )
 
     def _get_health(self) -> ReceiverHealth:
