@@ -36,7 +36,9 @@ INDEXAMAJIG = (
     "indexamajig -i {input_list} -o {output} -g {geometry} -p {attachment:sample.cell} -j 1 --temp-dir={scratch} "
     "--peaks=peakfinder8 --threshold=15 --min-pix-count=1 --min-peaks=15 --indexing="
 )
-STILLS_PROCESS = "env -C {scratch} dials.stills_process {input_file} {attachment:stills.phil} output.output_dir={output}"
+STILLS_PROCESS = (
+    "env -C {scratch} dials.stills_process {input_file} {attachment:stills.phil} output.output_dir={output}"
+)
 app = cyclopts.App(help=__doc__)
 
 

@@ -37,7 +37,7 @@ from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.compression import get_address, get_filter
 from wedgeline.formats.file_checksum import ChecksumState, append_checksum, verify_checksum
 from wedgeline.formats.file_version import is_present_format, require_present_format
-from wedgeline.formats.fletcher32 import FLETCHER32, compute_fletcher32
+from wedgeline.formats.fletcher32 import FLETCHER32, ChunkWriter, compute_fletcher32
 from wedgeline.formats.frame_map import Extent, FrameMap, append_frame_map, read_frame_map
 from wedgeline.formats.frame_metadata import (
     MetadataCollector,
@@ -138,6 +138,7 @@ class WedgeContents:
 class _ParsedFrame(NamedTuple):
     number: int
     payload: bytes
+    checksum: int
     image: ImageMessage | None  # The image is None unless the frame is an image message.
     channels: list[Channel]  # The list is empty unless every channel can be decoded.
 
@@ -192,15 +193,15 @@ def write_wedge_file(
     rows, frame_cuts, times = [], [], []
     collector = MetadataCollector(len(frame_numbers))
     with create_file(path) as file:
-        appender = _ByteAppender(file, omits_payloads)
+        appender, writer = _ByteAppender(file, omits_payloads), None if omits_payloads else ChunkWriter()
         for frame in parsed_frames:
-            number, payload, image, _ = frame
+            number, payload, checksum, image, _ = frame
             image_index = number - frame_numbers.start
             if frame.channels and not datasets:
                 channels = channels or frame.channels
                 datasets = [_create_images(file, *entry, len(frame_numbers)) for entry in enumerate(channels)]
-            cuts = _write_image(datasets, channels, image_index, frame, omits_payloads)
-            rows.append((number, len(payload), compute_checksum(payload), appender.size, cuts is not None))
+            cuts = _write_image(datasets, channels, image_index, frame, writer)
+            rows.append((number, len(payload), checksum, appender.size, cuts is not None))
             frame_cuts.append(cuts or [])
             times.append(_get_seconds(image))
             if image is not None:
@@ -432,15 +433,15 @@ def _decode_stubs(encoded_stubs: bytes) -> dict[int, FrameStub]:
 
 def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
     """The frame is an image if its pixels can be decoded."""
-    image = None
+    image, checksum = None, compute_checksum(payload)  # First, because it brings the payload into the cache.
     try:
         image = parse_image(payload)
         for pixels in image.channels.values():
             pixels.validate_chunk()  # A corrupt chunk would fail every read that includes it.
     except ProtocolError:
-        return _ParsedFrame(number, payload, image, [])
+        return _ParsedFrame(number, payload, checksum, image, [])
     channels = [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
-    return _ParsedFrame(number, payload, image, channels)
+    return _ParsedFrame(number, payload, checksum, image, channels)
 
 
 def _sample_channels(frames: Iterator[_ParsedFrame]) -> tuple[list[Channel], Iterator[_ParsedFrame]]:
@@ -463,22 +464,30 @@ def _sample_channels(frames: Iterator[_ParsedFrame]) -> tuple[list[Channel], Ite
 
 
 def _write_image(
-    datasets: list[h5py.Dataset], channels: list[Channel], image_index: int, frame: _ParsedFrame, omits_payloads: bool
+    datasets: list[h5py.Dataset],
+    channels: list[Channel],
+    image_index: int,
+    frame: _ParsedFrame,
+    writer: ChunkWriter | None,
 ) -> list[range] | None:
-    """Return the byte ranges of the payload that became chunks, or None if the image stays masked."""
+    """Return the byte ranges of the payload that became chunks, or None if the image stays masked.
+
+    Without a `writer`, those chunks stay unwritten.
+    """
     if frame.image is None or not frame.channels or get_array_types(frame.channels) != get_array_types(channels):
         return None
     channel_pixels = frame.image.channels.values()
-    offsets = [get_address(pixels.chunk) - get_address(frame.payload) for pixels in channel_pixels]
+    payload_address = get_address(frame.payload)
+    offsets = [get_address(pixels.chunk) - payload_address for pixels in channel_pixels]
     is_ordered_slices = offsets == sorted(offsets) and offsets[0] > 0 and offsets[-1] < len(frame.payload)
     fits_chunk_index = all(
         len(pixels.chunk) < MAX_CHUNK_EXPANSION * math.prod(pixels.shape) * pixels.dtype.itemsize
         for pixels in channel_pixels
     )
     if frame.channels == channels and is_ordered_slices and fits_chunk_index:
-        for dataset, pixels in () if omits_payloads else zip(datasets, channel_pixels, strict=True):
-            stored_chunk = b"".join((pixels.chunk, compute_fletcher32(pixels.chunk)))
-            dataset.id.write_direct_chunk((image_index,) + (0,) * len(pixels.shape), stored_chunk)
+        if writer is not None:
+            for dataset, pixels in zip(datasets, channel_pixels, strict=True):
+                writer.write_chunk(dataset.id, (image_index,) + (0,) * len(pixels.shape), pixels.chunk)
         return [range(start, start + len(pixels.chunk)) for start, pixels in zip(offsets, channel_pixels, strict=True)]
     for dataset, pixels in zip(datasets, channel_pixels, strict=True):
         dataset[image_index] = pixels.to_array()

@@ -9,18 +9,26 @@ The frames can then no longer be restored from that file, so exports and the arc
   dataset handle, so it decompresses every chunk that the panel overlaps.
 """
 
+import itertools
 import re
 from collections.abc import Iterable
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from wedgeline.formats.compression import get_filter
+from wedgeline.errors import StorageError
+from wedgeline.formats.compression import compress_blocks, encode_chunk_header, get_filter, get_max_blocks_size
+from wedgeline.formats.fletcher32 import FLETCHER32, ChunkWriter, compute_fletcher32
 from wedgeline.formats.hdf5 import create_file, get_tile_shape, h5py
 from wedgeline.formats.nxmx import Channel, get_channel_path
 from wedgeline.formats.nxmx_detector import DETECTOR_PATH
 from wedgeline.formats.pixel_validity import INVALID_FLOAT, find_valid_values, get_integer_limits
+from wedgeline.formats.pixels import PixelData
 from wedgeline.formats.stream_v2 import StartMessage
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
 
 _CRYSTFEL_PANEL = re.compile(rb"^[ \t]*(?!bad)[^\s;/]+/min_fs[ \t]*=", re.M)
 
@@ -49,21 +57,66 @@ def rewrite_images(path: Path, channels: list[Channel], start: StartMessage | No
 def _rewrite_dataset(file: h5py.File, path: str, channel: Channel, start: StartMessage | None) -> None:
     source = file[path]
     is_float = source.dtype.kind == "f"
+    tile_shape = get_tile_shape(channel.shape)
     target = file.create_dataset(
         None,
         source.shape,
         np.promote_types(source.dtype, np.float32) if is_float else source.dtype,  # float16 cannot hold the marker.
-        chunks=(1, *get_tile_shape(channel.shape)),
+        chunks=(1, *tile_shape),
         fillvalue=INVALID_FLOAT if is_float else channel.mask_value,
         fletcher32=True,
-        **get_filter(channel.compression),
+        **get_filter(channel.compression and "bslz4"),
     )
     target.attrs.update(source.attrs)
+    writer = _TileWriter(target, tile_shape, channel.compression is not None)
     for image_index in range(len(source)):
-        if source.id.get_chunk_info_by_coord((image_index,) + (0,) * len(channel.shape)).size:
-            image = source[image_index]
+        if (image := _read_image(source, channel, image_index)) is not None:
             if is_float:
                 image = np.where(find_valid_values(image, start), image, np.float32(INVALID_FLOAT))
-            target[image_index] = image
+            writer.write_image(image_index, image)
     del file[path]
     file[path] = target
+
+
+def _read_image(dataset: h5py.Dataset, channel: Channel, image_index: int) -> "NDArray[Any] | None":
+    """Return None if the image is unwritten. HDF5's own filters would take five times as long."""
+    chunk_start = (image_index,) + (0,) * len(channel.shape)
+    if not dataset.id.get_chunk_info_by_coord(chunk_start).size:
+        return None
+    filter_mask, stored_chunk = dataset.id.read_direct_chunk(chunk_start)
+    chunk = memoryview(stored_chunk)[: -FLETCHER32.size]
+    if filter_mask or compute_fletcher32(chunk) != stored_chunk[-FLETCHER32.size :]:
+        raise StorageError(f"image {image_index} of {dataset.file.filename} differs from what was written")
+    return PixelData(channel.shape, np.dtype(channel.dtype), channel.compression, chunk).to_array()
+
+
+class _TileWriter:
+    """Writes each tile of an image as one chunk of `dataset`, without HDF5's filters."""
+
+    def __init__(self, dataset: h5py.Dataset, tile_shape: tuple[int, ...], is_compressed: bool) -> None:
+        self._dataset_id, self._is_compressed, self._chunk_writer = dataset.id, is_compressed, ChunkWriter()
+        self._tile = np.zeros(tile_shape, dataset.dtype)
+        self._header = encode_chunk_header(self._tile.nbytes)
+        self._chunk = memoryview(bytearray(self._header) + bytes(get_max_blocks_size(self._tile.nbytes)))
+        axes = [
+            [slice(start, min(start + step, size)) for start in range(0, size, step)]
+            for size, step in zip(dataset.shape[1:], tile_shape, strict=True)
+        ]
+        # For each tile: its first pixel, its part of the image, and the part of `_tile` that this fills.
+        self._regions = [
+            (
+                [axis.start for axis in region],
+                region,
+                self._tile[tuple(slice(axis.stop - axis.start) for axis in region)],
+            )
+            for region in itertools.product(*axes)
+        ]
+
+    def write_image(self, image_index: int, image: "NDArray[Any]") -> None:
+        """A tile at the edge keeps pixels of the previous tile outside the image, where HDF5 ignores them."""
+        header_size, chunk = len(self._header), self._tile.data.cast("B")
+        for start, region, tile_part in self._regions:
+            tile_part[...] = image[region]
+            if self._is_compressed:
+                chunk = self._chunk[: header_size + compress_blocks(self._tile, self._chunk[header_size:])]
+            self._chunk_writer.write_chunk(self._dataset_id, (image_index, *start), chunk)
