@@ -49,13 +49,25 @@ log reported an outdated head. That would now be a false conflict. The reader di
   previous epoch ended. The lost position is in neither range, however long it runs.
 - **So overtaking is impossible.** It is possible if the coordinator does not restart. See below.
 
+## A snapshot that includes the coordinator's memory
+
+That coordinator continues its epoch, and writes about ten heartbeats a second. If no witness reached it until it had written as many batches as were lost, every lost position
+was inside its range, and nothing halted.
+
+| Option | Verdict |
+|---|---|
+| End the epoch when a receiver falls silent | It detects the rollback, but each lost receiver would cost a takeover |
+| Remember the last position sent to each receiver, and halt for a higher one | It must follow disks across restarts and names, a takeover forgets it, and a mistake is a false halt, which needs a reset |
+| A random nonce for each batch, inside the proof of a position | Memory grows with the epoch. A takeover forgets the nonces, and a restarted receiver has no proof |
+| Skip a pseudorandom range of batch numbers whenever a receiver goes up or down, and store that range | **Chosen** (`registry/history.py`). It survives takeovers and restarts, and cannot halt falsely, because a skipped position is never issued |
+
+The first idea skipped only when a receiver went down. That misses a receiver that was down in the snapshot and came up in the lost history. A skip of a fixed length fails too, because both histories
+would then land in the same range. The length is a hash of the position, since a random generator is reverted with the memory.
+
 ## What remains
 
-**A snapshot that includes the coordinator's memory.** That coordinator continues its epoch, and writes about ten heartbeats a second. If no witness reaches it until it has written
-as many batches as were lost, every lost position is inside its range, and nothing halts. `test_rollback_that_includes_the_memory_of_the_coordinator_halts` shows both outcomes, and the
-second is expected to fail. Ending the epoch when the clock jumps or the receivers fall silent would be a guess. An exact rule is to remember the last position that this epoch has sent
-to each receiver, and to halt for a higher one. It must be keyed by disk id, because a restarted receiver has a new client id and a disk can move to another name, and a false halt needs a
-reset. It is not built.
+**A lost period shorter than the timeout of a receiver.** A reverted coordinator issues positions until it finds its receivers' connections dead, within a few seconds. A snapshot that is reverted
+within that many batches of being taken is covered by those positions. So are two histories that skip after exactly the same batch.
 
 **A fork that precedes the last 5,000 transactions of the more advanced log**, if the other log ends in an earlier epoch. The summary then proves no conflict. A rolled-back registry must have served
 that long without meeting a witness, which is about 8 minutes when it is idle. The coordinator still halts at the first witness, and the manual says to keep the originals of the newest disks.

@@ -5,7 +5,7 @@ import pytest
 from tests.simulation.registry_loss import ResetWorld, RollbackWorld
 from tests.simulation.world import SimulationError
 from wedgeline.registry.core import CoordinatorCore, Phase
-from wedgeline.registry.machine import StateMachine
+from wedgeline.registry.history import History
 
 SEEDS = range(30)
 
@@ -28,7 +28,7 @@ def test_promises_hold_after_a_reset_although_old_coordinators_and_clients_keep_
 
 
 def test_registry_that_accepts_every_position_is_caught(monkeypatch):
-    monkeypatch.setattr(StateMachine, "has_position", lambda *_: True)
+    monkeypatch.setattr(History, "has_position", lambda *_: True)
     with pytest.raises(SimulationError, match="rollback: a client that has seen"):
         run_worlds(RollbackWorld)
 

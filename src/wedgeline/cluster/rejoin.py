@@ -19,7 +19,7 @@ from wedgeline.errors import ConfigurationError, UnavailableError
 from wedgeline.registry import schema
 from wedgeline.registry.election import decode_head
 from wedgeline.registry.etcd import EtcdStore
-from wedgeline.registry.machine import MAX_EPOCH_COUNT
+from wedgeline.registry.history import MAX_EPOCH_COUNT
 from wedgeline.registry.schema import RESET_HINT
 from wedgeline.registry.verification import find_corruption
 

@@ -38,11 +38,11 @@ class BatchQueue:
         self._operation_limit = operation_limit
         self._size_limit = size_limit
         self._closed: deque[Batch] = deque()
-        self._open_batch(last_position)
+        self._open_batch(Position(last_position.epoch, last_position.batch + 1))
 
-    def _open_batch(self, last_position: Position) -> None:
-        # The next write or reply goes into the batch with this position.
-        self.position = Position(last_position.epoch, last_position.batch + 1)
+    def _open_batch(self, position: Position) -> None:
+        self.position = position  # The next write or reply goes into the batch with this position.
+        self.next_batch_number = position.batch + 1  # The batch after that gets this number, which `History` may raise.
         self._open = Batch(self.position)
 
     @property
@@ -83,4 +83,4 @@ class BatchQueue:
 
     def _close_batch(self) -> None:
         self._closed.append(self._open)
-        self._open_batch(self.position)
+        self._open_batch(Position(self.position.epoch, self.next_batch_number))

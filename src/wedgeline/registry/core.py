@@ -245,7 +245,7 @@ class CoordinatorCore:
                 self.machine.receive_request(connection_id, call.call_id, request)
             else:
                 self.machine.refuse_call(connection_id, call.call_id, _describe_mismatch(call, self.machine.state.head))
-        elif call.registry_id is not None and not self.machine.has_position(call.seen_position):
+        elif call.registry_id is not None and not self.machine.state.history.has_position(call.seen_position):
             proof = self.machine.compute_position_proof(call.seen_position)
             if role == Role.ADMIN or hmac.compare_digest(call.position_proof, proof):
                 self._start_halt(f"client {self._client_ids[connection_id]!r}", call.seen_position)
@@ -541,7 +541,7 @@ class CoordinatorCore:
         self.phase = Phase.ACTIVE
         for connection_id, client_id in self._client_ids.items():
             machine.open_connection(connection_id, client_id)
-        if not machine.has_position(self._seen_position):
+        if not machine.state.history.has_position(self._seen_position):
             self._start_halt(self._node_name, self._seen_position)
 
     def _start_halt(self, witness: str, position: Position) -> None:

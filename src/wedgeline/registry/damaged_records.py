@@ -19,7 +19,13 @@ from wedgeline.registry import schema
 
 logger = logging.getLogger(__name__)
 
-INDEPENDENT_TYPES = (schema.EpochRecord, schema.TombstoneRecord, schema.OrphanRecord, schema.ResultFilesRecord)
+INDEPENDENT_TYPES = (
+    schema.EpochRecord,
+    schema.SkipRecord,
+    schema.TombstoneRecord,
+    schema.OrphanRecord,
+    schema.ResultFilesRecord,
+)
 REMEDY = "between runs, use `wedgeline registry reset --force` and then `wedgeline export cluster`"
 
 

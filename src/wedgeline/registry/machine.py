@@ -63,7 +63,6 @@ logger = logging.getLogger(__name__)
 
 RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
-MAX_EPOCH_COUNT = 1000  # This many epoch records are kept. A position in an older epoch is accepted without a check.
 MAX_PARKED_CALL_COUNT = 4096  # One client may have this many parked calls.
 MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of unconfirmed answers.
 # A claim costs CLAIM_BASE_COST plus one for each undrained run. Parked claims past the limit wait for the next timers.
@@ -115,7 +114,6 @@ class StateMachine:
         self._receivers = Receivers(state, sessions, self._sealer, self.reconciler, store_status.timer_failures)
         self.excluder = Excluder(state, scheduler)
         self._finisher = Finisher(state, sessions, self._sealer)
-        self._epochs: dict[int, schema.EpochRecord] = {}
         self._old_records: list[schema.Record] = []  # These records have types that only earlier formats have.
         # These records were stored in an earlier format, with other fields.
         self._converted_records: list[schema.Record] = []
@@ -243,8 +241,8 @@ class StateMachine:
                 self._packer.restore_run(record)
             case schema.FrameSummaryRecord():
                 self._packer.restore_frame_set(record, registry_state.decode_summary_frames(record))
-            case schema.EpochRecord():
-                self._epochs[record.epoch] = record
+            case schema.EpochRecord() | schema.SkipRecord():
+                state.history.restore_record(record)
             case schema.MembershipRecord():
                 self._receivers.restore_membership(record)
                 state.deleted_id_bound = record.deleted_id_bound
@@ -289,9 +287,7 @@ class StateMachine:
                 state.attach_stages(frame_set)
                 state.update_all_wedges(frame_set)
         damaged_records.validate_load(state.frame_sets)
-        for epoch in sorted(self._epochs)[:-MAX_EPOCH_COUNT]:
-            state.batches.delete_key(self._epochs.pop(epoch).key)
-            state.batches.end_group()
+        state.history.finish_load()
         self.sessions.finish_load()
         self._derive_states()
         # Each holder has lost its connection, which only the previous coordinator could have seen.
@@ -311,17 +307,6 @@ class StateMachine:
         for group in group_objects(itertools.filterfalse(state.locations.is_object_released, pointers)):
             state.locations.require_records(*group, state.batches.position)
         run.advance_watermark()
-
-    def has_position(self, position: Position) -> bool:
-        """Whether `position` is in this registry's history, or precedes the part of it that is recorded."""
-        head = self.state.head
-        if position.epoch < head.first_intact_epoch:
-            return True
-        if position.epoch == head.position.epoch:
-            return head.first_batch <= position.batch < self.state.batches.position.batch
-        if epoch := self._epochs.get(position.epoch):
-            return epoch.first_batch <= position.batch <= epoch.last_batch
-        return len(self._epochs) >= MAX_EPOCH_COUNT and position.epoch < min(self._epochs)
 
     def compute_position_proof(self, position: Position) -> bytes:
         """Return a message authentication code that shows that a coordinator has issued `position`."""

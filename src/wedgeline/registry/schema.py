@@ -109,6 +109,17 @@ class EpochRecord(Record):
     last_batch: int
 
 
+class SkipRecord(Record):
+    """The batch numbers between `batch` and `next_batch` were never issued in `epoch`."""
+
+    KIND = "skip"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 10_000
+    epoch: int
+    batch: int
+    next_batch: int
+
+
 class MembershipRecord(Record):
     KIND = "membership"
     KEY_FIELD_COUNT = 0
@@ -473,6 +484,7 @@ COPY_RECORD_TYPES = (ArchiveRecord, DirectoryRecord, BitmapBlockRecord, ResultFi
 # A record depends only on records of earlier types.
 LOAD_ORDER: tuple[type[Record], ...] = (
     EpochRecord,
+    SkipRecord,
     MembershipRecord,
     TombstoneRecord,
     OrphanRecord,

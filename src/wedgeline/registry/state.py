@@ -14,6 +14,7 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.damaged_records import DamagedRecords
+from wedgeline.registry.history import History
 from wedgeline.registry.model.copies import FileCopies
 from wedgeline.registry.model.frame_set import (
     UNREPORTED_REASON,
@@ -77,6 +78,7 @@ class State:
         self.settings = settings
         self.clock = clock
         self.batches = batches
+        self.history = History(head, batches)
         # Each takeover starts a new epoch, so the counter needs no persistence.
         self.next_id = head.position.epoch << ID_COUNTER_BITS
         self.runs: dict[int, Run] = {}

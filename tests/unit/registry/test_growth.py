@@ -10,7 +10,7 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
-from wedgeline.registry import machine, schema
+from wedgeline.registry import history, schema
 from wedgeline.registry.packing import FREE_SMALL_PART_COUNT
 from wedgeline.registry.replicas import orphans
 
@@ -36,7 +36,7 @@ def test_tombstone_stays_until_every_receiver_has_deleted_its_records(harness, a
 
 
 def test_only_the_latest_epochs_are_kept_and_a_client_of_an_older_one_is_served(harness, admin, run, monkeypatch):
-    monkeypatch.setattr(machine, "MAX_EPOCH_COUNT", 3)
+    monkeypatch.setattr(history, "MAX_EPOCH_COUNT", 3)
     for receiver in harness.receivers:
         receiver.stop()
     for _ in range(6):
@@ -84,3 +84,16 @@ def test_deleted_runs_leave_nothing_in_memory_or_in_etcd(harness, admin, monkeyp
     first_counts = create_and_delete_runs("ab")
     growth = create_and_delete_runs("cdefgh") - first_counts
     assert not {name: count for name, count in growth.items() if not name.startswith(BOUNDED_ATTRIBUTES)}
+
+
+def test_only_the_latest_skips_are_kept_and_clients_of_every_range_are_served(harness, monkeypatch):
+    monkeypatch.setattr(history, "MAX_SKIP_COUNT", 3)
+    clients = []
+    for index in range(6):
+        (harness.receivers[0].start if index % 2 else harness.receivers[0].stop)()
+        clients.append(harness.create_client(f"client-{index}"))
+        harness.advance_time(3)
+        clients[-1].call(control.GetMembership())
+    assert count_keys(harness, schema.SkipRecord) == 3
+    harness.restart_coordinator()
+    assert all(client.call(control.GetMembership()) for client in clients)

@@ -231,20 +231,36 @@ def test_rollback_is_detected_although_the_epoch_is_used_again(harness, admin):
     harness.wait_until(lambda: all(node.core.phase == Phase.HALTED for node in harness.nodes))
 
 
-OVERTAKING_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="heartbeats reissue the lost positions")
-
-
-@pytest.mark.parametrize("silent_seconds", [0, pytest.param(30, marks=OVERTAKING_MARK)])
-def test_rollback_that_includes_the_memory_of_the_coordinator_halts(silent_seconds):
+@pytest.mark.parametrize("has_takeover", [False, True])
+@pytest.mark.parametrize("silent_seconds", [0, 30])
+def test_rollback_that_includes_the_memory_of_the_coordinator_halts(silent_seconds, has_takeover):
     newest, reverted = Harness(), Harness()  # The harness is deterministic, so the second is a snapshot of the first.
     newest.create_client().create_run()
     newest.advance_time(5)
     for receiver in reverted.receivers:
         receiver.stop()
     reverted.advance_time(silent_seconds)
+    if has_takeover:
+        reverted.restart_coordinator()
     for receiver, newest_receiver in zip(reverted.receivers, newest.receivers, strict=True):
         receiver.client.seen_position = newest_receiver.client.seen_position
         receiver.start()
+    reverted.advance_time(1)
+    assert reverted.nodes[0].core.phase == Phase.HALTED
+
+
+@pytest.mark.parametrize("is_down_in_snapshot", [False, True])
+def test_one_receiver_that_was_not_reverted_with_the_memory_of_the_coordinator_halts_it(is_down_in_snapshot):
+    newest, reverted = Harness(), Harness()
+    for harness in (newest, reverted) if is_down_in_snapshot else ():
+        harness.receivers[0].stop()
+        harness.advance_time(5)
+    (newest.receivers[0].start if is_down_in_snapshot else reverted.receivers[0].stop)()
+    newest.advance_time(5)
+    reverted.advance_time(30)
+    assert reverted.nodes[0].core.phase == Phase.ACTIVE
+    reverted.receivers[0].client.seen_position = newest.receivers[0].client.seen_position
+    reverted.receivers[0].start()
     reverted.advance_time(1)
     assert reverted.nodes[0].core.phase == Phase.HALTED
 

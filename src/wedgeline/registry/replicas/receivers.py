@@ -342,6 +342,7 @@ class Receivers:
             receiver.collection_ids = {series.collection_id for series in receiver.inventory}
             receiver.has_inventory = True
         if not receiver.is_up:
+            self._state.history.skip_positions()
             receiver.liveness = Liveness.UP
             receiver.up_time = self._state.clock.service
             receiver.quarantine_deadline = receiver.up_time + QUARANTINE_TIMEOUT
@@ -351,6 +352,7 @@ class Receivers:
         receiver.restart_count = 0
 
     def _mark_down(self, receiver: Receiver) -> None:
+        self._state.history.skip_positions()
         receiver.liveness = Liveness.SUSPECTED if receiver.info.state == ReceiverState.ACTIVE else Liveness.DOWN
         receiver.deadline = self._state.clock.service + self._state.settings.repair_delay
         self._locations.mark_receiver_dirty(receiver)
