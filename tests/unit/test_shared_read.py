@@ -40,4 +40,4 @@ def test_shared_read_stays_within_its_size_and_the_prefetch_limit():
 
 
 def test_wedge_with_a_lost_frame_is_left_to_its_own_read():
-    assert read_wedges(4, lost_frame=3)[0] == [[0, 1], None, [4, 5], [6, 7]]
+    assert read_wedges(4, lost_frame=3)[0] == [[0, 1], None, None, None]

@@ -6,6 +6,8 @@ own wedge, and delays an earlier one by `SHARED_READ_TIMEOUT`.
 
 import contextlib
 import itertools
+import threading
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -25,18 +27,32 @@ class SharedRead:
     def __init__(self, records: RecordClient, prefetch_bytes: int) -> None:
         self._records = records
         self._max_bytes = min(prefetch_bytes, MAX_SHARED_READ_BYTES)
-        self._frames: dict[int, list[Frame]] = {}  # The frames of the latest shared read are keyed by token.
+        self._lock = threading.Lock()  # Several threads of a processor may iterate over one wedge.
+        self._tokens: set[int] = set()  # The latest shared read covers the wedges with these tokens.
+        self._wedges: Iterator[tuple[int, list[Frame]]] = iter(())
+        self._token = 0
+        self._frames: list[Frame] | None = None  # These frames belong to the wedge with `_token`.
 
     def get_frames(self, job: Job) -> list[Frame] | None:
         """Return the frames of `job.grant`, or None if the caller must read them."""
-        if job.grant.token not in self._frames and len(grants := self._select_grants(job)) > 1:
-            self._frames = {}
-            source = replace(job.grant, table=b"".join(grant.table for grant in grants))
-            frames = iter_table_frames(self._records, job.run, source, source.token, SHARED_READ_TIMEOUT)
-            with contextlib.suppress(WedgelineError):
-                for grant in grants:
-                    self._frames[grant.token] = list(itertools.islice(frames, len(grant.table) // ROW.size))
-        return self._frames.get(job.grant.token)
+        token = job.grant.token
+        with self._lock:
+            if token != self._token:
+                if token not in self._tokens and len(grants := self._select_grants(job)) > 1:
+                    self._tokens, self._wedges = {grant.token for grant in grants}, self._iter_wedges(job, grants)
+                wedges = self._wedges if token in self._tokens else ()
+                self._token, self._frames = token, None
+                self._frames = next((frames for wedge_token, frames in wedges if wedge_token == token), None)
+            return self._frames
+
+    def _iter_wedges(self, job: Job, grants: list[Grant]) -> Iterator[tuple[int, list[Frame]]]:
+        """Yield the token and the frames of each wedge. Its payloads are created only then, in the CPU's cache."""
+        source = replace(job.grant, table=b"".join(grant.table for grant in grants))
+        frames = iter_table_frames(self._records, job.run, source, source.token, SHARED_READ_TIMEOUT)
+        with contextlib.suppress(WedgelineError):
+            for grant in grants[:-1]:
+                yield grant.token, list(itertools.islice(frames, len(grant.table) // ROW.size))
+            yield grants[-1].token, list(frames)  # Only a read that reaches its end keeps its prefetch threads.
 
     def _select_grants(self, job: Job) -> list[Grant]:
         grants, byte_count = [], 0
