@@ -64,7 +64,15 @@ was inside its range, and nothing halted.
 The first idea skipped only when a receiver went down. That misses a receiver that was down in the snapshot and came up in the lost history. A skip of a fixed length fails too, because both histories
 would then land in the same range. The length is a hash of the position, since a random generator is reverted with the memory.
 
+A second reading found that the skips had blinded the guards, which still took an epoch for one range. After a skip, a reverted log seemed to contain the position of the newest disks.
+So a guard with a newest disk deleted it to rejoin the reverted quorum, or set it aside as a log that had missed the halt, and the check against the receivers passed.
+The summary of a log now has the skips among its transactions, and a rejoining guard reads the quorum's skip records
+(`test_log_at_a_position_that_the_quorum_has_skipped_is_not_contained`, `test_newest_disks_start_beside_a_log_that_has_skipped_their_position_in_the_same_epoch`).
+
 ## What remains
+
+**A snapshot that also includes the memory of every receiver that was up.** Their connections survive, so nothing is skipped. A worker or a sender that saw a lost position halts the registry only if it
+calls before the reverted coordinator has issued as many batches as were lost.
 
 **A lost period shorter than the timeout of a receiver.** A reverted coordinator issues positions until it finds its receivers' connections dead, within a few seconds. A snapshot that is reverted
 within that many batches of being taken is covered by those positions. So are two histories that skip after exactly the same batch.

@@ -6,6 +6,7 @@ the CRC-32C of all record data so far, and each file starts with a record that r
 A snapshot file holds its own CRC-32C, and the membership and the cluster version as JSON.
 """
 
+import itertools
 import json
 import os
 import re
@@ -22,7 +23,7 @@ from google.protobuf.message import DecodeError
 from wedgeline.cluster.etcd_binary import Version, parse_version
 from wedgeline.cluster.launch_policy import LogSummary
 from wedgeline.errors import RegistryMismatchError
-from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored
+from wedgeline.registry.schema import HEAD_KEY, Head, SkipRecord, decode_stored
 
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _CONFIGURATION_ENTRY = 1
@@ -167,8 +168,10 @@ def _decode_head(value: bytes) -> Head | None:
         return None
 
 
-def _find_last_heads(transactions: Iterable[_Transaction]) -> tuple[Head | None, Head | None, list[Head]]:
-    """Return the heads that the last successful transaction expects and writes, and each epoch's last confirmed head.
+def _summarize_transactions(
+    transactions: Iterable[_Transaction],
+) -> tuple[Head | None, Head | None, list[Head], list[SkipRecord]]:
+    """Return the `head`, `newest_head`, `epoch_heads` and `skips` of a `LogSummary`, from the successful transactions.
 
     The log does not record outcomes, and it also has refused transactions: those of deposed coordinators, and those of
     another registry, whose coordinators use the same addresses. But each successful one expects the head that the
@@ -181,11 +184,18 @@ def _find_last_heads(transactions: Iterable[_Transaction]) -> tuple[Head | None,
             chain.append(transaction)
             chains[transaction.new_head] = chain
     if not chains:
-        return None, None, []
+        return None, None, [], []
     chain = max(chains.values(), key=len)
     confirmed_heads = [_decode_head(transaction.expected_head) for transaction in chain]
     heads_by_epoch = {head.position.epoch: head for head in confirmed_heads if head}
-    return confirmed_heads[-1], _decode_head(chain[-1].new_head), list(heads_by_epoch.values())
+    newest_head = _decode_head(chain[-1].new_head)
+    skips = [
+        SkipRecord(earlier.position.epoch, earlier.position.batch, later.position.batch)
+        for earlier, later in itertools.pairwise([*confirmed_heads, newest_head])
+        if earlier and later and later.position.epoch == earlier.position.epoch
+        if later.position.batch > earlier.position.batch + 1
+    ]
+    return confirmed_heads[-1], newest_head, list(heads_by_epoch.values()), skips
 
 
 def read_log_summary(etcd_directory: Path) -> LogSummary | None:
@@ -256,7 +266,7 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
     if cluster_version == _UNDECIDED_VERSION:
         cluster_version = ()
     configurations = [voters for voters in configurations if voters]
-    return LogSummary(member_id, last_position, configurations, cluster_version, *_find_last_heads(transactions))
+    return LogSummary(member_id, last_position, configurations, cluster_version, *_summarize_transactions(transactions))
 
 
 def commit_whole_log(etcd_directory: Path, summary: LogSummary) -> None:

@@ -30,7 +30,7 @@ import msgspec
 from wedgeline.protocol.data import ReceiverReport
 from wedgeline.protocol.messages import Position
 from wedgeline.registry.election import describe_rollback
-from wedgeline.registry.schema import RESET_HINT, Head
+from wedgeline.registry.schema import RESET_HINT, Head, SkipRecord
 
 _BOOTSTRAP_TERM = 1  # The initial membership entries have this term. The first leader has a higher one.
 MAX_FAILURE_COUNT = 3  # After this many launches, the database is taken to be corrupt.
@@ -59,6 +59,7 @@ class LogSummary(msgspec.Struct, frozen=True):
     head: Head | None = None  # This is the last head that the log shows as confirmed.
     newest_head: Head | None = None  # This is the head after the last entry, or None if the log has no transaction.
     epoch_heads: list[Head] = []  # These are the last confirmed heads of the epochs in the log's recent transactions.
+    skips: list[SkipRecord] = []  # Those transactions have left out these ranges of batch numbers.
 
     @property
     def halt_reason(self) -> str | None:
@@ -71,6 +72,8 @@ class LogSummary(msgspec.Struct, frozen=True):
             return False
         if position.epoch < newest_head.first_intact_epoch:
             return False
+        if any(skip.has_position(position) for skip in self.skips):
+            return True
         for head in (newest_head, *self.epoch_heads):
             if head.position.epoch == position.epoch:
                 return not head.first_batch <= position.batch <= head.position.batch
@@ -117,9 +120,11 @@ def has_missed_halt(log: LogSummary, states: Mapping[str, MemberState]) -> bool:
     head = log.newest_head
     if head is None or head.halt_reason:
         return False
-    heads = [state.log.newest_head for state in states.values() if state.log and state.log.newest_head]
     return any(
-        other.halt_reason and other.writer_id == head.writer_id and other.position > head.position for other in heads
+        halt.writer_id == head.writer_id and not other_log.lacks_position(head.registry_id, head.position)
+        for state in states.values()
+        if (other_log := state.log) and (halt := other_log.newest_head) and halt.halt_reason
+        if halt.position > head.position
     )
 
 

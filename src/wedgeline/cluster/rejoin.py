@@ -31,10 +31,12 @@ class LogRelation(enum.Enum):
     FOREIGN = enum.auto()
 
 
-async def _read_value(peer: EtcdMember, key: bytes) -> bytes | None:
-    entries = (await peer.call(rpc_pb2_grpc.KVStub, "Range", rpc_pb2.RangeRequest(key=key))).kvs
+async def _read_value(peer: EtcdMember, key: bytes, range_end: bytes = b"") -> bytes | None:
+    """Return the value of `key`. With `range_end`, return that of the last key from `key` on and before `range_end`."""
+    request = rpc_pb2.RangeRequest(key=key, range_end=range_end, limit=1, sort_order=rpc_pb2.RangeRequest.DESCEND)
+    entries = (await peer.call(rpc_pb2_grpc.KVStub, "Range", request)).kvs
     if entries and schema.is_corrupt(entries[0].value):
-        raise UnavailableError(f"the database of {peer.node.name} has a corrupt {key.decode()}")
+        raise UnavailableError(f"the database of {peer.node.name} has a corrupt {entries[0].key.decode()}")
     return entries[0].value if entries else None
 
 
@@ -48,6 +50,9 @@ async def compare_log(log: LogSummary | None, peer: EtcdMember) -> LogRelation:
         return LogRelation.FOREIGN
     if log.halt_reason or epoch < head.first_intact_epoch:
         return LogRelation.WRITTEN_OFF
+    value = await _read_value(peer, schema.SkipRecord.format_key(epoch), schema.SkipRecord.format_key(epoch, batch))
+    if value and schema.decode_stored(value, schema.SkipRecord).has_position(log.head.position):
+        return LogRelation.AHEAD
     if epoch == head.position.epoch:
         is_contained = head.first_batch == log.head.first_batch and batch <= head.position.batch
     elif value := await _read_value(peer, schema.EpochRecord.format_key(epoch)):

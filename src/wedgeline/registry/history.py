@@ -67,5 +67,5 @@ class History:
     def _is_skipped(self, position: Position) -> bool:
         for skip in reversed(self._skips):  # Nearly every caller has seen a position after the latest skip.
             if (skip.epoch, skip.batch) < (position.epoch, position.batch):
-                return skip.epoch == position.epoch and position.batch < skip.next_batch
+                return skip.has_position(position)
         return False

@@ -119,6 +119,9 @@ class SkipRecord(Record):
     batch: int
     next_batch: int
 
+    def has_position(self, position: Position) -> bool:
+        return position.epoch == self.epoch and self.batch < position.batch < self.next_batch
+
 
 class MembershipRecord(Record):
     KIND = "membership"

@@ -10,7 +10,7 @@ from aetcd.rpc import rpc_pb2
 from wedgeline.cluster import etcd_log
 from wedgeline.cluster.etcd_log import commit_whole_log, read_log_summary
 from wedgeline.protocol.messages import Position
-from wedgeline.registry.schema import HEAD_KEY, Head, encode_stored
+from wedgeline.registry.schema import HEAD_KEY, Head, SkipRecord, encode_stored
 
 TERM = 2
 VOTERS = {f"https://host-{member_id}": member_id for member_id in (1, 2, 3)}
@@ -185,6 +185,13 @@ def test_summary_has_the_last_confirmed_head_of_each_epoch(log):
     for expected_head, new_head in itertools.pairwise(heads):
         log.append_transaction(expected_head, new_head)
     assert read_log_summary(log.directory).epoch_heads == [heads[1], heads[2], heads[4]]
+
+
+def test_summary_has_the_skipped_ranges_of_batch_numbers(log):
+    heads = [create_head(*position) for position in [(1, 1), (1, 2), (1, 50), (2, 70), (2, 71), (2, 73)]]
+    for expected_head, new_head in itertools.pairwise(heads):
+        log.append_transaction(expected_head, new_head)
+    assert read_log_summary(log.directory).skips == [SkipRecord(1, 2, 50), SkipRecord(2, 71, 73)]
 
 
 def test_transactions_before_a_snapshot_from_the_leader_do_not_count(log):

@@ -13,7 +13,7 @@ from wedgeline.cluster.launch_policy import (
     describe_lost_history,
 )
 from wedgeline.protocol.messages import Position
-from wedgeline.registry.schema import Head
+from wedgeline.registry.schema import Head, SkipRecord
 
 NAMES = {"a": "node-a", "b": "node-b", "c": "node-c"}
 START_ACTIONS = (Action.START_FROM_DISK, Action.START_EMPTY)
@@ -191,6 +191,18 @@ def test_log_that_has_missed_a_halt_counts_as_empty_but_a_longer_log_of_that_epo
     assert {decide_launch(url, NAMES, lagging_states).reason for url in "abc"} == {"a rollback"}
     newest_states = states | {url: create_branch_state(url, (2, 90), (100, 190)) for url in "bc"}
     assert decide_actions(newest_states)["b"] == Action.START_FROM_DISK
+
+
+@pytest.mark.parametrize("halt_reason", [None, "a rollback"])
+def test_newest_disks_start_beside_a_log_that_has_skipped_their_position_in_the_same_epoch(halt_reason):
+    """The coordinator of `a` was reverted together with its memory, and has then missed a receiver."""
+    state = create_branch_state("a", (3, 95), (100, 9000), halt_reason=halt_reason)
+    states = {"a": replace(state, log=replace(state.log, skips=[SkipRecord(1, 150, 8950)]))}
+    states |= {url: create_branch_state(url, (2, 90), (100, 190)) for url in "bc"}
+    assert list(decide_actions(states).values()) == [Action.WAIT_FOR_ELECTION] + [Action.START_FROM_DISK] * 2
+    for batch, is_lost in [(150, False), (151, True), (8949, True), (8950, False)]:
+        report = SimpleNamespace(registry_id="registry", generation=0, seen_position=Position(1, batch))
+        assert bool(describe_lost_history(states["a"].log, {"receiver": report})) == is_lost
 
 
 def test_receiver_forbids_a_start_from_a_rolled_back_log_that_has_begun_a_later_epoch():
