@@ -12,6 +12,7 @@ import subprocess
 
 import hdf5plugin
 import msgspec
+import numpy as np
 import pytest
 
 from tests.support.run_directories import WEDGE_SIZE, create_directory
@@ -20,6 +21,7 @@ from wedgeline.formats.crystfel import parse_stream
 from wedgeline.formats.crystfel_geometry import format_geometry
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.stream_v2 import parse_start
 from wedgeline.formats.wedge_file import FrameStub, write_wedge_file
 from wedgeline.synthetic.diffraction import DiffractionModel
 
@@ -38,6 +40,13 @@ def describe_image(path, index):
     return experiments[0].detector[0].get_distance(), int(images.get_raw_data(index)[0].as_numpy_array().sum())
 print(json.dumps([describe_image(*pair) for pair in json.loads(sys.argv[1])]))
 """
+DIALS_PIXEL_READER = """
+import json, sys
+from dxtbx.model.experiment_list import ExperimentListFactory
+images = [ExperimentListFactory.from_filenames([path])[0].imageset.get_raw_data(0)[0] for path in sys.argv[1:]]
+print(json.dumps([image.as_numpy_array().tolist() for image in images]))
+"""
+DETECTOR_DTYPES = ["u1", "i1", "u2", "i2", "u4", "i4", "u8", "i8", "f4", "f8"]
 
 
 def create_image(number):
@@ -113,3 +122,33 @@ def test_crystfel_finds_the_same_peaks(archive, tmp_path, prefix):
     assert find_peaks(f"{path} //{index}\n" for path, index in list_images(prefix)) == expected_peaks
     path = list_images(prefix)[3][0]  # Without an event, CrystFEL lists the images of the file itself.
     assert set(expected_peaks[3:6]) <= set(find_peaks([f"{path}\n"]))
+
+
+def write_typed_wedge(directory, dtype):
+    """Write one image with a spot of 4 pixels. Its last block is short, and its last 3 pixels follow the blocks."""
+    image = np.random.default_rng(0).poisson(0.2, (331, 281)).astype(dtype)
+    image[50:52, 70:72] = 100
+    image_format = ImageFormat(image.shape, dtype, geometry=MODEL.image_format.geometry)
+    start, path = parse_start(image_format.encode_start()), directory / f"{dtype}.h5"
+    contents = write_wedge_file(path, "run", range(1), [(0, ImageEncoder(image_format).encode_image(0, image))], start)
+    path.with_suffix(".geom").write_text(format_geometry(contents.channels[0], start))
+    return path, image
+
+
+@pytest.mark.skipif(shutil.which("libtbx.python") is None, reason="DIALS is not on PATH")
+def test_dials_reads_the_chunks_of_every_width(tmp_path):
+    dtypes = [dtype for dtype in DETECTOR_DTYPES if dtype not in ("u8", "i8")]  # DIALS refuses these types.
+    paths, images = zip(*(write_typed_wedge(tmp_path, dtype) for dtype in dtypes), strict=True)
+    output = subprocess.check_output(["libtbx.python", "-c", DIALS_PIXEL_READER, *paths])
+    np.testing.assert_array_equal(json.loads(output), images)
+
+
+@pytest.mark.skipif(shutil.which("indexamajig") is None, reason="indexamajig is not on PATH")
+@pytest.mark.parametrize("dtype", DETECTOR_DTYPES)
+def test_crystfel_reads_the_chunks_of_every_width(tmp_path, monkeypatch, dtype):
+    monkeypatch.setenv("HDF5_PLUGIN_PATH", hdf5plugin.PLUGIN_PATH)
+    path, _ = write_typed_wedge(tmp_path, dtype)
+    (tmp_path / "input.lst").write_text(f"{path} //0\n")
+    options = "--indexing=none", "--peaks=peakfinder8", "--threshold=50", "-g", path.with_suffix(".geom")
+    subprocess.run(["indexamajig", "-i", "input.lst", "-o", "output", *options], cwd=tmp_path, check=True)
+    assert re.search(r"\nnum_peaks = 1\n(?s:.*)\n +71\.00 +51\.00 ", (tmp_path / "output").read_text())

@@ -14,9 +14,12 @@ import numpy as np
 import pytest
 
 from wedgeline import Frame, InvalidRequestError
+from wedgeline.errors import StorageError
 from wedgeline.formats.pixel_validity import MAX_INTEGER_LIMIT
+from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 from wedgeline.worker.command import create_command_processor
+from wedgeline.worker.program_input import rewrite_images
 from wedgeline.worker.wedge import Wedge
 
 SHAPE = (200, 300)
@@ -132,3 +135,24 @@ def test_program_that_would_use_an_impossible_geometry_is_not_started(tmp_path, 
         run_command(command, wedge, tmp_path, output_format)
     with pytest.warns(UserWarning, match="wavelength is 1e-10 angstroms"):
         assert run_command("echo ran", wedge, tmp_path) == b"ran\n"
+
+
+@pytest.mark.parametrize("compression", ["bslz4", "bszstd", "lz4", None])
+@pytest.mark.parametrize(("shape", "dtype"), [((3, 131, 257), "u4"), ((5, 7), "u1"), ((129, 128), "i2")])
+def test_tiles_have_the_pixels_of_every_layout(tmp_path, compression, shape, dtype):
+    image, path = np.random.default_rng(0).poisson(5, shape).astype(dtype), tmp_path / "wedge.h5"
+    payload = SERIES.encode_image(0, data={"threshold_1": encode_array(image, compression)})
+    channels = write_wedge_file(path, "run", range(2), [(1, payload)], None).channels
+    rewrite_images(path, channels, None, needs_tiles=True)
+    with h5py.File(path) as file:
+        images = file["/entry/data/data"]
+        assert images.fletcher32 and max(images.chunks) <= 128
+        np.testing.assert_array_equal(images, [np.full(shape, channels[0].mask_value), image])
+
+
+def test_damaged_image_is_not_rewritten_with_a_new_checksum(tmp_path):
+    payload, path = SERIES.encode_image(0, data={"a": encode_array(np.ones(SHAPE, "u2"), None)}), tmp_path / "wedge.h5"
+    channels = write_wedge_file(path, "run", range(1), [(0, payload)], None).channels
+    path.write_bytes(path.read_bytes().replace(b"\1\0" * 1000, b"\2\0" * 1000, 1))
+    with pytest.raises(StorageError, match=r"image 0 of .* differs from what was written"):
+        rewrite_images(path, channels, None, needs_tiles=True)

@@ -83,11 +83,8 @@ class ImageFormat:
             validate_geometry(start, is_strict=False)  # A geometry can be corrected later, so it stops no acquisition.
         for name, value in values.items():
             object.__setattr__(self, name, value)
-        # Now, because a compilation at the first image or in `create_run` would delay a detector.
-        if self.compression is not None:
+        if self.compression is not None:  # Now, because a compilation at the first image would delay a detector.
             load_encoder(dtype.itemsize, EncoderVersion.KERNEL)
-        if self.pixel_mask is not None:
-            load_encoder(self.pixel_mask.itemsize, EncoderVersion.KERNEL)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ImageFormat) and self._create_start_fields() == other._create_start_fields()

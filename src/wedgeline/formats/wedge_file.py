@@ -432,16 +432,16 @@ def _decode_stubs(encoded_stubs: bytes) -> dict[int, FrameStub]:
 
 
 def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
-    """The frame is an image if its pixels can be decoded."""
-    image, checksum = None, compute_checksum(payload)  # First, because it brings the payload into the cache.
+    """The frame is an image if its pixels can be decoded. The checksum comes last, when the payload is in the cache."""
+    image = None
     try:
         image = parse_image(payload)
         for pixels in image.channels.values():
             pixels.validate_chunk()  # A corrupt chunk would fail every read that includes it.
     except ProtocolError:
-        return _ParsedFrame(number, payload, checksum, image, [])
+        return _ParsedFrame(number, payload, compute_checksum(payload), image, [])
     channels = [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
-    return _ParsedFrame(number, payload, checksum, image, channels)
+    return _ParsedFrame(number, payload, compute_checksum(payload), image, channels)
 
 
 def _sample_channels(frames: Iterator[_ParsedFrame]) -> tuple[list[Channel], Iterator[_ParsedFrame]]:

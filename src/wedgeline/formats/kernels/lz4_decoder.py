@@ -10,13 +10,22 @@ Each length is checked before it is used, and each byte that steers the decoder 
 changes during the call causes an access outside the buffers.
 """
 
-from wedgeline.formats.kernels.builder import I8, I16, FunctionBuilder, Value, Variable, create_vector_type
+from wedgeline.formats.kernels.builder import (
+    CACHE_LINE_SIZE,
+    I8,
+    I16,
+    FunctionBuilder,
+    Value,
+    Variable,
+    create_vector_type,
+)
 from wedgeline.formats.kernels.lz4_encoder import MAX_TOKEN_LENGTH, MIN_MATCH_LENGTH
 
 LAST_MATCH_MARGIN = 12
 MIN_LAST_LITERALS = 5
 COPY_SIZE = 64
 OUTPUT_PADDING = COPY_SIZE
+PREFETCHED_LINE_COUNT = 3
 CORRUPT = -1  # The kernel's result for invalid input.
 
 
@@ -32,7 +41,12 @@ def decode_block(
     # After the literals of any sequence but the last come a distance, a token and the last literals.
     source_limit, position_limit = end - (3 + MIN_LAST_LITERALS), size - LAST_MATCH_MARGIN
     code.return_if(start + 2 > end, CORRUPT)
+    # Parsing waits for each token, and leaves the memory idle. So each sequence prefetches a part of the next block.
+    prefetch_address = code.create_variable(end)
     with code.loop_forever() as break_if:
+        for _ in range(PREFETCHED_LINE_COUNT):
+            code.prefetch(prefetch_address)
+            prefetch_address.increment(CACHE_LINE_SIZE)
         token = code.load_byte(source)
         source.increment(1)
         literal_length.assign(_read_length(code, token >> 4, source, end))
