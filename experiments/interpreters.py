@@ -3,14 +3,13 @@
 Usage: python -m experiments.interpreters VARIANT...
 A VARIANT is a comma-separated list of the keys of `DEFAULTS`, such as `receivers=2,workers=8`. `processes` is the
 number of receiver processes in each failure domain, which is the other way past a receiver's GIL. `python` runs the
-senders. An upper-case key is an environment variable: `NO_HELPER=1` for senders without a helper process, and
+senders. An upper-case key is an environment variable, such as
 `WEDGELINE_FREE_THREADING=0` for receivers with a GIL.
 
 Senders saturate. With workers, they stay at most `WEDGE_WINDOW` wedges ahead, so the rate is one that workers hold.
 """
 
 import json
-import math
 import os
 import re
 import subprocess
@@ -20,7 +19,6 @@ import time
 from pathlib import Path
 
 import wedgeline
-from wedgeline.sender import helper_client
 
 DEFAULTS = {"receivers": "6", "processes": "1", "senders": "1", "workers": "0", "python": "", "seconds": "3"}
 FRAME_SIZE, WEDGE_SIZE, BUFFER_BYTES, WARM_UP_SECONDS, WEDGE_WINDOW = 9_000_000, 100, 1 << 30, 3.0, 12
@@ -28,8 +26,6 @@ CACHE_BYTES = 15 << 30
 
 
 def send_partition(config_path, index, count, has_workers):
-    if os.environ.get("NO_HELPER"):
-        helper_client.START_BYTES_PER_SECOND = math.inf
     with wedgeline.connect(config_path) as client:
         run = client.get_run("probe")
         sender = run.open_sender(buffer_bytes=BUFFER_BYTES // count, partition=wedgeline.Partition(index, count))

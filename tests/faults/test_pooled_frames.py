@@ -3,6 +3,8 @@
 import random
 import secrets
 import signal
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -82,11 +84,11 @@ def test_write_through_an_alias_of_a_sent_buffer_does_not_change_the_frame(clien
     assert [frame.payload == payloads[frame.number] for frame in run.iter_frames(range(20))] == [True] * 20
 
 
-def test_internal_error_on_the_thread_of_a_stream_fails_the_sender(cluster, monkeypatch):
-    def fail_checksum(_):
+def test_internal_error_in_the_send_of_a_batch_fails_the_sender(cluster, monkeypatch):
+    def fail_description(*_):
         raise ValueError("operation forbidden on released memoryview object")
 
-    monkeypatch.setattr("wedgeline.sender.batch.compute_checksum", fail_checksum)
+    monkeypatch.setattr("wedgeline.sender.streams.FrameList", fail_description)
     with (
         wedgeline.connect(cluster.config_path) as client,
         pytest.raises(wedgeline.WedgelineError),
@@ -94,3 +96,22 @@ def test_internal_error_on_the_thread_of_a_stream_fails_the_sender(cluster, monk
     ):
         error = sender.send_frame(0, b"frame").exception(60)
     assert "internal error in the sender: ValueError" in str(error)
+
+
+def test_closed_senders_keep_no_shared_memory_until_a_garbage_collection(shared_cluster):
+    program = """
+import gc, sys, numpy, wedgeline, wedgeline.sender.driver
+from pathlib import Path
+from tests.support import wait_until
+
+gc.disable()
+wedgeline.sender.driver.LINGER_SECONDS = 0.1
+image_format = wedgeline.ImageFormat((1024, 1024), "uint8", compression=None)
+with wedgeline.connect(sys.argv[1]) as client:
+    with client.create_run("freed-pool", None, image_format=image_format).open_sender() as sender:
+        sender.send_image(0, numpy.zeros((1024, 1024), "uint8"))
+        sender.send_frame(1, bytearray(4 << 20))
+        assert "memfd:wedgeline" in Path("/proc/self/maps").read_text()
+    wait_until(lambda: "memfd:wedgeline" not in Path("/proc/self/maps").read_text())
+"""
+    subprocess.run([sys.executable, "-c", program, shared_cluster.config_path], timeout=120, check=True)

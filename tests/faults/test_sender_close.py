@@ -127,13 +127,13 @@ def test_second_interrupt_names_the_discarded_frames(blocked_run, mode):
 @pytest.mark.timeout(180)
 def test_interrupt_at_each_step_of_send_image_leaves_a_sender_that_closes(client):
     """Python raises `KeyboardInterrupt` when a function starts, and after a call into C."""
-    run = client.create_run("interrupted-images", None, image_format=wedgeline.ImageFormat((256, 128), "u2"))
-    image, sender, remaining_count = np.zeros((256, 128), "u2"), run.open_sender(), 0
+    run = client.create_run("interrupted-images", None, image_format=wedgeline.ImageFormat((1024, 512), "u2"))
+    image, sender, remaining_count = np.zeros((1024, 512), "u2"), run.open_sender(), 0
     sender.send_image(0, image).result(TIMEOUT)
 
     def raise_interrupt(frame, event, _):
         nonlocal remaining_count
-        is_traced = frame.f_code.co_filename.endswith(("sender/images.py", "sender/intake.py"))
+        is_traced = frame.f_code.co_filename.endswith(("sender/images.py", "sender/intake.py", "thread_team.py"))
         if is_traced and event in ("call", "return", "c_return"):
             remaining_count -= 1
             if not remaining_count:
@@ -150,7 +150,6 @@ def test_interrupt_at_each_step_of_send_image_leaves_a_sender_that_closes(client
         finally:
             sys.setprofile(None)
     assert number > 10
-    wait_until(lambda: not sender._intake.list_reservations())
     with contextlib.suppress(wedgeline.UnsavedFramesError):
         sender.close()
     assert run.read_frame(number) is not None
@@ -169,45 +168,22 @@ def test_signal_handler_that_interrupts_a_send_cannot_wait_for_the_sender(client
 
 
 @pytest.mark.timeout(60)
-@pytest.mark.parametrize("method_name", ["close", "flush"])
-def test_signal_handler_that_interrupts_the_copy_of_an_image_is_refused(client, monkeypatch, method_name):
-    image = np.zeros((512, 512), "uint16")
-    image_format = wedgeline.ImageFormat(image.shape, "uint16")
-    run = client.create_run(f"image-handler-{method_name}", None, image_format=image_format)
-
-    def copy_array(array):
-        with pytest.raises(wedgeline.InvalidRequestError, match="signal handler"):
-            getattr(sender, method_name)()
-        return array.copy()
-
-    with run.open_sender() as sender:
-        sender.send_image(0, image)
-        monkeypatch.setattr(sender._image_pipeline, "_copy_array", copy_array)
+def test_signal_handler_that_closes_the_sender_during_send_image_makes_that_call_fail(client, monkeypatch):
+    image = np.zeros((1024, 512), "uint16")
+    run = client.create_run("image-handler", None, image_format=wedgeline.ImageFormat(image.shape, "uint16"))
+    sender = run.open_sender()
+    sender.send_image(0, image)
+    monkeypatch.setattr(sender._image_writer, "_join_pieces", lambda *_: sender.close() or b"message")
+    with pytest.raises(wedgeline.InvalidRequestError, match="the sender is closed"):
         sender.send_image(1, image)
-    assert run.get_status().saved_frame_count == 2
+    assert run.get_status().saved_frame_count == 1
 
 
 @pytest.mark.timeout(60)
-def test_interrupt_during_the_scan_of_reservations_does_not_skip_the_flush(client, monkeypatch):
-    def raise_interrupt():
-        monkeypatch.undo()
-        raise KeyboardInterrupt
-
-    run = client.create_run("interrupted-scan", None)
-    with pytest.raises(KeyboardInterrupt), run.open_sender() as sender:
-        sender.send_frames(0, [b"frame"] * 100)
-        monkeypatch.setattr(sender._intake, "list_reservations", raise_interrupt)
-    assert sender._intake.is_closed
-    assert run.get_status().saved_frame_count == 100
-
-
-@pytest.mark.timeout(60)
-@pytest.mark.parametrize("lock_name", ["core", "image"])
-def test_signal_handler_that_interrupts_the_holder_of_a_lock_is_refused(client, lock_name):
-    run = client.create_run(f"lock-handler-{lock_name}", None)
+def test_signal_handler_that_interrupts_the_holder_of_the_core_lock_is_refused(client):
+    run = client.create_run("lock-handler", None)
     with run.open_sender() as sender:
         sender.send_frame(0, b"frame")
-        lock = sender._driver.core_lock if lock_name == "core" else sender._image_lock
-        with lock, pytest.raises(wedgeline.InvalidRequestError, match="signal handler"):
+        with sender._driver.core_lock, pytest.raises(wedgeline.InvalidRequestError, match="signal handler"):
             sender.close()
     assert run.read_frame(0) == b"frame"

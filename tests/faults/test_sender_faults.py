@@ -15,7 +15,7 @@ from tests.support import find_paths, get_leader_name, is_running, pause_process
 from tests.support.placement import is_placed_on, pin_placement
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
-from wedgeline.sender.batch import FrameBatch
+from wedgeline.sender.native.frame_list import FrameList
 
 # Sends the frame numbers that it reads from stdin, and prints each outcome.
 SENDER_PROGRAM = """
@@ -158,14 +158,14 @@ def test_changed_zero_copy_payload_is_never_stored_under_the_wrong_checksum(clie
 
 def test_zero_copy_payload_that_changes_after_its_checksum_is_refused_and_not_saved(client, monkeypatch):
     run = client.create_run("changed-zero-copy", None)
-    buffer, get_table = bytearray(2_000_000), FrameBatch.get_table
+    buffer = bytearray(2_000_000)
 
-    def get_table_and_change_payload(batch):
-        table = get_table(batch)
+    def compute_checksums_and_change_payload(*arguments):
+        (frames := FrameList(*arguments)).get_table()
         buffer[-1] = 1
-        return table
+        return frames
 
-    monkeypatch.setattr(FrameBatch, "get_table", get_table_and_change_payload)
+    monkeypatch.setattr("wedgeline.sender.streams.FrameList", compute_checksums_and_change_payload)
     with pytest.raises(wedgeline.UnsavedFramesError), run.open_sender() as sender:
         assert isinstance(sender.send_frame(0, buffer, copy=False).exception(120), wedgeline.InvalidRequestError)
     assert run.read_frame(0) is None

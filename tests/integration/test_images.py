@@ -1,21 +1,21 @@
 """`send_image`, from NumPy arrays to processors and exports."""
 
 import secrets
-import threading
-from concurrent.futures import wait
+from concurrent.futures import ThreadPoolExecutor
 
 import h5py
 import numpy as np
 import pytest
 
 import wedgeline
-from tests.support import run_cli, wait_until
+from tests.support import run_cli
 from wedgeline import ImageFormat, InvalidRequestError
 from wedgeline.formats.image_format import ImageEncoder
+from wedgeline.sender.native.thread_team import ThreadTeam
 from wedgeline.synthetic.images import load_source
 from wedgeline.synthetic.integration import compute_result
 
-SHAPE = (2, 256, 300)  # Large enough to be compressed on the sender's threads.
+SHAPE = (2, 512, 300)  # Large enough to be compressed on the sender's threads.
 FORMAT = ImageFormat(SHAPE, "uint16")
 
 
@@ -25,19 +25,6 @@ def create_image(seed, shape=SHAPE):
 
 def create_run(client, image_format=FORMAT, **options):
     return client.create_run(f"images-{secrets.token_hex(4)}", None, 4, image_format=image_format, **options)
-
-
-@pytest.fixture
-def resume_encoding(monkeypatch):
-    """An event. Until it is set, the encoding of an image whose first pixel is 9 does not return."""
-    event, write_message = threading.Event(), ImageEncoder.write_message
-
-    def write_when_resumed(encoder, header, array, output):
-        assert array.flat[0] != 9 or event.wait(120)
-        return write_message(encoder, header, array, output)
-
-    monkeypatch.setattr(ImageEncoder, "write_message", write_when_resumed)
-    return event
 
 
 @pytest.mark.parametrize(
@@ -61,14 +48,13 @@ def test_images_from_a_reused_array_reach_readers_and_the_export(client, shared_
         np.testing.assert_array_equal(file["/entry/data/data"], images)
         np.testing.assert_array_equal(file["/entry/instrument/detector/pixel_mask"], image_format.pixel_mask)
         assert file["/entry/metadata/pulse_id"][()].tolist() == list(range(9000, 9010))
-    wait_until(lambda: not any(thread.name.startswith("image-") for thread in threading.enumerate()))
 
 
 def test_invalid_image_is_refused_at_once_and_leaves_no_gap(client):
     run, image = create_run(client), create_image(0)
     with run.open_sender() as sender:
         for arguments, message in [
-            ((5, image[0]), r"shape \(256, 300\), expected \(2, 256, 300\)"),
+            ((5, image[0]), r"shape \(512, 300\), expected \(2, 512, 300\)"),
             ((5, image.astype("int16")), "dtype int16, expected uint16"),
             ((5, image.astype(">u2")), "dtype >u2"),
             ((5, image.tobytes()), "expected a NumPy array"),
@@ -96,38 +82,37 @@ def test_format_is_part_of_the_identity_of_a_run(client):
         create_run(client, attachments={"start.cbor": b""})
 
 
-def test_first_image_with_a_number_wins_and_a_repeat_is_acknowledged(client, resume_encoding):
+def test_first_image_with_a_number_wins_and_a_repeat_is_acknowledged(client):
     run, first_image = create_run(client), np.full(SHAPE, 9, "uint16")
     with pytest.raises(wedgeline.UnsavedFramesError, match="different bytes"), run.open_sender() as sender:
         futures = [sender.send_image(0, image) for image in (first_image, create_image(1), first_image)]
-        assert not wait(futures, timeout=0.2).done
-        resume_encoding.set()
     assert [type(future.exception()) for future in futures] == [type(None), wedgeline.FrameConflictError, type(None)]
     with client.get_run(run.name).open_sender() as sender:
         sender.send_image(0, first_image).result(120)
 
 
-def test_images_that_await_compression_count_against_the_buffer(client, resume_encoding):
-    run, image = create_run(client), np.full(SHAPE, 9, "uint16")
-    sender = run.open_sender(int(4.5 * image.nbytes), "refuse")
-    futures = [sender.send_image(number, image) for number in range(6)]
-    assert [future.done() for future in futures] == [False] * 4 + [True] * 2
-    resume_encoding.set()
-    with pytest.raises(wedgeline.UnsavedFramesError) as error:
-        sender.close()
-    assert error.value.ranges == [range(4, 6)]
-    assert [(gap.first_frame, gap.last_frame) for gap in run.get_status().gaps] == [(4, 5)]
+@pytest.mark.parametrize("dtype", ["uint8", "int16", "uint32", "float32"])
+@pytest.mark.parametrize("compression", ["bslz4", None])
+def test_concurrent_callers_store_the_bytes_of_the_serial_encoder(client, dtype, compression):
+    shape = (701, 1003)  # The last piece, block and group of elements are all short.
+    run = create_run(client, ImageFormat(shape, dtype, compression))
+    generator = np.random.default_rng(0)
+    images = [generator.poisson(mean, shape[::-1]).astype(dtype).T for mean in (0, 0.5, 60)]
+    images.append(np.frombuffer(generator.bytes(images[0].nbytes), dtype).reshape(shape))
+    with run.open_sender() as sender, ThreadPoolExecutor(4) as executor:
+        list(executor.map(sender.send_image, range(12), images * 3))
+    encoder = ImageEncoder(run.image_format)
+    expected_payloads = list(map(encoder.encode_image, range(12), images * 3))
+    assert [frame.payload == expected_payloads[frame.number] for frame in run.iter_frames(range(12))] == [True] * 12
 
 
-def test_encoding_error_fails_only_its_image(client, monkeypatch):
-    sender = create_run(client).open_sender()
-    with monkeypatch.context() as patch:
-        patch.setattr(ImageEncoder, "write_message", lambda *_: bytes(2**62))
-        assert "could not be encoded: MemoryError" in str(sender.send_image(0, create_image(0)).exception(120))
-    sender.send_image(1, create_image(1))
-    with pytest.raises(wedgeline.UnsavedFramesError) as error:
-        sender.close()
-    assert error.value.ranges == [range(1)]
+def test_encoding_error_is_raised_by_its_call_and_leaves_the_sender_usable(client, monkeypatch):
+    with (run := create_run(client)).open_sender() as sender:
+        with monkeypatch.context() as patch, pytest.raises(MemoryError, match="error code -1"):
+            patch.setattr(ThreadTeam, "map_function", lambda *_: [100, -1])
+            sender.send_image(0, create_image(0))
+        sender.send_image(0, create_image(1))
+    np.testing.assert_array_equal(next(run.iter_frames([0])).to_array(), create_image(1))
 
 
 @pytest.mark.parametrize(("kind", "min_ratio", "max_ratio"), [("photons", 5.5, 6.0), ("raw", 1.25, 1.35)])

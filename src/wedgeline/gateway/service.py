@@ -28,6 +28,7 @@ from wedgeline.gateway.writer import SeriesWriter
 from wedgeline.gateway.writer_pool import WriterPool
 from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.sender.pool import FramePool
+from wedgeline.sender.streams import load_kernels
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +55,7 @@ class Gateway:
         self._tracker = SeriesTracker(settings, self._buffer, self._start_writer)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
         self._remote_sources: dict[int, RemoteSource] = {}  # The sources are keyed by connection.
+        load_kernels()  # Otherwise the first series would wait for their compilation.
         frame_pool = FramePool()
         self._sources = [
             create_source(endpoint, frame_pool, partial(self.offer_events, connection))

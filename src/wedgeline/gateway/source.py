@@ -23,7 +23,7 @@ from wedgeline.gateway import zmtp
 from wedgeline.gateway.messages import ConnectionEnded, Event, MessageParser, MessageRejected
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
-from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool, is_pooled, mark_immutable
+from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 
 logger = logging.getLogger(__name__)
 
@@ -224,7 +224,7 @@ class Source(threading.Thread):
         except OSError:
             self._on_loss(size, "the connection ended within the message")
             raise
-        self._on_messages([mark_immutable(payload) if is_pooled(payload) else payload])
+        self._on_messages([payload])
         return max(received_size - size, 0)
 
     def _allocate_message(self, size: int) -> memoryview:

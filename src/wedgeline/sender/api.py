@@ -39,7 +39,7 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
     from wedgeline.formats.image_format import ImageFormat
-    from wedgeline.sender.images import ImagePipeline
+    from wedgeline.sender.images import ImageWriter
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +85,8 @@ class Sender:
         timeout: float | None,
         get_image_format: Callable[[], "ImageFormat | None"],
     ) -> None:
+        from wedgeline.sender.streams import load_kernels  # Only a process with a sender needs LLVM.
+
         if not isinstance(on_overflow, str) or on_overflow not in ("block", "refuse"):
             raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
         validate_range("buffer_bytes", buffer_bytes, 1, 1 << 50)
@@ -98,6 +100,7 @@ class Sender:
         validate_range("timeout", self._call_timeout, 0.1, 1e9)
         registry.get_membership(self._call_timeout)
         is_blocking, frame_timeout = on_overflow == "block", timeout or DEFAULT_FRAME_TIMEOUT
+        load_kernels()  # This precedes the session, which needs heartbeats.
         opened = self._open_session()
         self._driver = SenderDriver(registry, run, partition, opened, buffer_bytes, is_blocking, frame_timeout)
         self._intake = self._driver.intake
@@ -105,8 +108,7 @@ class Sender:
         self._gap_reasons: set[str] = set()
         self._gap_extent = 0
         self._thread_state = threading.local()
-        self._image_lock = threading.RLock()  # An `RLock` records its owner, for `_check_caller`.
-        self._image_pipeline: ImagePipeline | None = None
+        self._image_writer: ImageWriter | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -148,10 +150,7 @@ class Sender:
             frame = self._driver.loop.pool.take_buffer(payload)
         elif is_mutable:
             frame = self._driver.loop.pool.copy_payload(memoryview(frame))
-        block_size = self._partition.block_size if self._partition.count > 1 else MAX_FRAME_COUNT
-        return (is_mutable and self._intake.extend_batch(number, frame)) or self._intake.add_frame(
-            number, frame, min(number - number % block_size + block_size, MAX_FRAME_COUNT)
-        )
+        return self._add_frame(number, frame)
 
     def send_frames(
         self, first_frame: int, payloads: Iterable[Payload], copy: bool = True
@@ -179,12 +178,15 @@ class Sender:
     ) -> Future[None]:
         """Like `send_frame`, for an array with the shape and dtype of the run's `image_format`.
 
-        With `copy=False`, `array` must stay unchanged until the future is done.
+        The image is encoded before this returns, so the caller may then reuse `array`, whatever the value of `copy`.
         """
-        pipeline = self._image_pipeline or self._start_image_pipeline()
-        number = self._validate_frame(frame_number, pipeline.encoder.image_size)
-        array = pipeline.encoder.validate_array(array)
-        return pipeline.submit_image(number, pipeline.encoder.encode_header(number, metadata), array, copy)
+        writer = self._image_writer or self._create_image_writer()
+        number = self._validate_frame(frame_number, writer.encoder.image_size)
+        array = writer.encoder.validate_array(array)
+        payload = writer.create_payload(writer.encoder.encode_header(number, metadata), array, self._driver.loop.pool)
+        if self._intake.stripe_size is None:
+            self._driver.propose_stripe_size(writer.choose_stripe_size(len(payload), self._run.wedge_size))
+        return self._add_frame(number, payload)
 
     def send_remote_frame(self, frame_number: int, payload: RemotePayload) -> Future[None]:
         """For a caller with a buffer of its own: queue a frame whose bytes another process holds and sends."""
@@ -237,8 +239,6 @@ class Sender:
     def flush(self) -> None:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
         self._check_caller("flush")
-        if self._intake.is_reserved_by_caller:
-            raise _create_reentrancy_error("flush")
         self._wait_for_report(is_final=False)
 
     def close(self) -> None:
@@ -249,14 +249,10 @@ class Sender:
         """Every caller waits for the outcome. The first interrupt is raised after the flush, and the second ends it."""
         self._check_caller("close")
         cause: BaseException | None = None
-        is_reentrant = False
         while True:
             try:
                 if cause:
                     logger.warning("saving the buffered frames of run %s; Ctrl-C again gives them up", self._run.name)
-                if self._intake.is_reserved_by_caller:  # Inside `try`, because it can take milliseconds.
-                    is_reentrant = True
-                    break
                 self._intake.close()
                 self._wait_for_report(is_final=True)
                 break
@@ -265,11 +261,7 @@ class Sender:
                 if interrupt_count > 1 or not isinstance(error, INTERRUPTS):
                     self._abort()
                     break
-        if is_reentrant:
-            raise cause or _create_reentrancy_error("close")
-        with self._image_lock:
-            if self._image_pipeline is not None:
-                self._image_pipeline.close()
+        self._image_writer = None  # This frees its scratch buffers.
         self._thread_state.has_closed = True
         unsaved_error = self._create_unsaved_error()
         if cause and unsaved_error and not isinstance(cause, UnavailableError):
@@ -286,8 +278,7 @@ class Sender:
                 f"{method_name} was called after the interpreter's exit had stopped the sender's threads, so buffered "
                 f"frames of run {self._run.name} may be unsaved; close the sender earlier, as `with` does"
             )
-        is_lock_owner = self._image_lock._is_owned() or self._driver.core_lock._is_owned()  # type: ignore[attr-defined]
-        if is_lock_owner or self._intake.is_locked_by_caller:
+        if self._driver.core_lock._is_owned() or self._intake.is_locked_by_caller:  # type: ignore[attr-defined]
             raise _create_reentrancy_error(method_name)
 
     def _create_unsaved_error(self) -> UnsavedFramesError | None:
@@ -330,16 +321,21 @@ class Sender:
             keys[target] = request.request_key
             raise
 
-    def _start_image_pipeline(self) -> "ImagePipeline":
-        from wedgeline.sender.images import ImagePipeline  # Imports NumPy, which opaque frames do not need.
+    def _create_image_writer(self) -> "ImageWriter":
+        from wedgeline.sender.images import ImageWriter  # Imports NumPy, which opaque frames do not need.
 
         if (image_format := self._get_image_format()) is None:
             raise InvalidRequestError(f"run {self._run.name} has no image_format; pass one to create_run")
-        with self._image_lock:
-            self._intake.require_open()
-            if self._image_pipeline is None:
-                self._image_pipeline = ImagePipeline(image_format, self._driver)
-            return self._image_pipeline
+        self._intake.require_open()
+        self._image_writer = writer = ImageWriter(image_format)
+        return writer
+
+    def _add_frame(self, number: int, frame: Payload) -> Future[None]:
+        """Queue a `frame` whose `number` is valid, and whose bytes need no copy."""
+        if future := self._intake.extend_batch(number, frame):
+            return future
+        block_size = self._partition.block_size if self._partition.count > 1 else MAX_FRAME_COUNT
+        return self._intake.add_frame(number, frame, min(number - number % block_size + block_size, MAX_FRAME_COUNT))
 
     def _validate_frame(self, number: int, size: int) -> int:
         if type(number) is not int:
@@ -369,8 +365,6 @@ class Sender:
     def _wait_for_report(self, is_final: bool) -> None:
         if sys.is_finalizing():  # The core is closed, but its thread may have stopped before it detached the driver.
             return
-        for reservation in self._intake.list_reservations():
-            reservation.future.exception()
         waiter = self._wait_for_outcomes(is_final)
         if not waiter.wait_for_notification(time.monotonic() + self._call_timeout):
             raise UnavailableError(
@@ -397,8 +391,5 @@ class Sender:
 
     def _abort(self) -> None:
         """Without a final report, the registry seals the session and adopts its frames."""
-        error = UnavailableError("the sender was closed before the acknowledgment")
-        for reservation in self._intake.list_reservations():
-            self._intake.fail_reservation(reservation, error)
-        self._intake.post_event(events.Aborted(error))
+        self._intake.post_event(events.Aborted(UnavailableError("the sender was closed before the acknowledgment")))
         self._wait_for_outcomes(is_final=True)

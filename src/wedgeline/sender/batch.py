@@ -1,29 +1,19 @@
 """Frames that travel together, and the share of the buffer that they occupy."""
 
 import functools
-import struct
-import threading
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
-import xxhash
 from pyroaring import FrozenBitMap
 
-from wedgeline.protocol.records import ROW, Payload, compute_checksum
+from wedgeline.protocol.records import ROW, Payload, compute_checksum, pack_rows
 from wedgeline.sender.futures import BatchOutcome
 from wedgeline.sender.remote import RemotePayload
 
+if TYPE_CHECKING:
+    from wedgeline.sender.native.frame_list import FrameList
+
 MAX_BUFFERED_FRAME_COUNT = 1 << 21  # The default buffer holds this many frames of 2 KiB.
-# A batch of several frames with a larger mean size holds compressed images, whose checksums are computed in pieces.
-MIN_PIECEWISE_SIZE = 512 << 10
-CHECKSUM_PIECE_SIZE = 63 << 10  # xxhash keeps the GIL for less than 64 KiB.
-
-
-def _compute_piecewise_checksum(payload: Payload) -> int:
-    """Equal to `compute_checksum`, without a GIL handover."""
-    view, hasher = memoryview(payload), xxhash.xxh3_64()
-    for offset in range(0, len(view), CHECKSUM_PIECE_SIZE):
-        hasher.update(view[offset : offset + CHECKSUM_PIECE_SIZE])
-    return hasher.intdigest()
 
 
 @dataclass(slots=True, eq=False)
@@ -58,8 +48,9 @@ class FrameBatch:
         self.sequence = 0  # The order of arrival at the core. The parts of a batch share it, and `arrival_time`.
         self.arrival_time = 0.0
         self.announced_session_id: int | None = None  # The session that has reported its frames as repeats.
-        self._table: bytes | None = None
-        self._table_lock = threading.Lock()
+        self.known_table: bytes | None = None
+        # This is set once a stream has the batch, and may be computing its checksums.
+        self.frame_list: FrameList | None = None
 
     @functools.cached_property
     def number_set(self) -> FrozenBitMap:
@@ -69,19 +60,12 @@ class FrameBatch:
         """Compute each checksum once, so that every copy names the same one even if a zero-copy payload changes."""
         if payload := self.remote_payload:
             return ROW.pack(self.numbers[0], payload.size, payload.checksum)
-        with self._table_lock:
-            if self._table is None:
-                fields = [0] * (3 * len(self.numbers))
-                fields[0::3] = self.numbers
-                fields[1::3] = map(len, self.payloads)
-                is_image_stripe = len(self.numbers) > 1 and self.size > len(self.numbers) * MIN_PIECEWISE_SIZE
-                fields[2::3] = map(_compute_piecewise_checksum if is_image_stripe else compute_checksum, self.payloads)
-                self._table = struct.pack(ROW.format + ROW.format[1:] * (len(self.numbers) - 1), *fields)
-            return self._table
-
-    def set_table(self, table: bytes) -> None:
-        """`table` was computed elsewhere, from payloads that cannot change."""
-        self._table = table
+        if self.known_table is None and self.frame_list:
+            self.known_table = self.frame_list.get_table()
+        elif self.known_table is None:
+            sizes, checksums = map(len, self.payloads), map(compute_checksum, self.payloads)
+            self.known_table = pack_rows(zip(self.numbers, sizes, checksums, strict=True))
+        return self.known_table
 
     def select_frames(self, indexes: list[int]) -> "FrameBatch":
         part = FrameBatch(self.usage, self.outcome)
@@ -93,6 +77,7 @@ class FrameBatch:
         part.sequence = self.sequence
         part.arrival_time = self.arrival_time
         part.announced_session_id = self.announced_session_id
-        if (table := self._table) is not None:
-            part._table = b"".join(table[index * ROW.size : (index + 1) * ROW.size] for index in indexes)
+        if self.known_table or self.frame_list:
+            table = self.get_table()
+            part.known_table = b"".join(table[index * ROW.size : (index + 1) * ROW.size] for index in indexes)
         return part

@@ -138,7 +138,7 @@ class SenderCore:
         self._request: control.Request | None = None  # This request has no answer yet.
         # `_request`, which the registry could not serve, is repeated at this time.
         self._retry_time: float | None = None
-        # The intake holds frames, such as images that are being encoded. The sender is not idle then.
+        # The intake holds frames, such as those of a batch that is filling. The sender is not idle then.
         self._has_intake_frames = False
         self._is_closing = False
         self._is_reopened = False

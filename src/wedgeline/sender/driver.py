@@ -26,7 +26,6 @@ from wedgeline.sender.futures import Waiter
 from wedgeline.sender.intake import Intake
 from wedgeline.sender.pool import FramePool
 from wedgeline.sender.remote import RemotePayload
-from wedgeline.sender.streams import StreamSet
 from wedgeline.transport.poller import Poller
 
 logger = logging.getLogger(__name__)
@@ -88,7 +87,7 @@ class SenderDriver:
                 failover=FAILOVER_SETTINGS,
             )
             self.core = SenderCore(settings, opened, membership, loop.now)
-            self._update_intake()
+            self.intake.copy_core_state(self.core)
             loop.call_soon(partial(loop.add_driver, self, membership, is_added := Waiter()))
         try:
             self._wait_for_streams(is_added)
@@ -101,7 +100,7 @@ class SenderDriver:
         try:
             with self.core_lock:
                 actions = self.core.handle_event(event, self.loop.now)
-                self._update_intake()
+                self.intake.copy_core_state(self.core)
         except Exception as error:
             if isinstance(event, events.Aborted):
                 raise
@@ -137,6 +136,11 @@ class SenderDriver:
         self.handle_event(events.SpaceRequested(byte_count, 0))
         return has_sheddable_frames
 
+    def propose_stripe_size(self, stripe_size: int) -> None:
+        """Use `stripe_size`, unless the frame set already has one. Any thread may call this."""
+        with self.core_lock:
+            self.intake.stripe_size = self.core.stripe_size = self.core.stripe_size or stripe_size
+
     def detach(self) -> None:
         self._is_detached = True
         self._wake()
@@ -156,15 +160,10 @@ class SenderDriver:
             self._is_wake_pending = True
             self.loop.call_soon(self.drain_intake)
 
-    def _update_intake(self) -> None:
-        self._queue_delay = self.core.queue_delay
-        self.intake.copy_core_state(self.core)
-
     def _get_load(self, receiver: str) -> data.SenderLoad:
-        """Called on the thread of a stream."""
         usage = self.intake.usage
         occupancy = self.get_caller_occupancy() if self.intake.is_blocking else usage.byte_count / usage.byte_limit
-        return self.core.delays.compute_load(receiver, self._queue_delay, occupancy)
+        return self.core.delays.compute_load(receiver, self.core.queue_delay, occupancy)
 
     def _handle_answer(self, reply: control.Reply) -> None:
         self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent, self.intake.has_frames))
@@ -175,7 +174,7 @@ class SenderDriver:
                 message = data.WriteBatch(batch_id, series, batch.get_table(), forward_to, self._get_load(receiver))
                 self.loop.send_remote_batch(batch.remote_payload, message, receiver)
             case events.SendBatch():
-                self.loop.streams.send_batch(action, self._get_load)
+                self.loop.streams.send_batch(action, self._get_load(action.receiver))
             case events.ResolveBatch(batch, error):
                 self.intake.release_batch(batch, is_saved=error is None)
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
@@ -191,7 +190,7 @@ class SenderDriver:
                     lambda call: self.loop.call_soon(partial(self._handle_answer, call.result()))
                 )
             case events.SendHeartbeats():
-                self.loop.streams.send_heartbeats(action, self._get_load)
+                self.loop.streams.send_heartbeats(action.session_id, self._get_load)
             case events.NotifyFlush(waiter):
                 waiter.notify()
             case events.WarnOfDelay(problem):
@@ -202,6 +201,8 @@ class SenderLoop:
     """Ends when its client is closed, or has had no sender for `LINGER_SECONDS`. Create it under `_loops_lock`."""
 
     def __init__(self, registry: RegistryClient, membership: Membership) -> None:
+        from wedgeline.sender.streams import StreamSet  # Only a process with a sender needs LLVM.
+
         self._registry = registry
         self._membership = membership
         self._poller = Poller()
@@ -295,7 +296,7 @@ class SenderLoop:
             if self.now < tick_time + TICK_INTERVAL:
                 continue
             tick_time = self.now
-            self.streams.helper_launcher.handle_tick(self.now)
+            self.streams.release_sent_messages()
             for driver in list(drivers):
                 active_time = self.now
                 driver.handle_tick()

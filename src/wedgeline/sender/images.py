@@ -1,151 +1,85 @@
-"""Encodes the images of one sender, on threads of its own.
+"""Encodes an image straight from the caller's array, before `send_image` returns.
 
-An image counts against the sender's buffer with its full size until it is encoded, then with its encoded size.
-The buffer's limit and overflow policy therefore also bound the queue of this module.
-
-Images reach the intake in the order of submission, so that of two with one number the first wins. Those of one stripe
-arrive together and form one batch, because the rate is limited by GIL handovers (journal/decisions/images.md).
+The thread team compresses the pieces of a large image into a scratch buffer, and then joins them in a buffer of the
+pool. From there on the image is a frame like any other. See journal/decisions/native-sender.md.
 """
 
-import os
-import queue
-import threading
+import ctypes
+import itertools
 from collections import deque
-from concurrent.futures import Future
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from wedgeline.errors import FrameRefusedError
+from wedgeline.formats.compression import BLOCK_SIZE, get_max_blocks_size, load_encoder
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
-from wedgeline.protocol.placement import MAX_STRIPE_BYTES, get_base_stripe_size
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
 from wedgeline.protocol.records import Payload
-from wedgeline.sender.driver import SenderDriver
-from wedgeline.sender.intake import Reservation
-from wedgeline.sender.pool import mark_immutable
+from wedgeline.sender.native.primitives import libc
+from wedgeline.sender.native.thread_team import PIECE_SIZE, list_piece_sizes, load_thread_team
+from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
+from wedgeline.transport.shared_memory import get_address
 
-MAX_THREAD_COUNT = 16  # Each compresses about 1.3 GB/s.
-MIN_THREADED_SIZE = 64 << 10  # A smaller image is compressed in less time than a thread switch takes.
 MAX_STRIPED_SIZE = 2 << 20  # An image message of up to this size shares a stripe with others.
-MAX_IDLE_BYTES = 512 << 20  # The arrays that are kept for the next copies take at most this many bytes.
 IMAGE_STRIPE_SIZE = 16  # This stripe size applies to payloads that would otherwise have a stripe each.
 
 
-@dataclass(slots=True)
-class _Job:
-    reservation: Reservation
-    header: bytes
-    array: NDArray[Any] | None  # The array is None once the image is encoded, or has failed.
-    is_copy: bool
-    payload: Payload | None = None
+class ImageWriter:
+    """Thread-safe."""
 
+    def __init__(self, image_format: ImageFormat) -> None:
+        self.encoder = encoder = ImageEncoder(image_format)
+        self._piece_sizes = list_piece_sizes(encoder.image_size, PIECE_SIZE)
+        self._scratch_stride = get_max_blocks_size(PIECE_SIZE)
+        # There is one buffer for each concurrent caller. Only the pages that are written take memory.
+        self._idle_scratch_buffers: deque[NDArray[np.uint8]] = deque()
+        self._piece_lengths = [size // encoder.dtype.itemsize for size in self._piece_sizes]
 
-class ImagePipeline:
-    def __init__(self, image_format: ImageFormat, driver: SenderDriver) -> None:
-        self.encoder = ImageEncoder(image_format)
-        self._driver = driver
-        self._intake = driver.intake
-        self._pool = driver.loop.pool
-        self._idle_arrays: deque[NDArray[Any]] = deque(maxlen=MAX_IDLE_BYTES // self.encoder.image_size)
-        self._delivery_lock = threading.Lock()
-        self._is_delivery_requested = False
-        self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
-        self._undelivered_jobs: deque[_Job] = deque()
-        is_threaded = self.encoder.is_compressed and self.encoder.image_size >= MIN_THREADED_SIZE
-        for _ in range(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0))) if is_threaded else 0):
-            threading.Thread(target=self._run_jobs, name="image-encoder", daemon=True).start()
-
-    def submit_image(self, frame_number: int, header: bytes, array: NDArray[Any], copy: bool) -> Future[None]:
-        message_size = self.encoder.get_max_message_size(header)
-        if self.encoder.image_size < MIN_THREADED_SIZE:
-            return self._intake.add_frame(frame_number, self.encoder.create_message(header, array))
+    def create_payload(self, header: bytes, array: NDArray[Any], pool: FramePool) -> Payload:
+        """Return the message of a validated `array`, in memory that nobody else can change."""
+        if self.encoder.image_size <= PIECE_SIZE:
+            return self.encoder.create_message(header, array)
+        array = np.ascontiguousarray(array)
         if not self.encoder.is_compressed:
-            payload = self._pool.allocate_buffer(message_size)
-            self.encoder.write_message(header, array, payload)
-            return self._intake.add_frame(frame_number, mark_immutable(payload))
-        reservation = Reservation(frame_number, message_size, self._intake.usage)
-        reservation.caller_thread_id = threading.get_ident()
+            piece_addresses = range(array.ctypes.data, array.ctypes.data + array.nbytes, PIECE_SIZE)
+            return self._join_pieces(header, piece_addresses, self._piece_sizes, pool)
         try:
-            self._intake.reserve_frame(reservation)
-            if not reservation.future.done():
-                job = _Job(reservation, header, self._copy_array(array) if copy else array, copy)
-                try:
-                    self._undelivered_jobs.append(job)
-                finally:
-                    # The job is queued also after `KeyboardInterrupt`, since later jobs wait for it.
-                    self._jobs.put(job)
-                reservation.caller_thread_id = None
-        except BaseException as error:
-            self._fail_image(reservation, error)
-            raise
-        return reservation.future
-
-    def close(self) -> None:
-        """End the threads once the queue is empty."""
-        self._jobs.put(None)
-        self._idle_arrays = deque(maxlen=0)
-
-    def _copy_array(self, array: NDArray[Any]) -> NDArray[Any]:
-        try:
-            target = self._idle_arrays.pop()
+            scratch = self._idle_scratch_buffers.pop()
         except IndexError:
-            target = np.empty(array.shape, array.dtype)
-        np.copyto(target, array)
-        return target
+            scratch = np.empty(len(self._piece_sizes) * self._scratch_stride, np.uint8)
+        scratch_address = scratch.ctypes.data
+        piece_addresses = range(scratch_address, scratch_address + len(scratch), self._scratch_stride)
+        piece_sizes = load_thread_team().map_function(
+            load_encoder(array.itemsize, self.encoder.version),
+            itertools.count(array.ctypes.data, PIECE_SIZE),
+            piece_addresses,
+            self._piece_lengths,
+            itertools.repeat(array.itemsize),
+            itertools.repeat(BLOCK_SIZE // array.itemsize),
+        )
+        if min(piece_sizes) < 0:
+            raise MemoryError(f"the encoder failed with error code {min(piece_sizes)}")
+        payload = self._join_pieces(header, piece_addresses, piece_sizes, pool)
+        self._idle_scratch_buffers.append(scratch)
+        return payload
 
-    def _run_jobs(self) -> None:
-        scratch = np.empty(self.encoder.max_message_size, np.uint8).data  # Only the pages that are written take memory.
-        while job := self._jobs.get():
-            self._encode_image(job, scratch)
-            del job  # An idle thread must not keep a payload from returning to the pool.
-            self._deliver_payloads()
-        self._jobs.put(None)
+    def choose_stripe_size(self, message_size: int, wedge_size: int) -> int:
+        """Return the stripe size for a run whose first image has a message of `message_size` bytes.
 
-    def _encode_image(self, job: _Job, scratch: memoryview) -> None:
-        assert job.array is not None
-        try:
-            if not job.reservation.future.done():  # An overflow may have displaced it.
-                size = self.encoder.write_message(job.header, job.array, scratch)
-                job.payload = self._store_message(scratch[:size])
-        except Exception as error:
-            self._fail_image(job.reservation, error)
-        if job.is_copy:
-            self._idle_arrays.append(job.array)
-        job.array = None
+        Compressed images share a batch, since the cost of a batch would otherwise limit their rate.
+        """
+        stripe_size = choose_stripe_size(message_size, wedge_size)
+        if self.encoder.is_compressed and stripe_size == 1 and message_size <= MAX_STRIPED_SIZE:
+            return min(IMAGE_STRIPE_SIZE, MAX_STRIPE_BYTES // message_size)
+        return stripe_size
 
-    def _store_message(self, message: memoryview) -> Payload:
-        if self._intake.stripe_size is None and len(message) <= MAX_STRIPED_SIZE:
-            min_stripe_size = min(IMAGE_STRIPE_SIZE, MAX_STRIPE_BYTES // len(message))
-            with self._driver.core_lock:
-                core = self._driver.core
-                core.stripe_size = core.stripe_size or max(get_base_stripe_size(len(message)), min_stripe_size)
-                self._intake.stripe_size = core.stripe_size
-        return self._pool.copy_payload(message)
-
-    def _deliver_payloads(self) -> None:
-        """Never waits: the holder of the lock also serves this request, since it checks the flag after its release."""
-        self._is_delivery_requested = True
-        while self._is_delivery_requested and self._delivery_lock.acquire(blocking=False):
-            try:
-                self._is_delivery_requested = False
-                while job_count := self._count_deliverable_jobs():
-                    for job in [self._undelivered_jobs.popleft() for _ in range(job_count)]:
-                        if job.payload is not None:
-                            self._intake.complete_reservation(job.reservation, job.payload)
-            finally:
-                self._delivery_lock.release()
-
-    def _count_deliverable_jobs(self) -> int:
-        """Return the number of leading jobs that share a stripe, or 0 unless all of them are encoded."""
-        jobs, stripe_size = self._undelivered_jobs, self._intake.stripe_size or 1
-        for index in range(job_count := min(len(jobs), stripe_size)):
-            if jobs[index].reservation.number // stripe_size != jobs[0].reservation.number // stripe_size:
-                return index
-            if jobs[index].array is not None:
-                return 0
-        return job_count
-
-    def _fail_image(self, reservation: Reservation, cause: BaseException) -> None:
-        self._intake.fail_reservation(reservation, FrameRefusedError(f"the image could not be encoded: {cause!r}"))
+    def _join_pieces(self, header: bytes, addresses: range, sizes: list[int], pool: FramePool) -> Payload:
+        prefix = self.encoder.create_prefix(header, sum(sizes))
+        if (message_size := len(prefix) + sum(sizes)) < MIN_POOLED_SIZE:
+            return b"".join([prefix, *map(ctypes.string_at, addresses, sizes)])
+        payload = pool.allocate_buffer(message_size)
+        payload[: len(prefix)] = prefix
+        target_addresses = itertools.accumulate(sizes, initial=get_address(payload) + len(prefix))
+        load_thread_team().map_function(libc.memcpy, target_addresses, addresses, sizes)
+        return payload

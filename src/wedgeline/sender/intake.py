@@ -25,19 +25,6 @@ MIN_STRIPE_BYTES = 64 << 10  # Frames whose stripe would be smaller share a batc
 MIN_REPEAT_BUFFER_BYTES = 64 << 20
 
 
-class Reservation:
-    """Space for a frame whose payload is still being produced."""
-
-    def __init__(self, number: int, size: int, usage: BufferUsage) -> None:
-        self.number = number
-        self.size = size
-        self.usage = usage
-        self.outcome = BatchOutcome()
-        self.future = FrameFuture(self.outcome, 0)
-        # The id is set until that thread has queued the job that produces the payload.
-        self.caller_thread_id: int | None = None
-
-
 class Intake:
     """`wake_driver` is called without the lock, when `take_events` may have something new."""
 
@@ -60,7 +47,6 @@ class Intake:
         self._latest_batch: FrameBatch | None = None
         self._next_number = self._number_limit = self._byte_allowance = 0
         self._events: list[events.Event] = []
-        self._reservations: dict[Reservation, None] = {}
         self._broken_wedges = BitMap()
         self._space_waiters: list[Waiter] = []
         # Set by `copy_core_state`.
@@ -147,53 +133,6 @@ class Intake:
             self._wake_driver()
         return map(FrameFuture, itertools.repeat(batch.outcome), indexes)
 
-    def reserve_frame(self, reservation: Reservation) -> None:
-        """The caller creates `reservation`, so that it can fail it after an interrupt at any step."""
-        number, size = reservation.number, reservation.size
-        while True:
-            with self._lock:
-                usage = reservation.usage = self.repeat_usage if number in self._saved_frames else self.usage
-                if self._can_admit(usage, size, 1) or self._can_displace(usage, number, size):
-                    self._frame_extent = max(self._frame_extent, number + 1)
-                    self._latest_batch = None
-                    self._reservations[reservation] = None
-                    usage.byte_count += size
-                    usage.frame_count += 1
-                    return
-            if refused_future := self._handle_overflow(usage, number, size):
-                reservation.future = refused_future
-                return
-
-    def complete_reservation(self, reservation: Reservation, payload: Payload) -> None:
-        with self._lock:
-            if not self._remove_reservation(reservation):
-                return
-            batch, needs_driver = self._append_frames(
-                reservation.usage, (reservation.number,), (payload,), len(payload)
-            )
-            future = FrameFuture(batch.outcome, len(batch.numbers) - 1)
-            future.add_done_callback(lambda _: reservation.outcome.resolve_frames(None, future.exception()))
-        if needs_driver:
-            self._wake_driver()
-
-    def fail_reservation(self, reservation: Reservation, error: WedgelineError) -> None:
-        is_failed = False
-        try:
-            with self._lock:
-                if reservation in self._reservations:
-                    # The failure is recorded first, so that no interrupt can hide the frame.
-                    self._record_failure(reservation.number, error)
-                    is_failed = True
-                    self._remove_reservation(reservation)
-        finally:
-            if is_failed:
-                reservation.outcome.resolve_frames(None, error)
-                self._wake_driver()
-
-    def list_reservations(self) -> list[Reservation]:
-        with self._lock:
-            return list(self._reservations)
-
     def get_failed_frames(self) -> BitMap:
         with self._lock:
             return self._failed_frames - self._saved_frames
@@ -209,10 +148,6 @@ class Intake:
     @property
     def is_locked_by_caller(self) -> bool:
         return bool(self._lock._is_owned())  # type: ignore[attr-defined]
-
-    @property
-    def is_reserved_by_caller(self) -> bool:
-        return any(entry.caller_thread_id == threading.get_ident() for entry in self.list_reservations())
 
     def require_open(self) -> None:
         if self.is_closed:
@@ -235,7 +170,7 @@ class Intake:
     def has_frames(self) -> bool:
         """Whether it has accepted a frame that the core does not have yet."""
         with self._lock:
-            return bool(self._reservations or self._batches)
+            return bool(self._batches)
 
     @property
     def frame_extent(self) -> int:
@@ -261,11 +196,9 @@ class Intake:
         """A batch that is still filling is taken only if it was created before `creation_limit`."""
         with self._lock:
             taken, self._events = self._events, []
-            # A refused duplicate is no gap. The core must have its original first, and a reservation reports itself.
-            for event in taken:
-                if isinstance(event, events.FramesFailed):
-                    creation_limit = math.inf
-                    event.numbers.difference_update(BitMap(entry.number for entry in self._reservations))
+            # A refused duplicate is no gap, so the core must have its original first.
+            if any(isinstance(event, events.FramesFailed) for event in taken):
+                creation_limit = math.inf
             batches, remaining = [], []
             for entry in self._batches:
                 batch, key, creation_time = entry
@@ -392,20 +325,10 @@ class Intake:
             self._wait_for_space(usage, size, 1)
             return None
         error = FrameRefusedError(f"{OVERFLOW_MESSAGE}: {self.delay_description}")
-        sheddable_reservations = []
         with self._lock:
             if self._can_admit(usage, size, 1):
                 return None
-            if number // self._wedge_size not in self._broken_wedges:
-                sheddable_reservations = [
-                    entry for entry in self._reservations if entry.number // self._wedge_size in self._broken_wedges
-                ]
-            if not sheddable_reservations:
-                self._record_failure(number, error)
-        for reservation in sheddable_reservations:
-            self.fail_reservation(reservation, error)
-        if sheddable_reservations:
-            return None
+            self._record_failure(number, error)
         self._wake_driver()
         outcome = BatchOutcome()
         outcome.resolve_frames(None, error)
@@ -421,12 +344,3 @@ class Intake:
             last.numbers.add(number)
         else:
             self._events.append(events.FramesFailed(BitMap([number]), error))
-
-    def _remove_reservation(self, reservation: Reservation) -> bool:
-        if reservation not in self._reservations:
-            return False
-        del self._reservations[reservation]
-        reservation.usage.byte_count -= reservation.size
-        reservation.usage.frame_count -= 1
-        self.notify_space_waiters()
-        return True

@@ -31,7 +31,6 @@ class _Allocation:
 
     def __init__(self, slot: _Slot, capacity: int, free_slots: deque[_Slot]) -> None:
         self.slot = slot
-        self.is_immutable = False
         self._capacity = capacity
         self._free_slots = free_slots
 
@@ -87,17 +86,15 @@ class FramePool:
         payload = slot_view[get_address(view) - get_address(slot_view) :][: view.nbytes]
         with contextlib.suppress(BufferError):  # The caller holds an array over it.
             view.release()
-        return mark_immutable(payload) if exporter_reference() is None else self.copy_payload(payload)
+        return payload if exporter_reference() is None else self.copy_payload(payload)
 
     def copy_payload(self, source: memoryview) -> Payload:
         if len(source) < MIN_POOLED_SIZE:
             return bytes(source)
-        buffer = self.allocate_buffer(len(source))
-        if source.readonly:
-            buffer[:] = source
-        else:
-            ctypes.memmove(get_address(buffer), get_address(source), len(source))  # Releases the GIL.
-        return mark_immutable(buffer)
+        from wedgeline.sender.native.thread_team import copy_buffer  # Only a process with a sender needs LLVM.
+
+        copy_buffer(buffer := self.allocate_buffer(len(source)), source)
+        return buffer
 
     def _create_slot(self, capacity: int) -> _Slot:
         idle_bytes = sum(size * len(slots) for size, slots in self._resident_slots.items())
@@ -118,17 +115,3 @@ class FramePool:
 def is_pooled(view: memoryview) -> bool:
     """Whether `view` is a writable view of a buffer of a pool."""
     return not view.readonly and isinstance(getattr(view.obj, "allocation", None), _Allocation)
-
-
-def mark_immutable(view: memoryview) -> memoryview:
-    """Declare that nothing will write to the pooled `view` again, also after its frame has an outcome."""
-    view.obj.__dict__["allocation"].is_immutable = True
-    return view
-
-
-def is_immutable(payload: Payload) -> bool:
-    """Whether `payload` is large, pooled and marked as immutable."""
-    if type(payload) is not memoryview or len(payload) < MIN_POOLED_SIZE or not is_pooled(payload):
-        return False
-    allocation: _Allocation = payload.obj.__dict__["allocation"]
-    return allocation.is_immutable

@@ -28,7 +28,7 @@ _libc.mmap.restype = ctypes.c_void_p
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 
-def get_address(buffer: mmap.mmap | memoryview) -> int:
+def get_address(buffer: mmap.mmap | memoryview | bytearray) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 

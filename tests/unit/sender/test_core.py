@@ -12,7 +12,7 @@ from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
 from wedgeline.protocol.records import compute_checksum, pack_rows
 from wedgeline.sender import events, ledger
 from wedgeline.sender.core import SenderCore, SenderSettings, State
-from wedgeline.sender.intake import Intake, Reservation
+from wedgeline.sender.intake import Intake
 from wedgeline.sender.remote import RemotePayload
 
 LARGE_FRAME = bytes(512 << 10)
@@ -282,19 +282,6 @@ def test_broken_wedge_is_sent_at_the_full_rate_after_an_overflow():
     for _ in range(39):
         harness.confirm_batch()
     assert (len(harness.sends), harness.core.queue.frame_count) == (41, 0)
-
-
-def test_reservations_of_a_broken_wedge_make_space_for_the_next():
-    harness = Harness(300)
-    reservations = [Reservation(number, 100, harness.intake.usage) for number in (9, 10, 11, 12, 20)]
-    for reservation in reservations:
-        harness.intake.reserve_frame(reservation)
-    for reservation in reservations:
-        harness.intake.complete_reservation(reservation, b"compressed")
-    harness.drain_intake()
-    harness.confirm_batches()
-    assert [entry.future.exception(0) is None for entry in reservations] == [True, False, False, False, True]
-    assert (harness.intake.usage.byte_count, list(harness.core.ledger.get_unsaved_frames())) == (0, [10, 11, 12])
 
 
 def test_wedge_that_another_partition_has_broken_is_shed_first():

@@ -14,7 +14,6 @@ from tests.unit.sender.test_core import (
 from wedgeline import errors
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.sender import events
-from wedgeline.sender.intake import Reservation
 
 
 def collect_reported_gaps(harness):
@@ -36,14 +35,10 @@ def test_failed_repeat_of_an_acknowledged_frame_is_no_gap(is_aborted):
     assert collect_reported_gaps(harness) == set()
 
 
-@pytest.mark.parametrize("is_reserved", [False, True])
-def test_refused_duplicate_of_a_frame_in_the_intake_is_no_gap(is_reserved):
+def test_refused_duplicate_of_a_frame_in_the_intake_is_no_gap():
     harness = Harness(buffer_bytes=5)
     intake = harness.intake
-    if is_reserved:
-        intake.reserve_frame(Reservation(0, 4, intake.usage))
-    else:
-        intake.add_frame(0, b"zero")
+    intake.add_frame(0, b"zero")
     for number in (0, 1):
         assert isinstance(intake.add_frame(number, b"zero").exception(0), errors.FrameRefusedError)
     for event in intake.take_events(creation_limit=0):
@@ -63,11 +58,11 @@ def test_shed_duplicate_of_a_frame_in_flight_is_no_gap():
     assert collect_reported_gaps(harness) == {1}
 
 
-def test_sender_with_a_reserved_frame_is_not_idle_after_a_finish():
+def test_sender_with_a_frame_in_the_intake_is_not_idle_after_a_finish():
     harness = Harness()
     intake = harness.intake
-    intake.reserve_frame(reservation := Reservation(0, 4, intake.usage))
     harness.advance_time(1)
+    intake.add_frame(0, b"zero")
     harness.requests.clear()
     harness.handle_event(events.RegistryAnswered(SEALED, intake.frame_extent, intake.has_frames))
     assert not harness.answer_call(describe_session(2 << 32, frame_count=1)).is_idle
@@ -76,5 +71,5 @@ def test_sender_with_a_reserved_frame_is_not_idle_after_a_finish():
     harness.now += 1
     harness.handle_event(events.Tick(intake.has_frames))
     assert not harness.answer_call(RECEIPT).is_final
-    intake.fail_reservation(reservation, errors.FrameRefusedError("encoding failed"))
+    harness.drain_intake()
     assert not intake.has_frames
