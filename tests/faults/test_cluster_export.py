@@ -29,6 +29,7 @@ from tests.support.registry_loss import (
 from wedgeline.cluster.reset import reset_registry
 from wedgeline.protocol import control, data
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.limits import MAX_INLINE_RESULT_SIZE
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.rpc.connection_pool import receive_reply
 
@@ -52,11 +53,16 @@ def create_run(client, name, numbers, **options):
     return send_frames(client.create_run(name, name, 4, METADATA, ATTACHMENTS, **options), numbers)
 
 
+def create_result(processor, wedge_index):
+    """The receivers store the result of an odd wedge. That of an even one is inline."""
+    return f"{processor} result {wedge_index}".encode().ljust(wedge_index % 2 * (MAX_INLINE_RESULT_SIZE + 1))
+
+
 def commit_results(client, processor, wedge_count, hit_offset=None):
     for _ in range(wedge_count):
         lease = client.claim_wedge(processor, timeout=60)
         hit_frames = None if hit_offset is None else [4 * lease.wedge_index + hit_offset]
-        lease.commit(f"{processor} result {lease.wedge_index}".encode(), hit_frames=hit_frames)
+        lease.commit(create_result(processor, lease.wedge_index), hit_frames=hit_frames)
 
 
 def store_other_version(cluster, run, number):
@@ -153,7 +159,8 @@ def test_export_without_a_dump_has_every_frame_and_marks_each_count_as_uncertain
     assert again.layout.list_data_paths(0)[0].samefile(finished.layout.list_data_paths(0)[0])
     with tarfile.open(next(finished.path.glob("unassigned-*.tar"))) as file:
         payloads = {file.extractfile(member).read() for member in file}
-    assert payloads >= {f"finished result {index}".encode() for index in range(3)}
+    assert create_result("finished", 1) in payloads
+    assert all(any(create_result("finished", index) in part for part in payloads) for index in (0, 2))
 
     file_versions = list_file_versions(tmp_path)
     repeated_report = export_cluster(lost_cluster, tmp_path, expected_status=3)
@@ -170,7 +177,7 @@ def test_dump_adds_results_counts_and_names_and_hides_no_later_frame(lost_cluste
     for name in ("finished", "finished.index", "again"):
         assert (runs[name]["frame_count"], runs[name]["is_frame_count_uncertain"]) == (10, False)
     assert open_directory(tmp_path / "finished").read_manifest().finish_reason == "the shutter closed"
-    assert read_results(tmp_path / "finished") == {index: f"finished result {index}".encode() for index in range(3)}
+    assert read_results(tmp_path / "finished") == {index: create_result("finished", index) for index in range(3)}
     assert (tmp_path / "finished.index/finished.index_results.bin").read_bytes() == b"index result 0"
     assert read_frames(tmp_path / "undescribed") == create_frames("undescribed", range(5))
     assert (runs["growing"]["frame_count"], runs["growing"]["is_frame_count_uncertain"]) == (10, True)
@@ -254,7 +261,7 @@ def test_purge_frees_only_what_it_reads_back_and_names_an_absent_receiver(cluste
 
     runs = export_cluster(cluster, directory, "--dump", tmp_path / "old.dump", expected_status=3)["runs"]
     assert (runs["run"]["is_frame_count_uncertain"], runs["run"]["gaps"]) == (False, [])
-    assert read_results(directory / "run") == {index: f"run result {index}".encode() for index in range(3)}
+    assert read_results(directory / "run") == {index: create_result("run", index) for index in range(3)}
 
 
 def test_corrupt_copy_is_skipped_and_a_frame_without_an_intact_copy_needs_a_decision(create_cluster, tmp_path):

@@ -16,7 +16,8 @@ from wedgeline.protocol import control
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
 
 FRAMES = [bytes([number]) * 2_000_000 for number in range(12)]
-RESULTS = [(format_header("clen = 0.1\n") + format_chunk(f"{index}.h5", 0)).encode() for index in range(6)]
+GEOMETRY = "clen = 0.1\n" + "; A comment makes the results too large to be inline.\n" * 20
+RESULTS = [(format_header(GEOMETRY) + format_chunk(f"{index}.h5", 0)).encode() for index in range(6)]
 ATTACHMENTS = {f"attachment-{index}": b"content %d" % index for index in range(12)}
 SURVIVOR = "receiver-2"
 CLUSTER_SETTINGS = {"repair_delay": "1h", "pack_delay": "1h"}

@@ -17,6 +17,7 @@ from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import get_removed_frames
 from wedgeline.qualification.context import Context, poll_until_no_error, retry_call
 from wedgeline.qualification.evidence import unpack_numbers
+from wedgeline.qualification.processor import INLINE_RESULT_SIZE
 
 METADATA_COPY_COUNT = 5
 TABLE_BYTES_PER_FRAME = 24  # These two constants bound the size of a packed run.
@@ -100,6 +101,7 @@ def check_stored_bytes(context: Context, audits: dict[Run, history.Audited], is_
         metadata_bytes = sum(pointer.size for pointer in run.info.attachments.values())
         metadata_bytes += audit.status.saved_frame_count * TABLE_BYTES_PER_FRAME
         metadata_bytes += (len(audit.results) + len(audit.revoked_tokens) + 1) * TABLE_BYTES_PER_WEDGE
+        metadata_bytes += len(audit.results) * INLINE_RESULT_SIZE // 3
         return int(2 * data_bytes + METADATA_COPY_COUNT * metadata_bytes)
 
     def measure_records() -> tuple[int, int]:

@@ -14,6 +14,7 @@ from wedgeline.worker.wedge import Wedge
 PROCESSOR_NAME = f"{__name__}:process_wedge"
 LOG_VARIABLE = "WEDGELINE_QUALIFICATION_LOG"  # The worker's log file. Its attempts are recorded under the same name.
 UNMARKED_FRACTION = 0.1
+INLINE_RESULT_SIZE = 256
 
 
 def compute_result(
@@ -23,7 +24,8 @@ def compute_result(
     frames_digest = history.compute_wedge_digest(
         *history.digest_frames((frame.number, frame.payload) for frame in frames)
     )
-    result = os.urandom(result_size)
+    # Every third result is inline, so that each scenario covers both ways to store one.
+    result = os.urandom(min(result_size, INLINE_RESULT_SIZE) if wedge.wedge_index % 3 == 2 else result_size)
     generator = random.Random(result[:16])
     hit_frames = None
     if hit_fraction and generator.random() >= UNMARKED_FRACTION:
