@@ -6,13 +6,17 @@ from pathlib import Path
 
 import cyclopts
 
-from benchmarks.scale import clients, long_run, many_runs
+from benchmarks.scale import clients, commit_rate, long_run, many_runs
 from benchmarks.suite import Settings, run_measurement
 
 measure_10000_workers = partial(clients.measure_workers, worker_count=10_000, receiver_count=24, wedge_seconds=2.8)
 measure_connected_workers = partial(measure_10000_workers, wedge_seconds=3.2, final_seconds=32)
 
 MEASUREMENTS = {
+    "10000-slots": commit_rate.measure_commit_rate,
+    "10000-slots-saturated": partial(commit_rate.measure_commit_rate, wedge_seconds=0.5),
+    "10000-slots-one-per-worker": partial(commit_rate.measure_commit_rate, slots_per_worker=1),
+    "wedge-cost": commit_rate.measure_wedge_cost,
     "200-workers": partial(clients.measure_workers, worker_count=200),
     "2000-workers": clients.measure_workers,
     "10000-workers": measure_10000_workers,

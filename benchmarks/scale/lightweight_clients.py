@@ -26,10 +26,11 @@ from wedgeline.errors import StaleTokenError
 from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.placement import Membership, Placement
-from wedgeline.protocol.records import compute_checksum
+from wedgeline.protocol.records import ObjectPointer, compute_checksum
 from wedgeline.rpc.control_driver import ControlDriver
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.worker.settings import RENEWALS_PER_LEASE_DURATION
+from wedgeline.worker.slot import choose_batch_size
 
 CLIENTS_PER_PROCESS = 125
 MAX_PROCESS_COUNT = 20
@@ -50,10 +51,11 @@ class Target:
     config: ClusterConfig
     membership: Membership
     run: control.RunInfo
+    reads_frames: bool  # Otherwise a result depends on the table of its grant, and the workers load only the registry.
 
     @classmethod
-    def create(cls, client, run):
-        return cls(client.config, client.registry.get_membership(), run.info)
+    def create(cls, client, run, reads_frames=True):
+        return cls(client.config, client.registry.get_membership(), run.info, reads_frames)
 
 
 class LightweightClient:
@@ -65,45 +67,63 @@ class LightweightClient:
         self._streams = streams
         self._registry = ControlDriver(target.config.registry_nodes, credential)
         self._samples = []
+        self._started_tokens = set()
 
     def _record_sample(self, kind, start_time):
         self._samples.append((kind, time.monotonic(), time.monotonic() - start_time))
 
-    async def _renew_lease(self, grant):
+    async def _renew_leases(self):
         while True:
             await asyncio.sleep(RENEWAL_INTERVAL)
-            start_time = time.monotonic()
-            with contextlib.suppress(StaleTokenError):  # The commit is then refused too.
-                await self._registry.call(control.RenewLease(grant.run_id, grant.wedge_index, grant.token))
-            self._record_sample("renewal", start_time)
+            if self._started_tokens:  # A lease that is lost shows in the refusal of its commit.
+                start_time = time.monotonic()
+                await self._registry.call(control.UpdateLeases([], list(self._started_tokens), is_deferrable=True))
+                self._record_sample("renewal", start_time)
 
-    async def _commit_result(self, grant, payload, renewals):
-        commit_time = time.monotonic()
-        pointer = await self._streams.write_result(grant, payload)
-        renewals.cancel()
-        try:
-            await self._registry.call(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}))
-            self._record_sample("commit", commit_time)
-        except StaleTokenError:
-            self._record_sample("refused commit", commit_time)
+    async def _commit_results(self, results):
+        """`results` are pairs of a grant and its payload."""
+        commit_time, requests = time.monotonic(), []
+        for grant, payload in results:
+            pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
+            requests.append(control.CommitResult(grant.wedge_index, pointer, {"wedges": 1}, payload=payload))
+            self._started_tokens.remove(grant.token)
+        for reply in (await self._registry.call(control.UpdateLeases(requests, is_deferrable=True))).replies:
+            assert reply == control.Done() or reply.error_type == StaleTokenError.__name__, reply
+            self._record_sample("commit" if reply == control.Done() else "refused commit", commit_time)
 
-    async def run_worker(self, end_time, wedge_seconds):
+    async def _compute_result(self, grant):
+        if not self._target.reads_frames:
+            return compute_wedge_result([grant.table])
+        read_time, payloads = time.monotonic(), await self._streams.read_frames(grant)
+        self._record_sample("read", read_time)
+        return compute_wedge_result(payloads)
+
+    async def _run_slot(self, worker_id, end_time, wedge_seconds):
         """As a `Slot`, until `end_time` or idle: claim, read the frames, sleep, and commit in the background."""
-        kind, worker_id, committing = "connect and claim", secrets.token_hex(8), asyncio.create_task(asyncio.sleep(0))
+        kind, batch_size, committing = "connect and claim", 1, asyncio.create_task(asyncio.sleep(0))
         while (claim_time := time.monotonic()) < end_time:
-            terms = PROCESSOR, PROCESSOR, DEFAULT_LEASE_DURATION, CLAIM_TIMEOUT
-            grant = await self._registry.call(control.ClaimWedge(secrets.token_hex(16), worker_id, *terms))
-            if not isinstance(grant, control.Grant):
+            terms = secrets.token_hex(16), worker_id, PROCESSOR, PROCESSOR, DEFAULT_LEASE_DURATION, CLAIM_TIMEOUT
+            first_grant = await self._registry.call(control.ClaimWedge(*terms, wedge_count=batch_size))
+            if not isinstance(first_grant, control.Grant):
                 break
             self._record_sample(kind, claim_time)
-            kind, read_time = "claim", time.monotonic()
-            renewals = asyncio.create_task(self._renew_lease(grant))
-            payload = compute_wedge_result(await self._streams.read_frames(grant))
-            self._record_sample("read", read_time)
-            await asyncio.sleep(wedge_seconds * random.uniform(0.5, 1.5))
+            kind, start_time, results = "claim", time.monotonic(), []
+            for grant in (first_grant, *first_grant.further_grants):
+                self._started_tokens.add(grant.token)
+                results.append((grant, await self._compute_result(grant)))
+                await asyncio.sleep(wedge_seconds * random.uniform(0.5, 1.5))
+            batch_size = choose_batch_size(batch_size, (time.monotonic() - start_time) / len(results))
             await committing
-            committing = asyncio.create_task(self._commit_result(grant, payload, renewals))
+            committing = asyncio.create_task(self._commit_results(results))
         await committing
+
+    async def run_worker(self, end_time, wedge_seconds, slot_count=1):
+        """As a worker: its slots share this client's connection, and one message renews all their leases."""
+        name, renewals = secrets.token_hex(8), asyncio.create_task(self._renew_leases())
+        await asyncio.gather(
+            *(self._run_slot(f"{name}/{index}", end_time, wedge_seconds) for index in range(slot_count))
+        )
+        renewals.cancel()
 
     async def poll_status(self, end_time, run_id, interval):
         """Poll the status of a run, or of the cluster if `run_id` is None. No watermark may fall."""
@@ -125,7 +145,8 @@ class LightweightClient:
             for result in page.results:
                 cursor += 1
                 assert result.cursor == cursor
-                await asyncio.to_thread(self._records.read_object, result.pointer, self._run.primaries)
+                if result.payload is None:
+                    await asyncio.to_thread(self._records.read_object, result.pointer, self._run.primaries)
             if page.is_drained:
                 return
 

@@ -1,17 +1,16 @@
-"""The requests of `RecordClient` on an event loop, without its threads and its failover.
+"""The reads of `RecordClient` on an event loop, without its threads and its failover.
 
 With `RecordClient`, 10,000 lightweight workers need more cores than the cluster that they are to load.
 """
 
-import asyncio
 from collections import defaultdict
 
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.columns import list_sizes, split_payloads
 from wedgeline.protocol.messages import unwrap_reply
-from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, Placement
-from wedgeline.protocol.records import ObjectPointer, pack_rows, unpack_rows
+from wedgeline.protocol.placement import Placement
+from wedgeline.protocol.records import pack_rows, unpack_rows
 from wedgeline.rpc.framing import open_stream, read_message
 
 
@@ -28,16 +27,15 @@ class RecordStreams:
         self._credential = credential
         self._registry_id = membership.registry_id
         self._frame_placement = Placement(run.frame_set_id, run.primaries, membership)
-        self._object_placement = Placement(run.run_id, run.primaries, membership)
         self._idle_streams = defaultdict(list)  # By receiver name.
 
-    async def _send_request(self, receiver, request, payload=b""):
+    async def _send_request(self, receiver, request):
         """Return the reply and its payload."""
         idle_streams = self._idle_streams[receiver.name]
         if not idle_streams:
             idle_streams.append(await open_data_stream(receiver, self._credential, self._registry_id))
         reader, writer = idle_streams.pop()
-        writer.write(encode_message(request) + payload)
+        writer.write(encode_message(request))
         while isinstance(reply := await read_message(reader.read, data.data_reply_decoder), data.Queued):
             pass
         body = await reader.readexactly(sum(list_sizes(reply.table))) if isinstance(reply, data.Records) else b""
@@ -60,12 +58,3 @@ class RecordStreams:
             else:
                 raise AssertionError(f"no receiver holds frame {missing_rows[0][0]}")
         return [payloads[row[0]] for row in rows]
-
-    async def write_result(self, grant, payload):
-        """Return the pointer of `payload`, once two receivers have synced it."""
-        pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
-        receivers = self._object_placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)[:2]
-        writes = (self._send_request(receiver, data.WriteObjects([pointer]), payload) for receiver in receivers)
-        for outcome, _ in await asyncio.gather(*writes):
-            assert isinstance(outcome, data.CopyOutcome) and not outcome.failure, outcome
-        return pointer

@@ -3,6 +3,7 @@
 Run it under `python -m cProfile -s tottime -m benchmarks.scale.state_machine commits` for a profile.
 """
 
+import itertools
 import multiprocessing
 import os
 import secrets
@@ -18,69 +19,127 @@ from tests.unit.registry.harness import Harness
 from wedgeline.config import Role
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_value
+from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.records import ROW_FIELDS, ObjectPointer
 from wedgeline.registry.core import SendAnswer
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 
-BATCH_SECONDS = 0.01
+BATCH_SECONDS = 0.02
+RESULT = bytes(100)
 
 
 app = cyclopts.App()
 
 
-@app.command(name="commits")
-def measure_commits(worker_count: int = 10_000, commits_per_second: int = 3000, commit_count: int = 40_000):
-    """Each worker claims, renews once and commits, in turn."""
-    harness = Harness()
-    admin, node = harness.create_client(), harness.active_node
-    run = admin.create_run()
-    for first_frame in range(0, (commit_count + worker_count) * 10, 50_000):
-        admin.save_frames(run, range(first_frame, first_frame + 50_000), holders=())
-    core, grants, cpu_seconds = node.core, {}, 0.0
+class TimedCoordinator:
+    """Runs batches of calls through the active core of a harness, and sums the CPU time of the core alone."""
 
-    def run_batch(requests):
-        nonlocal cpu_seconds
-        fields = admin.registry_id, admin.seen_position
+    def __init__(self, harness, admin):
+        self._harness, self._admin, self._node = harness, admin, harness.active_node
+        self.cpu_seconds = 0.0
+
+    def run_batch(self, requests, seconds=BATCH_SECONDS):
+        """`requests` are pairs of a client index and a request. Return the replies, paired in the same way."""
+        harness, core, answers = self._harness, self._node.core, []
+        fields = self._admin.registry_id, self._admin.seen_position
         calls = [(index, control.Call(1, *fields, msgspec.Raw(encode_value(request)))) for index, request in requests]
-        harness.now += BATCH_SECONDS
-        answers, start_time = [], time.process_time()
+        harness.now += seconds
+        self.cpu_seconds -= time.process_time()
         for index, call in calls:
             core.advance_time(harness.now, harness.now)
-            core.receive_call(-1 - index, Role.WORKER, call)
+            core.receive_call(-1 - index, Role.ADMIN if index == 0 else Role.WORKER, call)
         while outputs := core.take_outputs():
             for output in outputs:
                 if isinstance(output, SendAnswer):
                     answers.append(output)
                 elif isinstance(output, ReadPart | WritePart):
-                    harness.transfer_archive(node, output)
+                    harness.transfer_archive(self._node, output)
                 else:
-                    core.finish_store_request(output, harness.store.execute(output))
-        cpu_seconds += time.process_time() - start_time
-        for answer in answers:
-            if isinstance(reply := control.answer_decoder.decode(answer.data[PREFIX_SIZE:]).reply, control.Grant):
-                grants[-1 - answer.connection_id] = reply
+                    self.cpu_seconds += time.process_time()
+                    result = harness.store.execute(output)
+                    self.cpu_seconds -= time.process_time()
+                    core.finish_store_request(output, result)
+        self.cpu_seconds += time.process_time()
+        decode = control.answer_decoder.decode
+        return [(-1 - answer.connection_id, decode(answer.data[PREFIX_SIZE:]).reply) for answer in answers]
 
-    def create_claim(index):
-        return index, control.ClaimWedge(secrets.token_hex(16), f"worker-{index}", "processor", "v1", 10, 5)
 
-    for index in range(worker_count):
-        run_batch([(index, control.Hello(f"client-{index}")), create_claim(index)])
-        harness.now -= BATCH_SECONDS
-    cpu_seconds, step = 0.0, round(commits_per_second * BATCH_SECONDS)
-    for start in range(0, commit_count, step):
+@app.command(name="commits")
+def measure_commits(
+    slot_count: int = 10_000,
+    slots_per_message: int = 1,
+    wedge_count: int = 1,
+    is_inline: bool = True,
+    is_combined: bool = True,
+    commits_per_second: int = 10_000,
+    commit_count: int = 50_000,
+):
+    """Each slot in turn commits its wedges of 100 frames and claims further ones, while a sender reports as many.
+
+    Parameters
+    ----------
+    slots_per_message
+        This many slots share a client, and so an `UpdateLeases`.
+    wedge_count
+        Each claim asks for this many wedges.
+    is_inline
+        Otherwise each result needs a permit, and is an object on the receivers.
+    is_combined
+        Otherwise each request and each renewal is a call of its own.
+    """
+    harness = Harness()
+    admin = harness.create_client()
+    run = admin.create_run(wedge_size=100)
+    harness.active_node.core.machine.state.locations.settle_records = lambda: None  # No receiver lists the frames.
+    session_id, coordinator = admin.open_session(run), TimedCoordinator(harness, admin)
+    client_count, frame_count = slot_count // slots_per_message, 0
+    grants = {index: [] for index in range(1, client_count + 1)}  # Client 0 is the sender.
+
+    def create_report(wedge_count):
+        nonlocal frame_count
+        rows = np.ones(100 * wedge_count, ROW_FIELDS)
+        rows["number"] = np.arange(frame_count, frame_count := frame_count + len(rows))
+        return 0, control.ReportFrames(session_id, rows.tobytes())
+
+    def create_requests(index):
         requests = []
-        for number in range(start, min(start + step, commit_count)):
-            index, other_index = number % worker_count, (number + worker_count // 2) % worker_count
-            grant, other = grants[index], grants[other_index]
-            pointer = ObjectPointer.create(run.run_id, grant.token, b"result")
-            requests += [
-                (index, control.CommitResult(grant.wedge_index, pointer, {"hits": 1})),
-                create_claim(index),
-                (other_index, control.RenewLease(run.run_id, other.wedge_index, other.token)),
-            ]
-        run_batch(requests)
-    assert admin.get_status(run).counters == {"hits": commit_count}
-    print(f"{cpu_seconds / commit_count * 1e6:.1f} us a commit")
+        for grant in grants[index]:
+            pointer = ObjectPointer.create(run.run_id, grant.token, RESULT)
+            requests += [] if is_inline else [control.PermitResult(grant.wedge_index, pointer)]
+            requests += [control.CommitResult(grant.wedge_index, pointer, {"hits": 1}, payload=payload)]
+        terms = "processor", "v1", 10, 0
+        claims = [
+            control.ClaimWedge(secrets.token_hex(16), f"worker-{index}/{slot}", *terms, wedge_count=wedge_count)
+            for slot in range(slots_per_message)
+        ]
+        renewed, grants[index] = grants[index][::wedge_count], []
+        if is_combined:
+            update = control.UpdateLeases(requests, [grant.token for grant in renewed])
+            return [(index, request) for request in (update, *claims)]
+        renewals = [control.RenewLease(run.run_id, grant.wedge_index, grant.token) for grant in renewed]
+        return [(index, request) for request in renewals + requests + claims]
+
+    def run_batch(requests, seconds):
+        for index, reply in coordinator.run_batch(requests, seconds):
+            assert not isinstance(reply, Failure), reply
+            if isinstance(reply, control.Grant):
+                grants[index] += [reply, *reply.further_grants]
+
+    payload, message_wedge_count = RESULT if is_inline else None, slots_per_message * wedge_count
+    run_batch([(index, control.Hello(f"client-{index}")) for index in range(client_count + 1)], 0)
+    run_batch([create_report(500)], 0)
+    for index in grants:
+        run_batch([create_report(message_wedge_count), *create_requests(index)], 0)
+    coordinator.cpu_seconds, indexes, committed_count = 0.0, itertools.cycle(grants), 0
+    message_count = max(round(commits_per_second * BATCH_SECONDS / message_wedge_count), 1)
+    while committed_count < commit_count:
+        requests = [create_report(message_count * message_wedge_count)]
+        for index in itertools.islice(indexes, min(message_count, client_count)):
+            committed_count += len(grants[index])
+            requests += create_requests(index)
+        run_batch(requests, message_count * message_wedge_count / commits_per_second)
+    assert harness.active_node.core.machine.state.runs[run.run_id].counters == {"hits": committed_count}
+    print(f"{coordinator.cpu_seconds / committed_count * 1e6:.1f} us a wedge")
 
 
 def load_state(values):

@@ -8,6 +8,8 @@ Rules:
 - Every request is safe to repeat, also to another coordinator. A request that creates something carries a random
   `request_key`, or an id that was reserved before, and a repeat gets the first answer.
 - A request with `wait_seconds` parks until its condition holds or that time has passed.
+- A request with `is_deferrable` has no caller that blocks on it. A batch that holds only such requests starts no sooner
+  than `DEFERRAL_SECONDS` after the previous one, because a transaction costs far more than a request.
 - Leases and sender sessions belong to the `client_id` in `Hello`, which outlives a connection.
 """
 
@@ -670,6 +672,7 @@ class ReportFrames(Message, frozen=True):
     is_idle: bool = False
     # In a closing report, this flag says that another sender may send the rest, as after an exception.
     may_have_successor: bool = False
+    is_deferrable: bool = False
 
 
 class CloseSender(Message, frozen=True):
@@ -729,7 +732,7 @@ class ClaimWedge(Message, frozen=True):
     A run whose pinned fingerprint differs from `fingerprint` grants nothing. Nor does one that has pinned another
     digest for a name in `code_digests`.
 
-    The first lease of a claim is *started*, unless the claim is a prefetch. Any other is started by its first renewal.
+    The first lease of a claim is *started*. Any other is started by its first renewal.
     An unstarted lease that expires or loses its connection counts as no failure of its wedge.
     """
 
@@ -746,7 +749,6 @@ class ClaimWedge(Message, frozen=True):
     # The worker sends the digests of the names for which it has received a `CodeMismatch`.
     code_digests: dict[str, bytes] = {}
     wedge_count: int = 1  # The worker takes up to this many wedges. It gets at most its share of the ready ones.
-    is_prefetch: bool = False  # The worker is still busy with another wedge. Such a claim never parks.
 
 
 class CancelClaim(Message, frozen=True):
@@ -850,25 +852,23 @@ class CodeMismatch(Message, frozen=True):
 
 LeaseRequest = CommitResult | PermitResult | ReleaseLease | RenewLease
 LeaseReply = Done | WritePermit | CodeMismatch | Failure
-ClaimReply = Grant | NoWork | Failure
 
 
 class UpdateLeases(Message, frozen=True):
-    """Reply: `LeaseUpdates`. Executes `requests`, then renews `renewed_tokens`, then executes `claims`.
+    """Reply: `LeaseUpdates`. Executes `requests` in order, and then renews `renewed_tokens`.
 
-    Each request and claim has the effect and the reply that it has by itself, except that no claim waits.
+    Each request has the effect and the reply that it has by itself.
     """
 
     requests: list[LeaseRequest] = []
     renewed_tokens: list[Identifier] = []
-    claims: list[ClaimWedge] = []
+    is_deferrable: bool = False
 
 
 class LeaseUpdates(Message, frozen=True):
     replies: list[LeaseReply] = []  # There is one reply for each request, in order.
     # These renewed tokens are no open leases of this client. That includes the tokens of accepted results.
     closed_tokens: list[int] = []
-    claim_replies: list[ClaimReply] = []  # There is one reply for each claim, in order.
 
 
 # Readers

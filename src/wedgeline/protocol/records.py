@@ -85,6 +85,9 @@ class ObjectPointer(msgspec.Struct, frozen=True, array_like=True):
     def create(cls, collection_id: int, object_id: int, payload: Payload) -> "ObjectPointer":
         return cls(collection_id, object_id, len(payload), compute_checksum(payload).to_bytes(8, "little"))
 
+    def matches_payload(self, payload: Payload) -> bool:
+        return len(payload) == self.size and compute_checksum(payload).to_bytes(8, "little") == self.checksum
+
     @property
     def series(self) -> Series:
         return Series(self.collection_id, split_object_id(self.object_id)[0])

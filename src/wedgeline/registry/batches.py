@@ -29,6 +29,7 @@ class Batch:
     # Each entry holds a connection id and a framed `Answer`.
     answers: list[tuple[int, bytes]] = field(default_factory=list)
     byte_count: int = 0
+    urgent_answer_count: int = 0  # These answers are due to requests that are not deferrable.
 
 
 class BatchQueue:
@@ -49,6 +50,11 @@ class BatchQueue:
     def is_empty(self) -> bool:
         return not (self._closed or self._open.writes or self._open.deleted_prefixes or self._open.answers)
 
+    @property
+    def is_deferrable(self) -> bool:
+        """Whether the next batch still has room, and has answers of which none is urgent."""
+        return bool(self._open.answers) and not (self._closed or self._open.urgent_answer_count)
+
     def put_record(self, record: Record) -> None:
         key = record.key
         if self._is_under_deleted_prefix(key):
@@ -61,14 +67,15 @@ class BatchQueue:
             self._open.writes[key] = None
 
     def _is_under_deleted_prefix(self, key: bytes) -> bool:
-        return key.startswith(tuple(self._open.deleted_prefixes))
+        return bool(prefixes := self._open.deleted_prefixes) and key.startswith(tuple(prefixes))
 
     def delete_prefix(self, prefix: bytes) -> None:
         self._open.writes = {key: value for key, value in self._open.writes.items() if not key.startswith(prefix)}
         self._open.deleted_prefixes.append(prefix)
 
-    def add_answer(self, connection_id: int, data: bytes) -> None:
+    def add_answer(self, connection_id: int, data: bytes, is_deferrable: bool = False) -> None:
         self._open.answers.append((connection_id, data))
+        self._open.urgent_answer_count += not is_deferrable
 
     def end_group(self) -> None:
         batch = self._open

@@ -38,6 +38,7 @@ GUARD_PROBE_INTERVAL = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 PART_TIMEOUT = 10.0
+TIMER_RESOLUTION = 0.001  # A timer of uvloop can fire this much too early.
 # The garbage collector runs after this many allocations. With the default, full collections scan every connection
 # often.
 GC_THRESHOLD = 50_000
@@ -67,6 +68,7 @@ class Coordinator:
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_flush_scheduled = False
+        self._deferral_timer: asyncio.TimerHandle | None = None
         self._relay_handshake_slots = asyncio.Semaphore(MAX_RELAY_HANDSHAKE_COUNT)
         self._turns = TurnQueue()
         self._logged_state = (Phase.STANDBY, False)
@@ -148,12 +150,19 @@ class Coordinator:
                 self._send_answers(answers)
                 self._execute_output(output)
         self._send_answers(answers)
+        if core.deferral_deadline is not None and self._deferral_timer is None:
+            delay = core.deferral_deadline - time.monotonic() + TIMER_RESOLUTION
+            self._deferral_timer = asyncio.get_running_loop().call_later(delay, self._end_deferral)
         if (core.phase, core.is_active) != self._logged_state:
             self._logged_state = (core.phase, core.is_active)
             epoch = core.head.position.epoch if core.head else 0
             logger.info("phase changed", extra={"phase": core.phase.value, "is_active": core.is_active, "epoch": epoch})
             if core.phase == Phase.HALTED:
                 logger.critical("the coordinator has halted", extra={"error": core.halt_reason})
+
+    def _end_deferral(self) -> None:
+        self._deferral_timer = None
+        self._deliver_event()
 
     def _send_answers(self, answers: dict[int, list[bytes]]) -> None:
         """Write once to each connection, since a system call costs as much as a request. `answers` is emptied."""

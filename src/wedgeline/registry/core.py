@@ -13,8 +13,9 @@ Rules:
   coordinator serves again only when etcd has another head, from the newest disks or from a reset.
 - Service time, on which everything expires, stops while a batch is overdue or this process is stalled.
 
-The driver calls `advance_time` before other events and at least every `TICK_INTERVAL`, and `take_outputs` after them.
-It reports the outcome of each store and part request exactly once, in any order, with the same request object.
+The driver calls `advance_time` before other events and at least every `TICK_INTERVAL`, and `take_outputs` after them
+and at `deferral_deadline`. It reports the outcome of each store and part request exactly once, in any order, with the
+same request object.
 """
 
 import copy
@@ -54,7 +55,9 @@ from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage, StoreR
 
 TICK_INTERVAL = 0.025
 TIMER_INTERVAL = 0.04
+CLAIM_INTERVAL = 0.015  # Each such interval answers up to 260 parked claims.
 HEARTBEAT_INTERVAL = 0.1
+DEFERRAL_SECONDS = 0.02  # A deferrable batch starts this long after the start of the previous transaction.
 OVERDUE_SECONDS = 0.25  # Service time stops when a batch or a tick is this late.
 OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
 MIN_SUSPENSION_TIMEOUT = 3.0
@@ -162,7 +165,8 @@ class CoordinatorCore:
         # successor.
         self._is_suspended = False
         self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
-        self._next_store_time = self._next_timer_time = 0.0
+        self._next_store_time = self._next_timer_time = self._next_claim_time = self._transaction_time = 0.0
+        self.deferral_deadline: float | None = None  # The batch that `take_outputs` has deferred starts at this time.
         self._client_ids: dict[int, str] = {}  # This maps a connection id to its client id, from `Hello` on.
         # This maps a client id to its route number and its connection id.
         self._routes: dict[str, tuple[int, int]] = {}
@@ -200,14 +204,17 @@ class CoordinatorCore:
 
     def take_outputs(self) -> list[Output]:
         """Run the timers, start the next store request if it is due, and return what the driver has to do."""
-        now = self.clock.monotonic
+        now, self.deferral_deadline = self.clock.monotonic, None
         is_overdue = self._in_flight is not None and self._in_flight.age >= OVERDUE_SECONDS
         if self.machine and self.is_active:
             if now >= self._next_timer_time and not is_overdue:
-                self._next_timer_time = now + TIMER_INTERVAL
+                self._next_timer_time, self._next_claim_time = now + TIMER_INTERVAL, now + CLAIM_INTERVAL
                 self.machine.run_timers()
                 relay_times = self._relay_times.values()
                 self.store_status.relayed_client_count = sum(now - time >= RELAY_REPORT_DELAY for time in relay_times)
+            elif now >= self._next_claim_time and not is_overdue:
+                self._next_claim_time = now + CLAIM_INTERVAL
+                self.machine.resume_claims()
             part_cache = self.machine.state.part_cache
             self._part_requests += part_cache.requests
             self._outputs += part_cache.requests
@@ -216,7 +223,9 @@ class CoordinatorCore:
             self._start_read(ReadHead())
         elif self.machine and self._in_flight is None:
             batches = self.machine.state.batches
-            if not batches.is_empty or self.halt_reason or now >= self._next_store_time:
+            if batches.is_deferrable and not self.halt_reason and now < self._transaction_time + DEFERRAL_SECONDS:
+                self.deferral_deadline = self._transaction_time + DEFERRAL_SECONDS
+            elif not batches.is_empty or self.halt_reason or now >= self._next_store_time:
                 self._start_batch(batches.take_batch())
         outputs, self._outputs = self._outputs, []
         return outputs
@@ -427,7 +436,7 @@ class CoordinatorCore:
         self._start_transaction(InFlight(transaction, head, batch))
 
     def _start_transaction(self, in_flight: InFlight) -> None:
-        self._in_flight = in_flight
+        self._in_flight, self._transaction_time = in_flight, self.clock.monotonic
         self._next_store_time = self.clock.monotonic + HEARTBEAT_INTERVAL
         self._outputs.append(in_flight.transaction)
 

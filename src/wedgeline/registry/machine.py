@@ -47,6 +47,7 @@ from wedgeline.registry.retention.deletion import Deleter
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import LastCopyGuard
 from wedgeline.registry.retention.policy import Retention
+from wedgeline.registry.runs.claims import ClaimHandler
 from wedgeline.registry.runs.descriptors import DescriptorWriter
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.finishing import Finisher
@@ -65,8 +66,10 @@ RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
 MAX_PARKED_CALL_COUNT = 4096  # One client may have this many parked calls.
 MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of unconfirmed answers.
-# A claim costs CLAIM_BASE_COST plus one for each undrained run. Parked claims past the limit wait for the next timers.
-CLAIM_BASE_COST = 20
+# A claim costs CLAIM_BASE_COST, GRANT_COST for each grant, and one for each undrained run. Parked claims past the limit
+# wait for the next `run_timers` or `resume_claims`.
+CLAIM_BASE_COST = 16
+GRANT_COST = 2
 CLAIM_COST_LIMIT = 5000
 
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
@@ -103,6 +106,7 @@ class StateMachine:
         self.state = state
         self._quota = store_status.quota
         self.scheduler = scheduler = Scheduler(state)
+        self._claims = ClaimHandler(state, scheduler)
         self.sessions = sessions = Sessions(state)
         self._session_opener = SessionOpener(state, sessions)
         self._report_handler = ReportHandler(state, sessions)
@@ -121,9 +125,11 @@ class StateMachine:
         # This maps the id of each disconnected client to its grace period.
         self._grace_periods: dict[str, GracePeriod] = {}
         self._proof_cache = (Position(), b"")
-        # This is the cost of the parked claims that were answered since the last `run_timers` began.
+        # This is the cost of the parked claims that were answered since the last `run_timers` or `resume_claims`.
         self._claim_cost = 0
         self._served_topics: set[Topic | None] = set()  # These are the topics of the claims that `_claim_cost` covers.
+        # The present request is deferrable, and so are the answers to the parked calls that it lets through.
+        self._is_deferrable = False
         self._shared_position = Position()
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         # This maps a connection id to the bytes of its unconfirmed answers.
@@ -187,7 +193,7 @@ class StateMachine:
             control.OpenSession: self._session_opener.open_session,
             control.ReportFrames: self._report_handler.report_frames,
             control.CloseSender: self._session_opener.close_sender,
-            control.ClaimWedge: scheduler.claim_wedge,
+            control.ClaimWedge: self._claims.claim_wedge,
             control.CancelClaim: self._cancel_claim,
             control.RenewLease: scheduler.renew_lease,
             control.ReleaseLease: scheduler.release_lease,
@@ -338,8 +344,11 @@ class StateMachine:
         deadline = state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
         if client_id in state.parked.by_client and isinstance(request, control.ClaimWedge | control.CancelClaim):
             self._withdraw_claim(client_id, request.request_key)
+        self._is_deferrable = getattr(request, "is_deferrable", False)
         self._run_handler(PendingCall(connection_id, call_id, client_id, request, deadline, state.batches.position))
-        self._run_notified_calls()
+        if state.parked.notified_topics:
+            self._run_notified_calls()
+        self._is_deferrable = False
 
     def refuse_call(self, connection_id: int, call_id: int, error: WedgelineError) -> None:
         self._send_answer(connection_id, call_id, Failure.create(error))
@@ -384,6 +393,14 @@ class StateMachine:
         for call in state.parked.list_expired_calls(state.clock.monotonic):
             self._run_parked_call(call)
 
+    def resume_claims(self) -> None:
+        """Continue with the parked claims that `CLAIM_COST_LIMIT` has held back, if there are any."""
+        if self._claim_cost >= CLAIM_COST_LIMIT:
+            self._claim_cost = 0
+            self._served_topics.clear()
+            self.state.parked.notify_kinds(TopicKind.CLAIM)
+            self._run_notified_calls()
+
     def _expire_clients(self) -> None:
         for client_id, period in list(self._grace_periods.items()):
             if period.deadline <= self.state.clock.service:
@@ -408,7 +425,7 @@ class StateMachine:
         for call in list(self.state.parked.by_client.get(client_id, ())):
             if isinstance(call.request, control.ClaimWedge) and call.request.request_key == request_key:
                 self.state.parked.remove_call(call)
-                self._send_answer(call.connection_id, call.call_id, self.scheduler.describe_no_work(call.request))
+                self._send_answer(call.connection_id, call.call_id, self._claims.describe_no_work(call.request))
 
     def _run_notified_calls(self) -> None:
         parked = self.state.parked
@@ -453,11 +470,12 @@ class StateMachine:
         if not isinstance(call.request, control.ClaimWedge):
             self._run_handler(call)
         elif self._claim_cost < CLAIM_COST_LIMIT or call.topic not in self._served_topics:
-            topic = call.topic
+            topic, lease_count = call.topic, len(self.scheduler.leases)
             self._run_handler(call)
             if call.topic is None:
                 self._served_topics.add(topic)
                 self._claim_cost += CLAIM_BASE_COST + len(self.state.list_undrained_runs(call.request.processor))
+                self._claim_cost += GRANT_COST * (len(self.scheduler.leases) - lease_count)
 
     def _run_handler(self, call: PendingCall) -> None:
         parked = self.state.parked
@@ -530,5 +548,5 @@ class StateMachine:
             self.refuse_call(connection_id, call_id, error)
             return
         self.held_answer_sizes[connection_id] = self.held_answer_sizes.get(connection_id, 0) + len(data)
-        state.batches.add_answer(connection_id, data)
+        state.batches.add_answer(connection_id, data, self._is_deferrable)
         state.batches.end_group()

@@ -95,9 +95,12 @@ class ParkedCalls:
     def notify_kinds(self, *kinds: TopicKind) -> None:
         self.notified_topics.update(topic for topic in self.by_topic if topic.kind in kinds)
 
-    def count_claims(self, processor: str) -> int:
-        topics = self.by_topic.items()
-        return sum(len(calls) for topic, calls in topics if topic.key == processor and topic.kind == TopicKind.CLAIM)
+    def count_claims(self, processor: str, excluded_call: PendingCall) -> int:
+        return sum(
+            len(calls) - (excluded_call in calls)
+            for topic, calls in self.by_topic.items()
+            if topic.key == processor and topic.kind == TopicKind.CLAIM
+        )
 
     def list_claims(self, processor: str | None) -> list[ClaimWedge]:
         """Return the parked claims for `processor`, or for all processors if it is None."""

@@ -15,13 +15,11 @@ import msgspec
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.messages import Failure
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind, get_sender_session_id
 
 MAX_RESERVE_BYTES = 1 << 30
 SPACE_TIMEOUT = 8.0  # A request waits this many seconds. A deletion shows as free space only after the next compaction.
 QUOTA_HINT = "raise etcd.quota in the cluster file and restart the registry nodes"
-FULL_MESSAGE = f"the registry has reached the quota of etcd; delete a run, or {QUOTA_HINT}"
 
 _GROWING_REQUESTS = (control.ReserveRun, control.CreateRun, control.OpenSession, control.ClaimWedge)
 
@@ -55,13 +53,7 @@ def handle_call_when_full(
             call.deadline = now + SPACE_TIMEOUT
         if now < call.deadline and get_sender_session_id(request) is None:
             return Topic(TopicKind.STORE_SPACE)
-        raise UnavailableError(FULL_MESSAGE)
-    if isinstance(request, control.UpdateLeases) and request.claims:
-        outcome = handler(call, msgspec.structs.replace(request, claims=[]))
-        if not isinstance(outcome, control.LeaseUpdates):
-            return outcome
-        refusal = Failure.create(UnavailableError(FULL_MESSAGE))
-        return msgspec.structs.replace(outcome, claim_replies=[refusal] * len(request.claims))
+        raise UnavailableError(f"the registry has reached the quota of etcd; delete a run, or {QUOTA_HINT}")
     if isinstance(request, control.SyncReceiver):  # Without descriptions, sealing waits and adopts no frame.
         directive = handler(call, msgspec.structs.replace(request, descriptions=[]))
         assert isinstance(directive, control.ReceiverDirective)

@@ -27,13 +27,15 @@ CHECKSUM_SIZE = 8
 HEAD_KEY = b"wedgeline/head"
 RESET_HINT = "start an empty registry with `wedgeline registry reset --force`, which ends the open runs"
 
+_VERSION_BYTE = bytes([FORMAT_VERSION])
+_encoder = msgspec.msgpack.Encoder()
 _Value = TypeVar("_Value")
 
 
 def encode_stored(value: object) -> bytes:
-    body = msgspec.msgpack.encode(value)
+    body = _encoder.encode(value)
     checksum = xxhash.xxh3_64_digest(body) if getattr(value, "HAS_CHECKSUM", False) else b""
-    return b"".join((bytes([FORMAT_VERSION]), body, checksum))
+    return b"".join((_VERSION_BYTE, body, checksum))
 
 
 def is_corrupt(data: bytes) -> bool:

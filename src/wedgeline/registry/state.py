@@ -179,10 +179,13 @@ class State:
         return [self.runs[run_id] for run_id in frame_set.run_ids]
 
     def list_undrained_runs(self, processor: str | None) -> list[Run]:
-        runs = {run_id: run for run_id, run in self._undrained_runs.pop(processor, {}).items() if not run.is_drained}
-        if runs:
-            self._undrained_runs[processor] = runs
-        return list(runs.values())
+        runs_by_id = self._undrained_runs.get(processor, {})
+        runs = [run for run in runs_by_id.values() if not run.is_drained]
+        if not runs:
+            self._undrained_runs.pop(processor, None)
+        elif len(runs) < len(runs_by_id):
+            self._undrained_runs[processor] = {run.run_id: run for run in runs}
+        return runs
 
     def list_all_undrained_runs(self) -> list[Run]:
         return [run for processor in list(self._undrained_runs) for run in self.list_undrained_runs(processor)]
@@ -191,6 +194,8 @@ class State:
         """Wake the calls that a change to `run` may let through."""
         self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
         self.changed_run_ids.add(run.run_id)
+        if not self.parked.by_topic:
+            return
         self.parked.notify_topic(TopicKind.RESULT, run.run_id)
         if run.info.processor is not None and (run.ready or run.waiting):
             self.parked.notify_topic(TopicKind.CLAIM, run.info.processor)

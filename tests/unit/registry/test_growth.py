@@ -14,7 +14,13 @@ from wedgeline.registry import history, schema
 from wedgeline.registry.packing import FREE_SMALL_PART_COUNT
 from wedgeline.registry.replicas import orphans
 
-BOUNDED_ATTRIBUTES = ("RateMeter.", "SpaceHistory.", "PartCache._payloads", "Scheduler._credits")  # Each has a limit.
+# Each of these attributes has a limit.
+BOUNDED_ATTRIBUTES = (
+    "RateMeter.",
+    "SpaceHistory.",
+    "PartCache._payloads",
+    "ClaimHandler._credits",
+)  # Each has a limit.
 
 
 def count_keys(harness, record_type):

@@ -16,7 +16,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.replicas.receivers import Receivers
 from wedgeline.registry.replicas.reconciler import Reconciler
-from wedgeline.registry.runs.scheduler import Scheduler
+from wedgeline.registry.runs.claims import ClaimHandler
 from wedgeline.registry.status.run_status import RunReporter
 from wedgeline.registry.timer_failures import INITIAL_SUSPENSION_SECONDS
 
@@ -80,7 +80,7 @@ def test_failing_query_leaves_the_coordinator_active(monkeypatch):
 def test_parked_call_that_fails_is_answered_so_that_no_successor_gets_it(monkeypatch):
     harness = RecoveringHarness()
     claim = harness.create_client().send(harness.create_client().format_claim(wait_seconds=60))
-    monkeypatch.setattr(Scheduler, "_select_wedges", raise_error)
+    monkeypatch.setattr(ClaimHandler, "_select_wedges", raise_error)
     harness.advance_time(1)
     with pytest.raises(UnavailableError, match="internal error in the registry"):
         claim.get_reply()

@@ -4,6 +4,7 @@ from tests.unit.registry.harness import PACK_DELAY
 from wedgeline.config import Role
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
+from wedgeline.registry.core import DEFERRAL_SECONDS
 
 
 @pytest.fixture
@@ -38,25 +39,23 @@ def test_wedge_count_out_of_range_is_refused(worker, wedge_count):
         worker.claim_wedges(wedge_count)
 
 
-def test_waiting_workers_share_the_wedges_of_one_report(harness, admin, run):
+@pytest.mark.parametrize(("wedge_count", "expected_counts"), [(8, [3, 3, 3, 3]), (24, [6, 6])])
+def test_waiting_workers_share_the_wedges_of_one_report(harness, admin, run, wedge_count, expected_counts):
     workers = [harness.create_client(role=Role.WORKER) for _ in range(4)]
-    outcomes = [each.send(each.format_claim(wait_seconds=10, wedge_count=64)) for each in workers]
+    outcomes = [each.send(each.format_claim(wait_seconds=10, wedge_count=wedge_count)) for each in workers]
     admin.save_frames(run, range(120))
-    counts = [1 + len(outcome.get_reply().further_grants) for outcome in outcomes]
-    assert counts == [3] * 4
+    counts = [1 + len(outcome.reply.further_grants) for outcome in outcomes if outcome.reply]
+    assert counts == expected_counts
 
 
-def test_prefetch_never_waits_and_leaves_the_last_wedges_to_idle_workers(harness, worker):
-    other = harness.create_client("other", Role.WORKER)
-    assert len(worker.claim_wedges(10)) == 10
-    assert list_indexes(other.claim_wedges(1)) == [10]
-    assert isinstance(worker.call(worker.format_claim(wait_seconds=10, is_prefetch=True)), control.NoWork)
-    assert list_indexes(harness.create_client("idle", Role.WORKER).claim_wedges(1)) == [11]
+def test_claim_leaves_a_share_for_the_busy_workers(harness, worker):
+    assert len(harness.create_client("other", Role.WORKER).claim_wedges(1)) == 1
+    assert list_indexes(worker.claim_wedges(12)) == [1, 2, 3, 4, 5, 6]
 
 
 @pytest.mark.parametrize("is_disconnected", [False, True])
 def test_only_started_leases_of_a_lost_worker_count_as_failures(harness, admin, worker, run, is_disconnected):
-    grants = worker.claim_wedges(3, duration=1) + worker.claim_wedges(1, duration=1, is_prefetch=True)
+    grants = worker.claim_wedges(4, duration=1)
     worker.call(control.UpdateLeases(renewed_tokens=[grants[1].token]))
     if is_disconnected:
         worker.disconnect()
@@ -66,11 +65,12 @@ def test_only_started_leases_of_a_lost_worker_count_as_failures(harness, admin, 
 
 
 def test_wedge_that_lost_an_unstarted_lease_is_granted_alone_and_as_started(harness, worker, run):
-    worker.claim_wedges(2, duration=1, is_prefetch=True)
+    first, *_ = worker.claim_wedges(4, duration=1)
+    worker.release_lease(first)
     harness.advance_time(1.1)
-    assert list_indexes(worker.claim_wedges(4, duration=1, is_prefetch=True)) == [0]
+    assert [list_indexes(worker.claim_wedges(4, duration=1)) for _ in range(2)] == [[0], [1]]
     harness.advance_time(1.1)
-    assert list_failure_counts(harness, run) == [1, 0]
+    assert list_failure_counts(harness, run) == [1, 1, 0, 0]
 
 
 def test_each_request_of_a_message_has_its_own_reply(harness, admin, worker, run):
@@ -86,23 +86,15 @@ def test_each_request_of_a_message_has_its_own_reply(harness, admin, worker, run
             stored,
         ],
         [grants[1].token, grants[3].token, foreign.token],
-        [worker.format_claim(wedge_count=0), worker.format_claim(wedge_count=2)],
     )
     harness.advance_time(0.6)
     reply = worker.call(request)
     assert [type(each).__name__ for each in reply.replies] == ["Done", "Failure", "Done", "WritePermit", "Done"]
     assert reply.replies[1].error_type == "StaleTokenError"
     assert reply.closed_tokens == [grants[1].token, foreign.token]
-    assert reply.claim_replies[0].error_type == "InvalidRequestError"
-    assert list_indexes([reply.claim_replies[1], *reply.claim_replies[1].further_grants]) == [0, 6]
     assert worker.call(request) == reply
     harness.advance_time(0.6)
-    assert list(harness.active_node.core.machine.state.runs[run.run_id].leased) == [0, 3, 6]
-
-
-def test_claim_in_a_message_does_not_wait(harness, admin, run):
-    [reply] = admin.call(control.UpdateLeases(claims=[admin.format_claim(wait_seconds=10)])).claim_replies
-    assert isinstance(reply, control.NoWork)
+    assert list(harness.active_node.core.machine.state.runs[run.run_id].leased) == [3]
 
 
 def test_message_that_waits_for_a_packed_part_keeps_its_leases(harness, worker):
@@ -120,9 +112,21 @@ def test_message_that_waits_for_a_packed_part_keeps_its_leases(harness, worker):
     assert outcome.get_reply() == control.LeaseUpdates([control.Done()])
 
 
-def test_full_registry_accepts_the_commits_of_a_message_and_refuses_its_claims(harness, worker):
-    commit = worker.format_inline_commit(worker.claim_wedge())
-    harness.active_node.core.store_status.quota.quota_bytes = 1
-    reply = worker.call(control.UpdateLeases([commit], claims=[worker.format_claim()]))
-    assert reply.replies == [control.Done()]
-    assert "quota" in reply.claim_replies[0].message
+def test_deferrable_requests_share_a_transaction_unless_another_request_arrives(harness, admin, worker, run):
+    first, second, third = worker.claim_wedges(3)
+    core, revision = harness.active_node.core, harness.store.revision
+
+    def send_commit(grant):
+        return worker.send(control.UpdateLeases([worker.format_inline_commit(grant)], is_deferrable=True))
+
+    outcomes = [send_commit(first), send_commit(second)]
+    assert [outcome.reply for outcome in outcomes] == [None, None]
+    assert core.deferral_deadline == harness.now + DEFERRAL_SECONDS
+    core.advance_time(core.deferral_deadline, core.deferral_deadline)
+    harness.exchange_messages()
+    assert [outcome.get_reply().replies for outcome in outcomes] == [[control.Done()]] * 2
+    assert harness.store.revision == revision + 1
+    outcome = send_commit(third)
+    assert outcome.reply is None
+    assert admin.call(control.GetRunStatus(run.run_id, 0)).status.completed_wedge_count == 3
+    assert outcome.get_reply().replies == [control.Done()]

@@ -93,13 +93,21 @@ class RowStore:
 
     def get_rows(self, numbers: BitMap) -> Rows:
         if numbers and numbers.max() - numbers.min() < len(numbers):
-            chunk_index, offset = divmod(numbers.min(), CHUNK_SIZE)
-            if offset + len(numbers) <= CHUNK_SIZE:  # The rows are in one chunk, as they are for nearly every wedge.
-                return parse_rows(self._chunks[chunk_index][offset : offset + len(numbers)].tobytes())
+            return parse_rows(self.get_range_table(numbers.min(), numbers.max() + 1))
         rows = np.empty(len(numbers), ROW_TYPE)
         for chunk_index, row_slice, offsets in self._split_by_chunk(bitmaps.convert_to_array(numbers)):
             rows[row_slice] = self._chunks[chunk_index][offsets]
         return rows
+
+    def get_range_table(self, start: int, stop: int) -> bytes:
+        """Return the rows from `start` up to `stop`, all of which the store must have."""
+        tables = []
+        while start < stop:
+            chunk_index, offset = divmod(start, CHUNK_SIZE)
+            rows = self._chunks[chunk_index][offset : offset + stop - start]
+            tables.append(rows.tobytes())
+            start += len(rows)
+        return b"".join(tables)
 
     def remove_rows(self, numbers: BitMap) -> None:
         self.numbers -= numbers
@@ -279,6 +287,23 @@ class FrameSet:
         if remaining:
             selections.append(self._recover_rows(remaining))
         return selections[0] if len(selections) == 1 else sort_unique_rows(np.concatenate(selections))
+
+    def get_range_table(self, start: int, stop: int) -> bytes:
+        """Return `get_rows` of the saved frames from `start` up to `stop`, as a table. May raise `PartMissError`.
+
+        The table is a slice if the rows are all in memory, or all in one cached part without gaps.
+        """
+        unpacked_count = self.rows.numbers.range_cardinality(start, stop)
+        if unpacked_count == stop - start:
+            return self.rows.get_range_table(start, stop)
+        part = None if unpacked_count else self.parts.find_dense_part(start, stop)
+        if part is None or (payload := self._part_cache.get_cached_payload(part)) is None:
+            return self.get_rows(bitmaps.create_range(start, stop)).tobytes()
+        if start <= (part.first + part.last) // 2 < stop:  # Workers then do not wait at the start of the next part.
+            next_parts = self.parts.iter_parts(BitMap([part.last + 1]))
+            self._part_cache.prefetch_parts([entry.part for entry in next_parts], self.record.primaries)
+        offset = len(payload) - (part.last + 1 - start) * ROW.size  # The table is at the end of the payload.
+        return payload[offset : offset + (stop - start) * ROW.size]
 
     def get_pinned_rows(self, numbers: BitMap) -> Rows:
         """Return the rows of `get_rows` for the comparison with frames that are sent again. A row of size 0 is returned

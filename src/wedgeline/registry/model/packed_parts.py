@@ -1,6 +1,7 @@
 """Packed parts, which the receivers store: an index and a bounded cache. The coordinator does the reads and writes."""
 
 import bisect
+import contextlib
 from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -76,6 +77,15 @@ class PartIndex:
             if entry.numbers.intersect(numbers):
                 yield entry
 
+    def find_dense_part(self, start: int, stop: int) -> PackedPart | None:
+        """Return the only part that can hold a number from `start` up to `stop`, if it has them all and no gap."""
+        index = bisect.bisect_left(self._highest_numbers, start)
+        if bisect.bisect_left(self._lowest_numbers, stop) != index + 1:
+            return None
+        part, numbers = self.entries[index]
+        is_dense = part.entry_count == part.last + 1 - part.first
+        return part if is_dense and numbers.contains_range(start, stop) else None
+
 
 class PartCache:
     def __init__(self, clock: Clock, locations: Locations) -> None:
@@ -96,6 +106,15 @@ class PartCache:
             return "no reachable receiver holds a copy"
         retry_time, error = self._failures.get(pointer, (self._clock.monotonic, ""))
         return error if self._clock.monotonic < retry_time else None
+
+    def get_cached_payload(self, part: PackedPart) -> bytes | None:
+        if (payload := self._payloads.get(part.pointer)) is not None:
+            self._payloads.move_to_end(part.pointer)
+        return payload
+
+    def prefetch_parts(self, parts: Sequence[PackedPart], primaries: list[str]) -> None:
+        with contextlib.suppress(PartMissError, UnavailableError):
+            self.get_payloads(parts, primaries)
 
     def get_payloads(self, parts: Sequence[PackedPart], primaries: list[str]) -> list[bytes]:
         pointers = [part.pointer for part in parts]

@@ -8,12 +8,13 @@ keeps its record, which holds its history.
 """
 
 import bisect
+import functools
 import heapq
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
@@ -44,6 +45,7 @@ GROUPED_RESULT_PAGE_SIZE = 100  # The groups of one result take up to 250 kB.
 WATERMARK_WINDOW_SIZE = 1024
 MAX_SUMMED_COUNTER_COUNT = 1024
 COUNTER_LIMIT = 2**63 - 1
+DECODED_PART_COUNT = 8
 
 wedge_decoder = msgspec.msgpack.Decoder(WedgeRecord)
 
@@ -61,10 +63,17 @@ class PackedWedges(msgspec.Struct, array_like=True):
     records: list[msgspec.Raw]
 
 
+@functools.lru_cache(DECODED_PART_COUNT)
+def _decode_wedge_part(payload: bytes) -> PackedWedges:
+    """After a reconnect, thousands of workers may repeat commits that are in the latest parts."""
+    return decode_stored(payload, PackedWedges)
+
+
 def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
     for name, value in counters.items():
         if name in totals or len(totals) < MAX_SUMMED_COUNTER_COUNT:
-            totals[name] = max(-COUNTER_LIMIT, min(totals.get(name, 0) + value, COUNTER_LIMIT))
+            total = totals.get(name, 0) + value
+            totals[name] = total if abs(total) <= COUNTER_LIMIT else COUNTER_LIMIT * (1 if total > 0 else -1)
 
 
 def list_result_objects(wedges: Iterable[WedgeRecord]) -> list[ObjectPointer]:
@@ -164,7 +173,12 @@ class Run:
 
     @property
     def is_drained(self) -> bool:
-        return self.frame_set.is_closed and not self.backlog_wedge_count and not self.expects_parent_result
+        return (
+            not self.ready
+            and self.frame_set.is_closed
+            and not self.backlog_wedge_count
+            and not self.expects_parent_result
+        )
 
     @property
     def is_packed(self) -> bool:
@@ -269,9 +283,27 @@ class Run:
             frames -= decode_bitmap(wedge.lease.omitted_frames)
         return frames - self.excluded if self.excluded else frames
 
+    def _is_whole(self, wedge_index: int) -> bool:
+        """Return whether the wedge has each of its `wedge_size` numbers as a frame, as nearly every wedge does.
+
+        Its grant then needs no bitmap of frames, which would be most of its cost.
+        """
+        start = wedge_index * self.info.wedge_size
+        stop = start + self.info.wedge_size
+        if not self.frame_set.saved.contains_range(start, stop) or self.excluded.range_cardinality(start, stop):
+            return False
+        return not ((wedge := self.wedges.get(wedge_index)) and wedge.lease and wedge.lease.omitted_frames)
+
+    def encode_unsaved_frames(self, wedge_index: int) -> bytes | None:
+        """Return the numbers that a new lease of a wedge omits because they are not saved, or None if it omits none."""
+        if self._is_whole(wedge_index):
+            return None
+        frames = self.get_wedge_range(wedge_index) - self.frame_set.saved - self.excluded
+        return bitmaps.serialize_bitmap(frames) if frames else None
+
     def encode_excluded_frames(self, wedge_index: int) -> bytes | None:
         """Return the numbers that the result or the lease of a wedge lacks, or None if it lacks none."""
-        if not self.excluded and wedge_index in self.completed:
+        if self._is_whole(wedge_index) or (not self.excluded and wedge_index in self.completed):
             return None
         frames = self.get_wedge_numbers(wedge_index) - self.get_wedge_frames(wedge_index)
         return bitmaps.serialize_bitmap(frames) if frames else None
@@ -326,10 +358,14 @@ class Run:
         return bitmaps.expand_blocks(wedge_indexes - self.completed, self.info.wedge_size) - self.excluded
 
     def get_wedge_table(self, wedge_index: int) -> bytes:
+        """May raise `PartMissError`."""
+        if self._is_whole(wedge_index):
+            start = wedge_index * self.info.wedge_size
+            return self.frame_set.get_range_table(start, start + self.info.wedge_size)
         return self.frame_set.get_rows(self.get_wedge_frames(wedge_index)).tobytes()
 
     def find_next_wedge(
-        self, now: float, is_suspect: bool, allows_repeated_failure: bool, omitted_wedges: BitMap | None
+        self, now: float, is_suspect: bool, allows_repeated_failure: bool, omitted_wedges: AbstractBitMap
     ) -> int | None:
         """The oldest ready wedge, or one whose backoff is over, that is not among `omitted_wedges`.
 
@@ -392,7 +428,7 @@ class Run:
         if (hit_frames := result.decode_hit_frames()) is not None:
             self.marked_wedge_count += 1
             self.hit_frame_count += len(hit_frames)
-        self.complete_result_count += bool(wedge.result and wedge.result.is_complete)
+        self.complete_result_count += result.is_complete
         # The last two events are the grant and the commit.
         seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)
         mean = self.mean_wedge_seconds or 0.0
@@ -431,4 +467,4 @@ class Run:
         return [wedge_decoder.decode(record) for record in records]
 
     def read_part(self, part: PackedPart) -> PackedWedges:
-        return decode_stored(self.part_cache.get_payloads([part], self.info.primaries)[0], PackedWedges)
+        return _decode_wedge_part(self.part_cache.get_payloads([part], self.info.primaries)[0])

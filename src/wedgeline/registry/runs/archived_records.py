@@ -1,6 +1,6 @@
 """Tells readers and workers which records the receivers cannot supply, and where the archive has them."""
 
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from wedgeline.protocol import control
 from wedgeline.protocol.columns import list_sizes
@@ -12,6 +12,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.state import State
 
 MIN_OFFER_BYTES = 16 << 20  # The transfer of a smaller wedge costs less than a worker spends on its file.
+NO_WEDGES = FrozenBitMap()
 
 
 def _select_absent_frames(state: State, frame_set: FrameSet, frames: BitMap) -> BitMap:
@@ -71,15 +72,15 @@ def find_archived_wedges(state: State, run: Run) -> BitMap:
     return bitmaps.find_overlapping_blocks(_select_absent_frames(state, run.frame_set, frames), run.info.wedge_size)
 
 
-def find_unreachable_wedges(state: State, run: Run) -> BitMap:
+def find_unreachable_wedges(state: State, run: Run) -> AbstractBitMap:
     """Return the unprocessed wedges with a frame which neither a reachable receiver nor the archive has.
 
     No attempt at them can succeed, and each would occupy a worker's slot until its read times out.
     """
-    locations, copies = state.locations, state.copies.get_frame_copies(run.info.frame_set_id)
+    locations = state.locations
     if not (locations.lost and locations.receivers):  # Without a receiver, no inventory shows that a frame is absent.
-        return BitMap()
+        return NO_WEDGES
     frames = locations.find_lost_frames(run.info.frame_set_id) - run.excluded
     if frames:
-        frames -= copies.find_archived_frames()
+        frames -= state.copies.get_frame_copies(run.info.frame_set_id).find_archived_frames()
     return (bitmaps.find_overlapping_blocks(frames, run.info.wedge_size) & run.full) - run.completed

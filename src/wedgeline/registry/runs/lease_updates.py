@@ -3,7 +3,6 @@
 Rules:
 - Each request goes to the handler that it has by itself, and is one atomic group of writes. The message adds no
   atomicity and no permission, and the refusal of one request has no effect on the others.
-- A claim in it never waits, because that would delay the answers to the commits.
 - A request that needs a packed part parks the message, which is then executed again from its start. That is safe
   because each request may be repeated. The other requests and the renewals take effect meanwhile.
 """
@@ -17,10 +16,6 @@ from wedgeline.protocol.messages import Failure
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
-
-# The remaining claims of a message get `NoWork` once its reply has this many grants, or this many bytes of tables.
-MAX_GRANT_COUNT = 1024
-MAX_TABLE_BYTES = 8 << 20
 
 
 class LeaseUpdater:
@@ -38,7 +33,6 @@ class LeaseUpdater:
 
     def update_leases(self, call: PendingCall, request: control.UpdateLeases) -> control.Reply | Topic:
         limits.validate_range("the number of requests", len(request.requests), 0, limits.MAX_LEASE_REQUEST_COUNT)
-        limits.validate_range("the number of claims", len(request.claims), 0, limits.MAX_LEASE_REQUEST_COUNT)
         limits.validate_range("the number of tokens", len(request.renewed_tokens), 0, limits.MAX_RENEWED_TOKEN_COUNT)
         replies: list[control.LeaseReply] = []
         awaited_topic = None
@@ -52,21 +46,4 @@ class LeaseUpdater:
             self._derive_states()
             self._state.batches.end_group()
         closed_tokens = self._scheduler.renew_leases(call.client_id, request.renewed_tokens)
-        return awaited_topic or control.LeaseUpdates(replies, closed_tokens, self._answer_claims(call, request.claims))
-
-    def _answer_claims(self, call: PendingCall, claims: list[control.ClaimWedge]) -> list[control.ClaimReply]:
-        replies: list[control.ClaimReply] = []
-        grant_count = table_bytes = 0
-        for claim in claims:
-            try:
-                has_room = grant_count < MAX_GRANT_COUNT and table_bytes < MAX_TABLE_BYTES
-                grant = self._scheduler.grant_wedges(call, claim, may_grant=has_room)
-            except WedgelineError as error:
-                replies.append(Failure.create(error))
-                continue
-            replies.append(grant or self._scheduler.describe_no_work(claim))
-            if grant:
-                grant_count += 1 + len(grant.further_grants)
-                table_bytes += len(grant.table) + sum(len(further.table) for further in grant.further_grants)
-                self._state.batches.end_group()
-        return replies
+        return awaited_topic or control.LeaseUpdates(replies, closed_tokens)

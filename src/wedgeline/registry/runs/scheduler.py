@@ -1,25 +1,20 @@
-"""Claims, leases and commits.
+"""Leases, from their grant to their commit, release or expiry. `claims` decides which wedges are granted.
 
 Rules:
 - A token is valid only while it is the open lease of its wedge. Checking it and accepting a result are one step.
 - Grants, permits, revocations and commits are persisted. Renewals are not.
-- A claim gets several wedges only up to its share of the ready ones. The end of a lease that its worker has not started
-  is no failure. The next grant of that wedge comes alone and counts as started, so a wedge that kills workers before
-  their first renewal is still shown as failing, and delays no other.
+- The first lease of a claim is *started*, and any other becomes so by a renewal. The loss of a lease that is not
+  started is no failure of its wedge. That wedge is then granted first, so one that kills its workers before they renew
+  is still shown as failing.
 - An inline result is stored in the record of its wedge, so it is durable exactly when its acceptance is.
 - A lease stores the unsaved frames that its grant omits. The commit excludes them in the transaction of the result.
 - The first accepted result pins the fingerprint of a run. The leases of other fingerprints are revoked before it.
-- Each unfinished run gets grants in proportion to its priority. All finished runs together compete as one.
 - After a wedge has failed again, wedges that failed more than once yield to all others for as long as that attempt
   took. Wedges that hang therefore take at most half of a lone worker's time while other work waits.
 - A worker is *suspect* while its last attempt is a failure. It waits out the full backoff of a failing wedge, and its
   failures do not lengthen the backoff for other workers.
-- A wedge is not granted while one of its frames is known to be unreachable.
-- A worker that cannot read the archive files of a run gets none of its released wedges, and so delays none of them.
-- A worker that has the archive passes over a wedge that an archiver is fetching, for a limited time.
 """
 
-import contextlib
 import itertools
 import math
 from dataclasses import dataclass
@@ -28,23 +23,15 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.backoff import compute_backoff
-from wedgeline.errors import InvalidRequestError, StaleTokenError, UnavailableError
+from wedgeline.errors import InvalidRequestError, StaleTokenError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.permits import compute_write_permit
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import MAX_RESTART_COUNT
-from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
-from wedgeline.registry.runs.archived_records import (
-    create_archive_offer,
-    find_archived_wedges,
-    find_released_attachments,
-    find_unreachable_wedges,
-    locate_archived_frames,
-    locate_archived_objects,
-)
+from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.runs.archived_records import find_archived_wedges
 from wedgeline.registry.runs.code_identity import describe_claim_mismatch, find_code_mismatch, pin_code_digests
 from wedgeline.registry.runs.groups import count_groups
 from wedgeline.registry.runs.stages import pass_result_to_stages
@@ -59,10 +46,6 @@ MAX_SUSPECT_COUNT = 20_000
 FIRST_EVENT_COUNT = 4
 MAX_EVENT_COUNT = 24
 MAX_EVENT_DETAIL_LENGTH = 1000
-MAX_CLAIM_FRAME_COUNT = 1 << 14  # The wedges of a claim that gets several have at most this many frames.
-TABLE_WAIT_SECONDS = 5.0  # A claim waits this long past its deadline for the packed rows of a ready wedge.
-GRANT_CREDIT = 1 << 40  # The credit that one grant is worth.
-FINISHED_RUNS = 0  # The key under which the finished runs compete.
 
 
 @dataclass(eq=False, slots=True)
@@ -75,19 +58,7 @@ class Lease:
     is_started: bool
     restart_count: int = 0  # Outages have started this many terms since the holder's last request.
     unreadable_run_ids: tuple[int, ...] = ()  # The ids come from the claim, and are not persisted.
-
-
-def select_weighted(weights: dict[int, int], credits: dict[int, int]) -> int:
-    """Smooth weighted round robin: over time, each key is selected in proportion to its weight.
-
-    Credits are fractions of a grant. A debt therefore lasts about one round, whichever weights it arose under.
-    """
-    unit = GRANT_CREDIT // (total_weight := sum(weights.values()))
-    for key, weight in weights.items():
-        credits[key] = credits.get(key, 0) + weight * unit
-    selected_key = max(weights, key=credits.__getitem__)
-    credits[selected_key] -= total_weight * unit
-    return selected_key
+    claim_size: int = 1  # The claim got this many leases. The size is not persisted.
 
 
 def normalize_hit_frames(lease: Lease, data: bytes) -> bytes:
@@ -102,11 +73,19 @@ def has_lost_lease(wedge: WedgeRecord | None) -> bool:
     return wedge is not None and any(event[0] not in ("granted", "released") for event in wedge.events)
 
 
+def validate_counters(run: Run, counters: dict[str, int]) -> None:
+    limits.validate_range("counter count", len(counters), 0, limits.MAX_COUNTER_COUNT)
+    for name, value in counters.items():
+        if name not in run.counters:  # An earlier result has had each of those validated.
+            limits.validate_name("counter name", name)
+        limits.validate_range(f"counter {name}", value, -COUNTER_LIMIT, COUNTER_LIMIT)
+
+
 def validate_inline_result(pointer: ObjectPointer, payload: bytes) -> None:
     if len(payload) > limits.MAX_INLINE_RESULT_SIZE:
         limit = limits.MAX_INLINE_RESULT_SIZE
         raise InvalidRequestError(f"the inline result has {len(payload)} bytes, expected at most {limit}")
-    if pointer != ObjectPointer.create(pointer.collection_id, pointer.object_id, payload):
+    if not pointer.matches_payload(payload):
         raise InvalidRequestError(f"the inline result of token {pointer.object_id} does not match its pointer")
 
 
@@ -123,196 +102,50 @@ class Scheduler:
         # The leases are keyed by client id, and then by the request key of their claim.
         self._leases_by_client: dict[str, dict[str, list[Lease]]] = {}
         self._suspect_worker_ids: dict[str, None] = {}  # The oldest suspect is first.
-        self._credits: dict[str, dict[int, int]] = {}  # The credits are keyed by processor, and then by run id.
         self._yield_deadlines: dict[str | None, float] = {}  # The deadlines are keyed by processor.
-        self._is_table_awaited = False  # The present claim has passed over a wedge whose packed rows are being read.
 
-    def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
-        if grant := self.grant_wedges(call, request):
-            return grant
-        deadline = call.deadline + TABLE_WAIT_SECONDS * self._is_table_awaited
-        if request.is_prefetch or self._state.clock.monotonic >= deadline:
-            return self.describe_no_work(request)
-        is_suspect, digests = request.worker_id in self._suspect_worker_ids, frozenset(request.code_digests.items())
-        return Topic(
-            TopicKind.CLAIM, request.processor, is_suspect, request.fingerprint, request.unreadable_run_ids, digests
-        )
+    def is_suspect(self, worker_id: str) -> bool:
+        return worker_id in self._suspect_worker_ids
 
-    def grant_wedges(
-        self, call: PendingCall, request: control.ClaimWedge, may_grant: bool = True
-    ) -> control.Grant | None:
-        """Return the open grants of a repeated claim, or else new ones. Return None if no wedge can be granted now."""
-        limits.validate_range(
-            "lease_duration", request.lease_duration, limits.MIN_LEASE_DURATION, limits.MAX_LEASE_DURATION
-        )
-        limits.validate_range("the number of code_digests", len(request.code_digests), 0, limits.MAX_CLAIM_DIGEST_COUNT)
-        limits.validate_range("wedge_count", request.wedge_count, 1, limits.MAX_CLAIM_WEDGE_COUNT)
-        if leases := self._list_claim_leases(call.client_id, request.request_key):
-            for lease in leases:
-                self._start_term(lease, self._state.clock.service)
-            tables = [lease.run.get_wedge_table(lease.wedge.wedge_index) for lease in leases]
-            return self._describe_grants(request, leases, tables)
-        self._is_table_awaited = False
-        if not may_grant:
-            return None
-        is_yielding = self._state.clock.service < self._yield_deadlines.get(request.processor, 0.0)
-        selection = self._select_wedges(call, request, allows_repeated_failure=False) if is_yielding else None
-        if not (selection := selection or self._select_wedges(call, request, allows_repeated_failure=True)):
-            return None
-        run, tables_by_index = selection
-        leases = [
-            self._grant_wedge(call.client_id, request, run, index, is_first=position == 0)
-            for position, index in enumerate(tables_by_index)
-        ]
-        return self._describe_grants(request, leases, list(tables_by_index.values()))
+    def is_yielding(self, processor: str) -> bool:
+        """Return whether the wedges of `processor` that have failed more than once yield to the others now."""
+        return self._state.clock.service < self._yield_deadlines.get(processor, 0.0)
+
+    def repeat_claim(self, client_id: str, request_key: str) -> list[Lease]:
+        """Return the open leases that a claim with this key has got before. Their terms start again."""
+        leases = self._list_claim_leases(client_id, request_key)
+        for lease in leases:
+            self._start_term(lease, self._state.clock.service)
+        return leases
 
     def _list_claim_leases(self, client_id: str, request_key: str) -> list[Lease]:
-        return list(self._leases_by_client.get(client_id, {}).get(request_key, ()))
+        client_leases = self._leases_by_client.get(client_id)
+        return list(client_leases[request_key]) if client_leases and request_key in client_leases else []
 
-    def _select_wedges(
-        self, call: PendingCall, request: control.ClaimWedge, allows_repeated_failure: bool
-    ) -> tuple[Run, dict[int, bytes]] | None:
-        """Return a run, and the table of each of its wedges to grant, by wedge index."""
-        runs, now = self._state.runs, self._state.clock.service
-        is_suspect = request.worker_id in self._suspect_worker_ids
-        candidates = {}
-        for run in self._state.list_undrained_runs(request.processor):
-            has_work = (run.ready or run.waiting) and not run.record.is_paused
-            if has_work and not describe_claim_mismatch(run.record, request):
-                omitted_wedges = find_unreachable_wedges(self._state, run) | self._find_unreadable_wedges(request, run)
-                if request.writes_drafts and run.archiving:
-                    omitted_wedges |= BitMap(index for index, deadline in run.archiving.items() if deadline > now)
-                index = run.find_next_wedge(now, is_suspect, allows_repeated_failure, omitted_wedges)
-                if index is not None and (not request.is_prefetch or self._compute_share(call, request, run)):
-                    candidates[run.run_id] = index, omitted_wedges
-        while candidates:
-            run = self._select_run(request.processor, [runs[run_id] for run_id in candidates])
-            wedge_index, omitted_wedges = candidates.pop(run.run_id)
-            try:
-                tables = {wedge_index: run.get_wedge_table(wedge_index)}
-            except PartMissError:
-                self._is_table_awaited = True
-            except UnavailableError:
-                continue  # Other runs may still be readable.
-            else:
-                if request.wedge_count > 1 and not is_suspect and not has_lost_lease(run.wedges.get(wedge_index)):
-                    count = self._compute_share(call, request, run) - 1
-                    tables |= self._select_further_wedges(run, wedge_index, count, omitted_wedges)
-                return run, tables
-        return None
-
-    def _compute_share(self, call: PendingCall, request: control.ClaimWedge, run: Run) -> int:
-        """Return how many of the ready wedges of `run` the claim may get, so that each worker can hold as many.
-
-        The share of a prefetch is rounded down, and may be zero, so that the last wedges go to idle workers.
-        """
-        waiting_count = self._state.parked.count_claims(request.processor) - (call.topic is not None)
-        worker_count = len(run.lease_counts) + (request.worker_id not in run.lease_counts) + max(waiting_count, 0)
-        wedge_count, held_count = len(run.ready) + len(run.leased), run.lease_counts.get(request.worker_id, 0)
-        share = (wedge_count // worker_count if request.is_prefetch else -(-wedge_count // worker_count)) - held_count
-        return min(max(share, 0), request.wedge_count, max(MAX_CLAIM_FRAME_COUNT // run.info.wedge_size, 1))
-
-    def _select_further_wedges(
-        self, run: Run, first_index: int, count: int, omitted_wedges: BitMap
-    ) -> dict[int, bytes]:
-        """Return the tables of up to `count` ready wedges after `first_index`, by wedge index."""
-        tables = {}
-        with contextlib.suppress(PartMissError, UnavailableError):
-            for index in itertools.islice(run.ready.iter_equal_or_larger(first_index + 1), max(count, 0)):
-                if index in omitted_wedges or has_lost_lease(run.wedges.get(index)):
-                    break
-                tables[index] = run.get_wedge_table(index)
-        return tables
-
-    def _find_unreadable_wedges(self, request: control.ClaimWedge, run: Run) -> BitMap:
-        return find_archived_wedges(self._state, run) if run.run_id in request.unreadable_run_ids else BitMap()
-
-    def _select_run(self, processor: str, runs: list[Run]) -> Run:
-        if len(runs) == 1:
-            return runs[0]
-        unfinished: dict[int, int] = {}
-        finished: dict[int, int] = {}
-        for run in runs:
-            (finished if run.frame_set.is_finished else unfinished)[run.run_id] = run.record.priority
-        credits = self._credits.setdefault(processor, {})
-        if len(credits) > 2 * len(runs) + 1000:
-            credits.clear()
-        run_id = select_weighted(unfinished | ({FINISHED_RUNS: max(finished.values())} if finished else {}), credits)
-        return self._state.runs[select_weighted(finished, credits) if run_id == FINISHED_RUNS else run_id]
-
-    def _grant_wedge(
-        self, client_id: str, request: control.ClaimWedge, run: Run, wedge_index: int, is_first: bool
-    ) -> Lease:
+    def grant_wedges(
+        self, client_id: str, request: control.ClaimWedge, run: Run, tables: dict[int, bytes]
+    ) -> dict[Lease, bytes]:
+        """Open a lease on each wedge of `tables`, which is keyed by wedge index. Return the tables by lease."""
         fingerprint = request.fingerprint if run.record.fingerprint is None else None
-        wedge = run.wedges.setdefault(wedge_index, WedgeRecord(run.run_id, wedge_index))
-        token = self._state.allocate_id()
-        omitted_frames = run.get_wedge_range(wedge_index) - run.frame_set.saved - run.excluded
-        wedge.lease = StoredLease(
-            token,
-            client_id,
-            request.request_key,
-            request.worker_id,
-            request.lease_duration,
-            fingerprint,
-            omitted_frames=bitmaps.serialize_bitmap(omitted_frames) if omitted_frames else None,
-            is_started=(is_first and not request.is_prefetch) or has_lost_lease(wedge),
-        )
-        lease = self._open_lease(run, wedge, wedge.lease)
-        lease.unreadable_run_ids = request.unreadable_run_ids
-        self._save_event(lease, "granted")
-        return lease
-
-    def _describe_grants(self, request: control.ClaimWedge, leases: list[Lease], tables: list[bytes]) -> control.Grant:
-        run = leases[0].run
-        attachments = find_released_attachments(self._state, run)
-        first, *further = (self._describe_grant(request, *pair) for pair in zip(leases, tables, strict=True))
-        return msgspec.structs.replace(
-            first,
-            run_info=run.info if request.needs_run_info else None,
-            archived_attachments=locate_archived_objects(self._state, run, attachments) if attachments else None,
-            further_grants=further,
-        )
-
-    def _describe_grant(self, request: control.ClaimWedge, lease: Lease, table: bytes) -> control.Grant:
-        wedge = lease.wedge
-        # The archive may be why an earlier attempt failed.
-        offer = None if wedge.failure_count else create_archive_offer(self._state, lease.run, wedge.wedge_index, table)
-        if offer and not offer.has_wedge and request.writes_drafts:
-            lease.run.drafting.add(wedge.wedge_index)
-        return control.Grant(
-            wedge.run_id,
-            wedge.wedge_index,
-            lease.terms.token,
-            wedge.failure_count,
-            table,
-            lease.run.frame_set.record.stripe_size,
-            lease.run.encode_excluded_frames(wedge.wedge_index),
-            locate_archived_frames(self._state, lease.run.frame_set, lease.run.get_wedge_frames(wedge.wedge_index)),
-            archive_offer=offer,
-        )
-
-    def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:
-        wedge_count = open_run_count = 0
-        reason = None
-        for run in self._state.list_undrained_runs(request.processor):
-            mismatch = describe_claim_mismatch(run.record, request)
-            if not mismatch and run.record.is_paused:
-                open_run_count += 1
-                if run.backlog_wedge_count:
-                    reason = f"run {run.info.name} is paused; `wedgeline run resume {run.info.name}` resumes it"
-            elif not mismatch:
-                unreadable_count = len(self._find_unreadable_wedges(request, run))
-                wedge_count += run.backlog_wedge_count - unreadable_count
-                if unreadable_count:
-                    reason = f"run {run.info.name} has wedges that are only in the archive; mount it on this host"
-                elif find_unreachable_wedges(self._state, run):
-                    reason = (
-                        f"run {run.info.name} has wedges with unreachable frames; `wedgeline status` has the remedy"
-                    )
-                open_run_count += not run.frame_set.is_closed or run.expects_parent_result
-            elif run.backlog_wedge_count:
-                reason = mismatch
-        return control.NoWork(wedge_count, open_run_count, reason)
+        tables_by_lease: dict[Lease, bytes] = {}
+        for wedge_index, table in tables.items():
+            wedge = run.wedges.setdefault(wedge_index, WedgeRecord(run.run_id, wedge_index))
+            token = self._state.allocate_id()
+            wedge.lease = StoredLease(
+                token,
+                client_id,
+                request.request_key,
+                request.worker_id,
+                request.lease_duration,
+                fingerprint,
+                omitted_frames=run.encode_unsaved_frames(wedge_index),
+                is_started=not tables_by_lease,
+            )
+            lease = self._open_lease(run, wedge, wedge.lease)
+            lease.unreadable_run_ids, lease.claim_size = request.unreadable_run_ids, len(tables)
+            self._save_event(lease, "granted")
+            tables_by_lease[lease] = table
+        return tables_by_lease
 
     def count_unreadable_wedges(self, run: Run) -> int:
         """Count the released wedges that wait, if `run` has workers and each has said that it cannot read them."""
@@ -390,17 +223,15 @@ class Scheduler:
             validate_inline_result(pointer, payload)
             if self._state.inline_bytes + len(payload) > self._state.settings.max_inline_bytes:
                 return self.permit_result(call, control.PermitResult(request.wedge_index, pointer))
-        limits.validate_range("counter count", len(request.counters), 0, limits.MAX_COUNTER_COUNT)
-        for name, value in request.counters.items():
-            limits.validate_name("counter name", name)
-            limits.validate_range(f"counter {name}", value, -COUNTER_LIMIT, COUNTER_LIMIT)
         run, wedge = lease.run, lease.wedge
+        validate_counters(run, request.counters)
         hit_frames = None if request.hit_frames is None else normalize_hit_frames(lease, request.hit_frames)
         groups = count_groups(run, request)
-        if mismatch := find_code_mismatch(run.record, request.code_digests):
-            return mismatch
-        if pin_code_digests(run.record, request.code_digests):
-            self._state.batches.put_record(run.record)
+        if request.code_digests:
+            if mismatch := find_code_mismatch(run.record, request.code_digests):
+                return mismatch
+            if pin_code_digests(run.record, request.code_digests):
+                self._state.batches.put_record(run.record)
         if run.record.fingerprint is None:
             self._pin_fingerprint(run, lease.terms.fingerprint)
         if lease.terms.omitted_frames:
@@ -426,8 +257,9 @@ class Scheduler:
             self._state.locations.require_object(pointer, self._state.batches.position)
         else:
             self._state.inline_bytes += len(payload)
-        self._state.change_times[run.run_id] = self._state.clock.service
-        run.activity.record_result(self._state.clock.service - lease.start_time, request.read_seconds)
+        now = self._state.change_times[run.run_id] = self._state.clock.service
+        # Each lease of a claim lasts through the reads of all its wedges.
+        run.activity.record_result(now - lease.start_time, request.read_seconds * lease.claim_size)
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
         self._state.notify_run_waiters(run)
         return control.Done()
@@ -489,7 +321,8 @@ class Scheduler:
         now = self._state.clock.service
         lease = self.leases[terms.token] = Lease(run, wedge, terms, now, now + terms.duration, terms.is_started)
         self._leases_by_client.setdefault(terms.client_id, {}).setdefault(terms.request_key, []).append(lease)
-        self._earliest_deadline = min(self._earliest_deadline, lease.deadline)
+        if lease.deadline < self._earliest_deadline:
+            self._earliest_deadline = lease.deadline
         run.mark_leased(wedge.wedge_index, terms.worker_id)
         return lease
 
