@@ -31,6 +31,7 @@ class Archiver(Process):
         super().__init__(world, name)
         self._archive = world.archive
         self._registry = RegistryClient(self)
+        self._inline_pointers = set()  # The registry has returned the payloads of these results.
         self._call = self._registry.call_until_answered
         self._compares_markers = self.scheduler.draw_chance(0.5)
         self.settings = None
@@ -118,7 +119,9 @@ class Archiver(Process):
         archived = yield from self._call(control.GetArchivedObjects(run.run_id))
         fetched_pointers = set()
         for pointer in sorted(pointers, key=lambda pointer: pointer.object_id):
-            if records.has_object(archived.objects, pointer):
+            if pointer in self._inline_pointers:
+                fetched_pointers.add(pointer)
+            elif records.has_object(archived.objects, pointer):
                 fetched_pointers |= {pointer} & self._mounted.collect_objects(run.run_id)
             elif not records.has_object(lost_records.objects, pointer):
                 membership = yield from self._registry.get_membership()
@@ -265,6 +268,7 @@ class Archiver(Process):
         pointers = []
         while page := (yield from self._call(control.ListResults(run.run_id, len(pointers)))).results:
             pointers += [result.pointer for result in page]
+            self._inline_pointers.update(result.pointer for result in page if result.payload is not None)
         return frozenset(pointers)
 
     def _run_run_job(self, job, file_system):

@@ -131,7 +131,8 @@ class Auditor(Reader):
         pointers = [result.pointer for result in results] + list(run.attachments.values())
         if self.world.archive.is_used:
             yield from self._audit_archive(run, pointers)
-        yield from self._audit_copies(run, pointers)
+        inline_pointers = {result.pointer for result in results if result.payload is not None}
+        yield from self._audit_copies(run, [pointer for pointer in pointers if pointer not in inline_pointers])
         if not self.world.archive.is_used and rows:
             if any(size == 0 for _, size, _ in rows):  # The table predates the return of that frame's only copy.
                 numbers = {row[0] for row in rows}

@@ -98,6 +98,9 @@ class History:
         self._synced = {}  # (row, failure domains), by address.
         self._replicated_rows = set()  # (collection id, row), once one address of it was synced in two domains.
         self._grants, self._submissions, self._stale_tokens = {}, {}, set()
+        self._uploaded_tokens = set()  # Their results were committed as objects on the receivers.
+        # By token: the results that were committed inline, unless a reader has since got them as objects.
+        self.inline_payloads = {}
         self._granted_frames = {}  # By token.
 
     # Runs
@@ -177,7 +180,9 @@ class History:
         run = self.runs.get(collection_id)
         if run is None or (Series(collection_id, origin), row[0]) in self.released_objects:
             return False
-        pointers = [*run.results.values(), *run.attachments]
+        pointers = [
+            each for each in (*run.results.values(), *run.attachments) if each.object_id not in self.inline_payloads
+        ]
         return any((pointer.series.origin, pointer.row) == (origin, row) for pointer in pointers)
 
     def predates_repeat(self, series, number):
@@ -292,8 +297,20 @@ class History:
     def check_renewal(grant, was_stale):
         assert not was_stale, f"promise 2: token {grant.token} was renewed after it became stale"
 
-    def record_submission(self, pointer):
+    def record_submission(self, pointer, payload=None):
         self._submissions[pointer.object_id] = pointer
+        if payload is None:
+            self._uploaded_tokens.add(pointer.object_id)
+        else:
+            self.inline_payloads[pointer.object_id] = payload
+
+    def _check_payload(self, result):
+        token = result.pointer.object_id
+        if result.payload is None:
+            assert token in self._uploaded_tokens, f"promise 2: the inline result of token {token} has no payload"
+            self.inline_payloads.pop(token, None)
+        else:
+            assert result.payload == self.inline_payloads.get(token), f"promise 2: token {token} has another payload"
 
     def record_result(self, wedge_index, pointer):
         run_id, token = pointer.collection_id, pointer.object_id
@@ -301,7 +318,7 @@ class History:
         assert is_submitted, f"promise 2: no worker committed {pointer} for wedge {wedge_index}"
         is_new = wedge_index not in self.runs[run_id].results
         accepted = self.runs[run_id].results.setdefault(wedge_index, pointer)
-        if is_new:
+        if is_new and token not in self.inline_payloads:
             self.copies.check_acknowledgment(pointer.series, pointer.row)
         assert accepted == pointer, f"promise 2: wedge {wedge_index} has two results, {accepted} and {pointer}"
         self._check_winner(run_id, wedge_index)
@@ -391,6 +408,7 @@ class History:
         history = self.runs[run.run_id]
         frame_count = known.frame_count if known.frame_count == self._get_final_count(run) else None
         for result in results:
+            self._check_payload(result)
             self.record_result(result.wedge_index, result.pointer)
             excluded = set(decode_bitmap(result.excluded_frames)) if result.excluded_frames else set()
             self.record_exclusion(run, excluded)

@@ -6,6 +6,7 @@ import pytest
 
 from tests.simulation import (
     archive_mutations,
+    batch_mutations,
     coordinator,
     finishing_mutations,
     mutations,
@@ -13,6 +14,7 @@ from tests.simulation import (
     replica_mutations,
     stage_mutations,
 )
+from tests.simulation.batching_worker import BATCH_SEEDS
 from tests.simulation.finishing import FINISH_SEEDS, OPERATOR_SEEDS
 from tests.simulation.sealing_races import SEALING_SEEDS
 from tests.simulation.stages import FIRST_STAGE_SEED
@@ -20,6 +22,7 @@ from tests.simulation.world import SimulationError, World
 
 SEED_LIMIT = 2000  # Most mutations are caught within 50 seeds.
 FIRST_SEEDS = {
+    batch_mutations.__name__: BATCH_SEEDS.start,
     stage_mutations.__name__: FIRST_STAGE_SEED,
     finishing_mutations.__name__: FINISH_SEEDS.start,
     operator_mutations.__name__: OPERATOR_SEEDS.start,
@@ -44,6 +47,12 @@ FIRST_SEEDS = {
         (mutations.summarize_results_that_the_part_lacks, "next cursor|promise 2|has no record"),
         (mutations.exclude_without_revoking, "promise 2"),
         (mutations.advance_watermark_past_holes, "promise 4"),
+        (batch_mutations.share_token_within_claim, "promise 2: .* granted twice"),
+        (batch_mutations.answer_message_with_first_reply, "promise 2"),
+        (batch_mutations.hide_closed_tokens, "promise 2: .* renewed after it became stale"),
+        (batch_mutations.count_unstarted_leases_as_failures, "batch: the unstarted lease"),
+        (batch_mutations.pack_without_inline_results, "promise 2: .* has no payload"),
+        (batch_mutations.require_packed_inline_results, "a successor loads|promise 5: status counts|target: "),
         (archive_mutations.accept_commits_with_any_marker, "release: .* is in no file"),
         (archive_mutations.ignore_absent_frames, "has not converged|is not drained"),
         (archive_mutations.omit_frames_from_version, "is_archived is true|its master file is"),

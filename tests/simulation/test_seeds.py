@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation.batching_worker import BATCH_SEEDS
 from tests.simulation.finishing import FINISH_SEEDS, OPERATOR_SEEDS
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import World
@@ -66,6 +67,15 @@ EXPECTED_OPERATOR_EVENTS = [
     "operator: sender killed",
     "sender: frame refused by a finished run",
 ]
+EXPECTED_BATCH_EVENTS = [
+    "check: unstarted lease returned",
+    "registry: packed",
+    "registry: takeover",
+    "worker: commit refused",
+    "worker: inline result accepted",
+    "worker: inline result refused",
+    "worker: several wedges granted",
+]
 EXPECTED_STAGE_EVENTS = [
     "check: non-hit of a stage's parent discarded",
     "check: stage audited",
@@ -88,6 +98,14 @@ def test_stages_keep_the_promises_and_their_rules_are_covered():
     for seed in range(FIRST_STAGE_SEED, FIRST_STAGE_SEED + 60):
         coverage.update(World(seed).run())
     assert [event for event in EXPECTED_STAGE_EVENTS if not coverage[event]] == []
+
+
+@pytest.mark.parametrize("first_seed", [BATCH_SEEDS.start, FIRST_STAGE_SEED + BATCH_SEEDS.start])
+def test_batched_leases_and_inline_results_keep_the_promises(first_seed):
+    coverage = Counter()
+    for seed in range(first_seed, first_seed + 50):
+        coverage.update(World(seed).run())
+    assert [event for event in EXPECTED_BATCH_EVENTS if not coverage[event]] == []
 
 
 def test_runs_end_only_on_evidence():

@@ -41,20 +41,27 @@ class Worker(Process):
                     self._lease_duration,
                     CLAIM_WAIT_SECONDS,
                     unreadable_run_ids=self._unreadable_run_ids,
+                    wedge_count=self._choose_wedge_count(),
                 )
             )
             if not isinstance(grant, control.Grant):
                 continue
             try:
                 run = yield from self._registry.call_until_answered(control.GetRun(grant.run_id))
-                self.history.record_grant(run, grant, token_floor, saved_frames)
-                self.record_event("worker: granted", (grant.run_id, grant.wedge_index, grant.token))
-                yield from self._run_attempt(run, grant)
+                grants = [grant, *grant.further_grants]
+                for each in grants:
+                    self.history.record_grant(run, each, token_floor, saved_frames)
+                    self.record_event("worker: granted", (each.run_id, each.wedge_index, each.token))
+                yield from self._run_attempts(run, grants)
             except RunNotFoundError:
                 self.history.check_deletion(grant.run_id)
             self._renewed_grant = None
 
-    def _run_attempt(self, run, grant):
+    def _choose_wedge_count(self):
+        return 1
+
+    def _run_attempts(self, run, grants):
+        [grant] = grants
         if self.scheduler.draw_fault(0.08):
             self.record_event("fault: worker outlasts its lease")
             yield self._lease_duration * self.random.uniform(0.9, 1.6)
@@ -62,13 +69,7 @@ class Worker(Process):
         self.start_task(self._renew_lease(grant))
         try:
             arguments = run.primaries, (yield from self._registry.get_membership())
-            if rows := (yield from self._read_archive(run, grant)):
-                yield from records.read_records(self, run.frame_set_id, None, rows, *arguments)
-            yield self.random.expovariate(15)
-            if self.scheduler.draw_fault(0.04):
-                self.record_event("fault: processor failed")
-                yield from self._release_lease(grant, self.random.choice([None, "the processor failed"]))
-            payload = f"{grant.token}".encode() + grant.table
+            payload = yield from self._compute_result(run, grant, arguments[1])
             pointer = ObjectPointer.create(run.run_id, grant.token, payload)
             yield from records.write_object(self, pointer, payload, *arguments)
         except UnavailableError as error:
@@ -79,6 +80,15 @@ class Worker(Process):
         yield from self._commit_result(grant, pointer)
         if self.scheduler.draw_chance(0.1):
             self.start_task(self._repeat_commit(grant, pointer))
+
+    def _compute_result(self, run, grant, membership):
+        if rows := (yield from self._read_archive(run, grant)):
+            yield from records.read_records(self, run.frame_set_id, None, rows, run.primaries, membership)
+        yield self.random.expovariate(15)
+        if self.scheduler.draw_fault(0.04):
+            self.record_event("fault: processor failed")
+            yield from self._release_lease(grant, self.random.choice([None, "the processor failed"]))
+        return f"{grant.token}".encode() + grant.table
 
     def _read_archive(self, run, grant):
         """Return the rows that the receivers must supply."""

@@ -2,6 +2,7 @@
 
 from tests.simulation.archive import Archive
 from tests.simulation.audit import Auditor
+from tests.simulation.batching_worker import BatchingWorker, has_batches
 from tests.simulation.coordinator import Coordinator
 from tests.simulation.disorderly_operator import Operator, has_operator
 from tests.simulation.finishing import FINISH_SEEDS
@@ -47,6 +48,7 @@ class World:
             reservation_timeout=2.0,
             object_threshold=choose([0, 0, 0.05]),
             scrub_interval=choose([0.5, 2.0]),
+            max_inline_bytes=choose([150, 1 << 20]) if has_batches(seed) else 0,
         )
         self.operation_limit = self._choose_operation_limit()
         self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
@@ -78,7 +80,7 @@ class World:
     def _start_clients(self):
         choose, seed = self.scheduler.random.choice, self.seed
         for index in range(choose([1, 2, 3])):
-            Worker(self, f"worker-{index}")
+            (BatchingWorker if has_batches(seed) else Worker)(self, f"worker-{index}")
         reader = Reader(self, "reader")
         reader.start_task(reader.poll_runs())
         user_type = Operator if has_operator(seed) else User
