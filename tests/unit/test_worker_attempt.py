@@ -101,10 +101,10 @@ def test_each_result_of_a_batch_gets_its_own_decision():
     assert [request.payload for request in list_requests(client)[1].requests] == [None, None]
 
 
-def test_batch_size_follows_the_wedge_time_and_at_most_doubles():
+def test_batch_size_follows_the_wedge_time_and_grows_gradually():
     assert choose_batch_size(64, 18.0) == 1
     assert choose_batch_size(64, BATCH_SECONDS / 8) == 8
-    assert choose_batch_size(3, 1e-6) == 6
+    assert choose_batch_size(3, 1e-6) == 12
     assert choose_batch_size(64, 1e-6) == 64
 
 

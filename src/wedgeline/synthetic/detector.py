@@ -9,7 +9,6 @@ import time
 from array import array
 from collections.abc import Sequence
 from concurrent.futures import Future
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -147,39 +146,3 @@ class Detector:
             latency_p99_seconds=p99,
             latency_max_seconds=maximum,
         )
-
-
-class BatchingDetector(Detector):
-    """Emits frames of one size with `send_frames`, for rates at which a call for each frame would be the limit.
-
-    The frames that are due together count as acknowledged when all of them are, so no latency is too low. The sender
-    must refuse frames instead of blocking, because an acknowledgment during `send_frames` is recorded only after it.
-    """
-
-    def __init__(self, source: FrameSource, frame_count: int, rate: float) -> None:
-        super().__init__(source, range(frame_count), Schedule(rate))
-
-    def _send_batch(self, sender: Sender, first_index: int, end_index: int) -> None:
-        indexes = range(len(self.frame_numbers))[first_index:end_index]
-        futures = list(sender.send_frames(first_index, list(map(self.source.get_frame, indexes))))
-        self.sent_frame_count = indexes.stop
-        futures[-1].add_done_callback(partial(self._record_batch, indexes, futures))
-
-    def _record_batch(self, indexes: range, futures: list[Future[None]], _: object) -> None:
-        for future in reversed(futures):
-            if not future.done():
-                future.add_done_callback(partial(self._record_batch, indexes, futures))
-                return
-        if any(future.exception() for future in futures):
-            for index, future in zip(indexes, futures, strict=True):
-                self._indexes[future] = index
-                self._record_outcome(future)
-            return
-        elapsed_seconds, rate = time.monotonic() - self.start_time, self.schedule.rate
-        with self._lock:
-            self.latencies[indexes.start : indexes.stop] = array("f", [elapsed_seconds - i / rate for i in indexes])
-            self.acknowledged_frame_count += len(indexes)
-            self.acknowledged_bytes += len(indexes) * self.source.get_size(indexes.start)
-            self._elapsed_seconds = elapsed_seconds
-            if self._is_emission_done and self._has_every_outcome():
-                self._outcome_recorded.notify()

@@ -39,6 +39,7 @@ from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
 
 BATCH_SECONDS = 0.1
+GROWTH_FACTOR = 4
 START_TIMEOUT = 0.25
 MAX_COMMIT_THREAD_COUNT = 4096  # Each batch that waits for `COMMIT_DELAY` has a thread.
 SHORT_CLAIM_TIMEOUT = 0.25  # A claim has this timeout when the reason for having no work is needed soon.
@@ -72,8 +73,8 @@ class WorkerContext:
 
 
 def choose_batch_size(previous_size: int, wedge_seconds: float) -> int:
-    """Return how many wedges to claim. The size at most doubles, so a slot that often fails releases few leases."""
-    return max(int(min(BATCH_SECONDS / wedge_seconds, 2 * previous_size, MAX_CLAIM_WEDGE_COUNT)), 1)
+    """Return how many wedges to claim. The growth is limited, so a slot that often fails releases few leases."""
+    return max(int(min(BATCH_SECONDS / wedge_seconds, GROWTH_FACTOR * previous_size, MAX_CLAIM_WEDGE_COUNT)), 1)
 
 
 class Slot:

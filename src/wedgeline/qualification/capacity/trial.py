@@ -21,11 +21,12 @@ from wedgeline.protocol import limits
 from wedgeline.protocol.data import ResourceUsage
 from wedgeline.qualification.capacity import verdict
 from wedgeline.qualification.capacity.diagnosis import SENDER, Consumers, find_limit
+from wedgeline.qualification.capacity.fast_detector import BatchingDetector, RepeatingFrameSource
 from wedgeline.qualification.capacity.scratch import ScratchRuns
 from wedgeline.qualification.capacity.verdict import Limit, Resource, Stage, Stall, Trial
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES
 from wedgeline.synthetic import integration
-from wedgeline.synthetic.detector import BatchingDetector, Detector, Schedule
+from wedgeline.synthetic.detector import Detector, Schedule
 from wedgeline.synthetic.frames import FrameSource
 from wedgeline.synthetic.pooled_frames import PooledFrameSource
 from wedgeline.transport.usage import sample_usage
@@ -73,7 +74,8 @@ class TrialRunner:
         frame_count = max(round(rate * seconds), MIN_WEDGE_COUNT)
         frame_count -= frame_count % load.wedge_size
         if rate >= MIN_BATCHING_RATE and not isinstance(source, PooledFrameSource):
-            self._detector: Detector = BatchingDetector(source, frame_count, rate)
+            self._source = RepeatingFrameSource(source.settings)
+            self._detector: Detector = BatchingDetector(self._source, frame_count, rate)
         else:
             self._detector = Detector(source, range(frame_count), Schedule(rate))
         self._frame_times = np.arange(len(self._detector.frame_numbers)) / rate
