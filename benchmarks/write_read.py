@@ -3,6 +3,9 @@
 Consumers read each wedge as soon as it is acknowledged, and compare every byte. The time ends with the last comparison.
 Both systems have six storage processes with default settings, on one disk. Our servers include the registry, and our
 consumers claim and commit each wedge. SeaweedFS has neither, and twelve writers against our one sending program.
+
+Each has twelve consumers. Those of "wedgeline" are threads that claim, read and commit one wedge at a time through the
+library. Those of "worker" are the slots of `wedgeline worker`, which shares those steps between fast wedges.
 """
 
 import contextlib
@@ -10,7 +13,6 @@ import itertools
 import multiprocessing
 import os
 import queue
-import random
 import resource
 import statistics
 import time
@@ -23,10 +25,11 @@ from typing import Literal
 import cyclopts
 
 import wedgeline
-from benchmarks import harness, roofline, seaweedfs
+from benchmarks import frame_content, harness, roofline, seaweedfs
+from benchmarks.workers import Worker
 from wedgeline.cluster.node_process import list_child_pids
 
-OFFSET_COUNT = 65_521  # Frames are slices of one random buffer, at this many different offsets.
+PROCESSOR = "benchmarks.frame_content:verify_wedge"
 PROCESS_COUNT = 3  # There are this many consumer processes, and as many producer processes for SeaweedFS.
 THREAD_COUNT = 4
 CLIENT_TIMEOUT = 300
@@ -41,7 +44,6 @@ class Workload:
     wedge_count: int
 
     def __post_init__(self):
-        self._content = random.Random(0).randbytes(self.frame_size + OFFSET_COUNT)
         self.frame_count = self.wedge_size * self.wedge_count
         self.gigabytes = self.frame_count * self.frame_size / 1e9
 
@@ -49,12 +51,7 @@ class Workload:
         return range(wedge_index * self.wedge_size, (wedge_index + 1) * self.wedge_size)
 
     def create_frames(self, wedge_index):
-        view = memoryview(self._content)
-        return [view[number % OFFSET_COUNT :][: self.frame_size] for number in self.get_frame_numbers(wedge_index)]
-
-    def verify_frame(self, number, payload):
-        is_equal = len(payload) == self.frame_size and self._content.startswith(payload, number % OFFSET_COUNT)
-        assert is_equal, f"frame {number} differs"
+        return frame_content.create_frames(self.get_frame_numbers(wedge_index), self.frame_size)
 
 
 def sum_over_threads(function, arguments):
@@ -64,7 +61,9 @@ def sum_over_threads(function, arguments):
 
 def send_frames(config_path, workload, barrier, _messages):
     with wedgeline.connect(config_path) as client:
-        run = client.create_run("frames", "verifier", wedge_size=workload.wedge_size)
+        run = client.create_run(
+            "frames", PROCESSOR, wedge_size=workload.wedge_size, metadata={"frame_size": workload.frame_size}
+        )
         with run.open_sender(buffer_bytes=256 << 20) as sender:
             barrier.wait()
             for wedge_index in range(workload.wedge_count):
@@ -80,11 +79,10 @@ def verify_wedges(config_path, workload, barrier, messages):
         frame_count = 0
         while True:
             is_sent, claim_time = not messages.empty(), time.monotonic()
-            if lease := client.claim_wedge("verifier", timeout=0 if is_sent else 0.1, lease_duration=120):
+            if lease := client.claim_wedge(PROCESSOR, timeout=0 if is_sent else 0.1, lease_duration=120):
                 read_time = time.monotonic()
-                for frame in lease.iter_frames():
-                    workload.verify_frame(frame.number, frame.payload)
-                    frame_count += 1
+                frames = ((frame.number, frame.payload) for frame in lease.iter_frames())
+                frame_count += frame_content.verify_frames(frames, workload.frame_size)
                 commit_time = time.monotonic()
                 lease.commit(b"verified")
                 _durations.append((read_time - claim_time, commit_time - read_time, time.monotonic() - commit_time))
@@ -94,6 +92,13 @@ def verify_wedges(config_path, workload, barrier, messages):
     with wedgeline.connect(config_path) as client:
         barrier.wait()
         return sum_over_threads(run_claims, [client] * THREAD_COUNT)
+
+
+def wait_for_worker(config_path, _workload, barrier, messages):
+    with wedgeline.connect(config_path) as client:
+        barrier.wait()
+        messages.get()
+        return client.get_run("frames").wait_until_complete(timeout=CLIENT_TIMEOUT).counters["verified_frames"]
 
 
 def write_objects(volume_ids, process_index, workload, barrier, messages):
@@ -118,9 +123,9 @@ def verify_objects(volume_ids, workload, barrier, messages):
         frame_count, size = 0, workload.frame_size
         for writer_index, wedge_index in iter(messages.get, None):
             body = memoryview(client.read_object(writer_index, wedge_index))
-            for index, number in enumerate(workload.get_frame_numbers(wedge_index)):
-                workload.verify_frame(number, body[index * size : (index + 1) * size])
-                frame_count += 1
+            payloads = (body[offset : offset + size] for offset in range(0, len(body), size))
+            frames = zip(workload.get_frame_numbers(wedge_index), payloads, strict=True)
+            frame_count += frame_content.verify_frames(frames, size)
         return frame_count
 
     clients = [seaweedfs.ObjectClient(volume_ids) for _ in range(THREAD_COUNT)]
@@ -129,20 +134,26 @@ def verify_objects(volume_ids, workload, barrier, messages):
 
 
 @contextlib.contextmanager
-def start_wedgeline(directory):
-    """Yield the process ids of the servers by role, the producers and the consumer."""
+def start_wedgeline(directory, has_worker=False):
+    """Yield the process ids by role, and the functions of the producers and of the consumers."""
     with harness.start_cluster(directory) as (cluster, _):
         receiver_pids = harness.list_pids(cluster, "receiver")
         registry_pids = {*list_child_pids(os.getpid()), *harness.list_pids(cluster, "etcd")} - {*receiver_pids}
         pids = {"receivers": receiver_pids, "registry": registry_pids}
-        yield pids, [partial(send_frames, cluster.config_path)], partial(verify_wedges, cluster.config_path)
+        producers = [partial(send_frames, cluster.config_path)]
+        if not has_worker:
+            yield pids, producers, [partial(verify_wedges, cluster.config_path)] * PROCESS_COUNT
+            return
+        with Worker(cluster, "--slots", str(PROCESS_COUNT * THREAD_COUNT), processor=PROCESSOR) as worker:
+            worker.wait_for_events("started")
+            yield pids | {"consumers": worker.list_pids()}, producers, [partial(wait_for_worker, cluster.config_path)]
 
 
 @contextlib.contextmanager
 def start_seaweedfs(directory):
     with seaweedfs.start_servers(directory) as (pids, volume_ids):
         producers = [partial(write_objects, volume_ids, index) for index in range(PROCESS_COUNT)]
-        yield {"servers": pids}, producers, partial(verify_objects, volume_ids)
+        yield {"servers": pids}, producers, [partial(verify_objects, volume_ids)] * PROCESS_COUNT
     os.sync()
 
 
@@ -157,6 +168,7 @@ def run_client(function, workload, barrier, messages, outcomes):
             barrier.wait(CLIENT_TIMEOUT)
             self.cpu_seconds = get_cpu_seconds()
 
+    frame_content.create_content(workload.frame_size)
     frame_count = function(workload, start := TimedBarrier(), messages)
     outcomes.put((frame_count, time.monotonic(), get_cpu_seconds() - start.cpu_seconds, _durations))
 
@@ -177,10 +189,10 @@ def measure_system(start_system, directory, workload):
     """Return the frames/s until the last acknowledgment and until the end, the core-s/GB by role, and `_durations`."""
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["__main__"])  # The imports of this program must not count as the clients' CPU time.
-    with start_system(directory) as (pids, producers, consumer):
-        barrier, messages = context.Barrier(len(producers) + PROCESS_COUNT + 1), context.Queue()
+    with start_system(directory) as (pids, producers, consumers):
+        barrier, messages = context.Barrier(len(producers) + len(consumers) + 1), context.Queue()
         groups = []
-        for functions in (producers, [consumer] * PROCESS_COUNT):
+        for functions in (producers, consumers):
             arguments = workload, barrier, messages, (outcomes := context.Queue())
             processes = [context.Process(target=run_client, args=(item, *arguments), daemon=True) for item in functions]
             groups.append((outcomes, processes, workload))
@@ -193,16 +205,21 @@ def measure_system(start_system, directory, workload):
             messages.put(None)
         end_time, consumer_seconds, durations = collect_outcomes(*groups[1])
         seconds = {role: harness.get_cpu_seconds(pids[role]) - cpu_starts[role] for role in pids}
+    consumer_seconds += seconds.pop("consumers", 0)
     seconds |= {"all servers": sum(seconds.values()), "producers": producer_seconds, "consumers": consumer_seconds}
     rates = [workload.frame_count / (moment - start_time) for moment in (write_end_time, end_time)]
     return *rates, {role: value / workload.gigabytes for role, value in seconds.items()}, durations
 
 
-SYSTEMS = {"wedgeline": start_wedgeline, "seaweedfs": start_seaweedfs}
+SYSTEMS = {
+    "wedgeline": start_wedgeline,
+    "worker": partial(start_wedgeline, has_worker=True),
+    "seaweedfs": start_seaweedfs,
+}
 
 
 def run_benchmark(
-    *systems: Literal["wedgeline", "seaweedfs"],
+    *systems: Literal["wedgeline", "worker", "seaweedfs"],
     directory: Path = Path("/var/tmp"),
     frame_size: int = 20_000,
     wedge_size: int = 100,
@@ -210,7 +227,7 @@ def run_benchmark(
     repeats: int = 1,
     has_roofline: bool = True,
 ):
-    """Measure each of SYSTEMS in turn, by default both. SeaweedFS needs `weed` on PATH."""
+    """Measure each of SYSTEMS in turn, by default all. SeaweedFS needs `weed` on PATH."""
     workload = Workload(frame_size, wedge_size, max(round(gigabytes * 1e9 / frame_size / wedge_size), 1))
     for _ in range(repeats):
         if has_roofline:
