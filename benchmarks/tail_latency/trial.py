@@ -47,6 +47,8 @@ class Load:
     """The slots of each initial worker."""
     joining_worker_count: int = 400
     """Each has one slot."""
+    hangs_receiver: bool = False
+    """The receiver is paused instead of killed."""
 
     @property
     def wedge_count(self):
@@ -113,10 +115,10 @@ def start_launcher(cluster, worker_count, slot_count):
         yield launcher
 
 
-def kill_node(cluster, role, kill_time):
+def kill_node(cluster, role, kill_time, signal_number):
     time.sleep(kill_time - time.monotonic())
     nodes = (node for node in cluster.get_nodes() if node.role == role and (node.is_leader or role == "receiver"))
-    cluster.signal_node(next(nodes).name, signal.SIGKILL)
+    cluster.signal_node(next(nodes).name, signal_number)
 
 
 def list_descendant_pids(pid):
@@ -154,8 +156,12 @@ def run_trial(cluster, client, load):
         print(phase_times["workers joined"], file=joining_launcher.stdin, flush=True)
         sending = pool.apply_async(send_frames, (cluster.config_path, load, start_time))
         following = pool.apply_async(follow_results, (cluster.config_path, load))
-        roles, launcher_pids = ("receiver", "coordinator"), [initial_launcher.pid, joining_launcher.pid]
-        kills = [executor.submit(kill_node, cluster, role, phase_times[f"{role} killed"]) for role in roles]
+        signals = {"receiver": signal.SIGSTOP if load.hangs_receiver else signal.SIGKILL, "coordinator": signal.SIGKILL}
+        kills = [
+            executor.submit(kill_node, cluster, role, phase_times[f"{role} killed"], signal_number)
+            for role, signal_number in signals.items()
+        ]
+        launcher_pids = [initial_launcher.pid, joining_launcher.pid]
         cores = executor.submit(measure_cores, cluster, launcher_pids, phase_times[PHASES[-1]], load.phase_seconds / 2)
         commit_times, commit_counts = sample_commits(run, load, start_time, [sending, following])
         (refused_count, sender_lag), (read_times, served_count) = sending.get(), following.get(DRAIN_TIMEOUT)
