@@ -57,7 +57,7 @@ def test_one_message_renews_each_started_lease_until_its_commit_is_sent():
     attempts[1].prepare_commit(Completed(0, {}), {})
     attempts[2].prepare_commit(Completed(0, {}), {}).is_sent = True
     LeaseKeeper(client).renew_leases(attempts)
-    assert list_requests(client) == [control.UpdateLeases(renewed_tokens=[1, 2])]
+    assert list_requests(client) == [control.UpdateLeases(renewed_tokens=[1, 2], is_deferrable=True)]
 
 
 def test_renewal_continues_through_timeouts_and_stops_at_a_refusal():

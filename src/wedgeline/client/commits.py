@@ -46,9 +46,17 @@ def create_stale_token_error(token: int, cause: RunNotFoundError) -> StaleTokenE
 
 
 def commit_results(
-    registry: RegistryClient, records: RecordClient, run: control.RunInfo, commits: Sequence[Commit], timeout: float
+    registry: RegistryClient,
+    records: RecordClient,
+    run: control.RunInfo,
+    commits: Sequence[Commit],
+    timeout: float,
+    is_deferrable: bool = False,
 ) -> None:
-    """Decide each of `commits`. If the registry or the receivers fail, this raises and leaves some undecided."""
+    """Decide each of `commits`. If the registry or the receivers fail, this raises and leaves some undecided.
+
+    A caller that has other work meanwhile passes `is_deferrable`. See `control.UpdateLeases`.
+    """
     deadline = time.monotonic() + convert_timeout(timeout)
     needs_permits = registry.credential.role != Role.ADMIN
     requests: dict[Commit, control.CommitResult | control.PermitResult] = {}
@@ -63,7 +71,7 @@ def commit_results(
         else:
             permits[commit] = b""
     if requests:
-        permits |= _send_requests(registry, requests, timeout)
+        permits |= _send_requests(registry, requests, timeout, is_deferrable)
     if not permits:
         return
     objects = [OutgoingObject(commit.request.result, commit.payload, permit) for commit, permit in permits.items()]
@@ -76,16 +84,21 @@ def commit_results(
     for commit in permits:
         commit.is_stored = True
     # An upload can outlast `timeout` while it makes progress, so the last call has a whole one.
-    _send_requests(registry, {commit: commit.request for commit in permits}, timeout)
+    _send_requests(registry, {commit: commit.request for commit in permits}, timeout, is_deferrable)
 
 
 def _send_requests(
-    registry: RegistryClient, requests: dict[Commit, control.CommitResult | control.PermitResult], timeout: float
+    registry: RegistryClient,
+    requests: dict[Commit, control.CommitResult | control.PermitResult],
+    timeout: float,
+    is_deferrable: bool,
 ) -> dict[Commit, bytes]:
     """Record the registry's decisions, and return the permits of the results that must be stored first."""
     for commit, request in requests.items():
         commit.is_sent = isinstance(request, control.CommitResult)
-    replies = registry.call(control.UpdateLeases(list(requests.values())), control.LeaseUpdates, timeout).replies
+    is_deferrable &= all(commit.is_sent for commit in requests)  # An upload waits for each permit.
+    message = control.UpdateLeases(list(requests.values()), is_deferrable=is_deferrable)
+    replies = registry.call(message, control.LeaseUpdates, timeout).replies
     permits = {}
     for commit, reply in zip(requests, replies, strict=True):
         if isinstance(reply, control.WritePermit):

@@ -110,7 +110,7 @@ class LeaseKeeper:
             self.log_events("renewal_delayed", open_attempts, logging.WARNING, reason=str(error))
 
     def _send_renewal(self, attempts: Sequence[Attempt], timeout: float) -> None:
-        request = control.UpdateLeases(renewed_tokens=[attempt.lease.token for attempt in attempts])
+        request = control.UpdateLeases(renewed_tokens=[attempt.lease.token for attempt in attempts], is_deferrable=True)
         closed_tokens = set(self._client.registry.call(request, control.LeaseUpdates, timeout).closed_tokens)
         for attempt in attempts:
             if attempt.lease.token in closed_tokens and not attempt.has_ended:
@@ -181,7 +181,9 @@ class LeaseKeeper:
         store_failure_count = 0
         while undecided := select_undecided():
             try:
-                commit_results(client.registry, client.records, run, list(undecided.values()), DEFAULT_TIMEOUT)
+                commit_results(
+                    client.registry, client.records, run, list(undecided.values()), DEFAULT_TIMEOUT, is_deferrable=True
+                )
             except WedgelineError as error:
                 undecided = select_undecided()
                 is_final = not isinstance(error, UnavailableError) or client.registry.is_closed
