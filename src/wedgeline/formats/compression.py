@@ -93,6 +93,19 @@ def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderV
     Blocks are independent. So `array` may be a part of an image, if it starts at a multiple of `BLOCK_SIZE` bytes and
     ends at one or at the image's end. The outputs of all parts, after `encode_chunk_header`, are the image's chunk.
     """
+    size = bind_encoder(array, output, version)()
+    if size < 0:
+        raise MemoryError(f"bitshuffle failed with error code {size}")
+    return size
+
+
+def bind_encoder(
+    array: "NDArray[Any]", output: memoryview, version: EncoderVersion = EncoderVersion.KERNEL
+) -> Callable[[], int]:
+    """Check the buffers once, and return a function that does `compress_blocks` on their content at each call.
+
+    The caller keeps both buffers alive. Only the library's encoder can fail, and it then returns a negative code.
+    """
     if not array.flags.c_contiguous:
         raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")
     if array.itemsize not in (1, 2, 4, 8):
@@ -100,11 +113,8 @@ def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderV
     if len(output) < (required_size := get_max_blocks_size(array.nbytes)):
         raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
     address = ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
-    encode_blocks = load_encoder(array.itemsize, version)
-    size = encode_blocks(array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize)
-    if size < 0:
-        raise MemoryError(f"bitshuffle failed with error code {size}")
-    return size
+    arguments = array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
+    return functools.partial(load_encoder(array.itemsize, version), *arguments)
 
 
 def encode_chunk_header(size: int) -> bytes:

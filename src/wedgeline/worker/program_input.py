@@ -18,7 +18,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from wedgeline.errors import StorageError
-from wedgeline.formats.compression import compress_blocks, encode_chunk_header, get_filter, get_max_blocks_size
+from wedgeline.formats.compression import bind_encoder, encode_chunk_header, get_filter, get_max_blocks_size
 from wedgeline.formats.fletcher32 import FLETCHER32, ChunkWriter, compute_fletcher32
 from wedgeline.formats.hdf5 import create_file, get_tile_shape, h5py
 from wedgeline.formats.nxmx import Channel, get_channel_path
@@ -98,6 +98,7 @@ class _TileWriter:
         self._tile = np.zeros(tile_shape, dataset.dtype)
         self._header = encode_chunk_header(self._tile.nbytes)
         self._chunk = memoryview(bytearray(self._header) + bytes(get_max_blocks_size(self._tile.nbytes)))
+        self._compress_tile = bind_encoder(self._tile, self._chunk[len(self._header) :])
         axes = [
             [slice(start, min(start + step, size)) for start in range(0, size, step)]
             for size, step in zip(dataset.shape[1:], tile_shape, strict=True)
@@ -118,5 +119,5 @@ class _TileWriter:
         for start, region, tile_part in self._regions:
             tile_part[...] = image[region]
             if self._is_compressed:
-                chunk = self._chunk[: header_size + compress_blocks(self._tile, self._chunk[header_size:])]
+                chunk = self._chunk[: header_size + self._compress_tile()]
             self._chunk_writer.write_chunk(self._dataset_id, (image_index, *start), chunk)

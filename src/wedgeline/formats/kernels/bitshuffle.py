@@ -15,9 +15,8 @@ set has such interleaves, so this is fast without instructions that are specific
 from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I8, I64, FunctionBuilder, Value, create_vector_type
 
 LANE_SIZE = 16
-MAX_VECTOR_SIZE = 64
-# A block whose planes are shorter than a vector passes through a buffer of this size, for elements of up to 8 bytes.
-SHORT_BLOCK_BUFFER_SIZE = 64 * MAX_VECTOR_SIZE
+# A block whose planes are shorter than a step passes through a buffer of this size, for elements of up to 8 bytes.
+SHORT_BLOCK_BUFFER_SIZE = 64 * CACHE_LINE_SIZE
 
 
 def shuffle_block(
@@ -29,39 +28,50 @@ def shuffle_block(
     short_buffer: Value,
     prefetch_address: Value,
 ) -> None:
-    """Write the planes of `elements`, and up to `MAX_VECTOR_SIZE` undefined bytes after them.
+    """Write the planes of `elements`, and up to `CACHE_LINE_SIZE` undefined bytes after them.
 
     Meanwhile half as many bytes are prefetched from `prefetch_address`.
     """
     vector_size, plane_count = code.vector_size, 8 * element_size
     source = code.create_variable(elements)
-    with code.branch_if(plane_size < vector_size, is_likely=False):
+    with code.branch_if(plane_size < CACHE_LINE_SIZE, is_likely=False):
         code.copy_memory(short_buffer, elements, plane_size * plane_count)
         source.assign(short_buffer)
     element_bits, plane_bits = _list_index_bits(vector_size, element_size)
-    with code.loop_range(0, plane_size, vector_size) as loop_offset:
-        offset = _clamp_offset(code, loop_offset, plane_size)
-        address, vector_type = source + offset * plane_count, create_vector_type(I8, vector_size)
-        vectors = [code.load(address + index * vector_size, vector_type) for index in range(plane_count)]
-        address = prefetch_address + offset * (plane_count // 2)
-        for line_offset in range(0, vector_size * plane_count // 2, CACHE_LINE_SIZE):
-            code.prefetch(address + line_offset)
-        address = planes + offset
+    # The planes of a block share their cache sets, so a line would be evicted between the stores of its vectors.
+    # One line of each plane is therefore collected here first.
+    lines = code.allocate_on_stack(plane_count * CACHE_LINE_SIZE)
+    with code.loop_range(0, plane_size, CACHE_LINE_SIZE) as loop_offset:
+        line_offset = _clamp_offset(code, loop_offset, plane_size - CACHE_LINE_SIZE)
+        with code.loop_range(0, CACHE_LINE_SIZE, vector_size) as offset_in_line:
+            source_offset, vector_type = (
+                (line_offset + offset_in_line) * plane_count,
+                create_vector_type(I8, vector_size),
+            )
+            address = prefetch_address + (source_offset >> 1)
+            for prefetch_offset in range(0, vector_size * plane_count // 2, CACHE_LINE_SIZE):
+                code.prefetch(address + prefetch_offset)
+            address = source + source_offset
+            vectors = [code.load(address + index * vector_size, vector_type) for index in range(plane_count)]
+            address = lines + offset_in_line
+            for index, vector in enumerate(_transpose_bits(_permute_bytes(code, vectors, element_bits, plane_bits))):
+                code.store(address + index * CACHE_LINE_SIZE, vector)
+        address = planes + line_offset
         # In ascending order, so that each short plane overwrites the excess of the previous one.
-        for vector in _transpose_bits(_permute_bytes(code, vectors, element_bits, plane_bits)):
-            code.store(address, vector)
+        for index in range(plane_count):
+            code.store(address, code.load(lines + index * CACHE_LINE_SIZE, create_vector_type(I8, CACHE_LINE_SIZE)))
             address += plane_size
 
 
 def unshuffle_block(
     code: FunctionBuilder, element_size: int, planes: Value, elements: Value, plane_size: Value, short_buffer: Value
 ) -> None:
-    """Write exactly the elements of `planes`. Reads up to `MAX_VECTOR_SIZE` bytes after the planes."""
+    """Write exactly the elements of `planes`. Reads up to `CACHE_LINE_SIZE` bytes after the planes."""
     vector_size, plane_count = code.vector_size, 8 * element_size
     target = code.select(plane_size < vector_size, short_buffer, elements)
     element_bits, plane_bits = _list_index_bits(vector_size, element_size)
     with code.loop_range(0, plane_size, vector_size) as loop_offset:
-        offset = _clamp_offset(code, loop_offset, plane_size)
+        offset = _clamp_offset(code, loop_offset, plane_size - vector_size)
         address, vectors = planes + offset, []
         for _ in range(plane_count):
             vectors.append(code.load(address, create_vector_type(I8, vector_size)))
@@ -73,9 +83,9 @@ def unshuffle_block(
         code.copy_memory(elements, short_buffer, plane_size * plane_count)
 
 
-def _clamp_offset(code: FunctionBuilder, offset: Value, plane_size: Value) -> Value:
-    """Return an offset at which a vector ends inside the plane, so the last iteration overlaps the previous one."""
-    return code.select_maximum(code.select_minimum(offset, plane_size - code.vector_size), 0)
+def _clamp_offset(code: FunctionBuilder, offset: Value, max_offset: Value) -> Value:
+    """Return `offset`, at most `max_offset` and at least 0, so that the last iteration overlaps the previous one."""
+    return code.select_maximum(code.select_minimum(offset, max_offset), 0)
 
 
 def _list_index_bits(vector_size: int, element_size: int) -> tuple[list[str], list[str]]:

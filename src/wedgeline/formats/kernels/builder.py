@@ -140,9 +140,10 @@ class FunctionBuilder:
         return variable
 
     def allocate_on_stack(self, size: int) -> Value:
-        """Return the address of `size` undefined bytes, which last until the kernel returns."""
+        """Return the address of `size` undefined bytes, which start a cache line and last until the kernel returns."""
         with self._builder.goto_entry_block():
             pointer = self._builder.alloca(ir.ArrayType(I8, size))
+        pointer.align = CACHE_LINE_SIZE
         return Value(self._builder, self._builder.ptrtoint(pointer, I64))
 
     def _convert_operand(self, operand: Operand) -> Value:
