@@ -27,6 +27,22 @@ lease_clients = { count = 0 }
 faults = [{ at = "1s", action = "kill", target = "sender", duration = "2s" }]
 """
 
+# The wedges are fast, so each slot claims and commits them in batches.
+BATCH_SCENARIO = """
+cluster = { receiver_count = 3, buffer_pool = "32MiB", repair_delay = "500ms", pack_delay = "200ms" }
+load = { frame_count = 3003, frame_rate = 500, frame_size = "1kB", wedge_size = 2, reprocess = true }
+workers = [{ count = 2, slots = 1 }]
+processing = { lease_duration = "1s", failure_fraction = 0.005, hit_fraction = 0.3 }
+lease_clients = { count = 0 }
+readers = { count = 1 }
+faults = [
+    { at = "1s", action = "pause", target = "worker", node = 0, duration = "2s" },
+    { at = "2s", action = "kill", target = "worker", node = 1, duration = "0s" },
+    { at = "4s", action = "kill", target = "coordinator", node = "leader", duration = "1s" },
+    { at = "6s", action = "empty-disk", target = "receiver", node = 0, duration = "0s" },
+]
+"""
+
 
 def run_scenario(name, directory):
     report = json.loads(run_cli("qualify", "run", name, directory, "--json", timeout=500).stdout)
@@ -61,6 +77,13 @@ def test_burst_of_joining_workers(tmp_path):
     counts = run_scenario("joining-workers", tmp_path)
     assert counts["faults"] == {"join worker": 2, "leave worker": 1}
     assert counts["result_count"] == 151
+
+
+def test_batches_of_wedges_while_workers_the_coordinator_and_a_disk_fail(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(BATCH_SCENARIO)
+    counts = run_scenario(scenario, tmp_path / "output")
+    assert (counts["result_count"], sum(counts["faults"].values())) == (1502, 4)
 
 
 def test_senders_crash_and_resume(tmp_path):

@@ -40,15 +40,18 @@ def _iter_lines(data: bytes) -> Iterator[_LogLine]:
 def iter_worker_events(path: Path) -> Iterator[history.Event]:
     yield history.Opened(path.name.partition(".")[0])
     start_time = 0.0
-    # The times are keyed by slot. A slot invokes a claim after it has logged its previous grant.
-    grant_times: dict[str, float] = {}
+    # This maps a slot to the start and the end of its latest claim. A slot invokes a claim after it has logged the
+    # grants of its previous one, and the grants of one claim have one timestamp.
+    claim_times: dict[str, tuple[float, float]] = {}
     for line in _iter_lines(history.read_file(path)):
         key, line_time = (line.run, line.wedge, line.token), line.timestamp.timestamp()
         if line.event == "stopped":
             start_time = line_time
         elif line.event == "granted":
-            yield history.Granted(*key, max(start_time, grant_times.get(line.worker_id, 0.0)), line_time)
-            grant_times[line.worker_id] = line_time
+            _, previous_time = claim_times.setdefault(line.worker_id, (0.0, 0.0))
+            if line_time != previous_time:
+                claim_times[line.worker_id] = max(start_time, previous_time), line_time
+            yield history.Granted(*key, *claim_times[line.worker_id])
         elif line.event == "commit_started":
             yield history.CommitInvoked(*key, int(line.result_checksum, 16))
         elif line.event in _COMMIT_OUTCOMES:

@@ -62,6 +62,7 @@ def test_worker_log_becomes_events(tmp_path):
     append_line(3, "commit_refused", 7)
     assert not is_processing(path)
     append_line(4, "granted", 8)
+    append_line(4, "granted", 9)  # One claim has received both grants, so it began before the first was logged.
     assert is_processing(path)
     assert list(iter_worker_events(path)) == [
         history.Opened("worker-2"),
@@ -69,4 +70,5 @@ def test_worker_log_becomes_events(tmp_path):
         history.CommitInvoked("q.0", 3, 7, 255),
         history.CommitCompleted("q.0", 3, 7, 3, history.Outcome.REFUSED, "worker"),
         history.Granted("q.0", 3, 8, 1, 4),
+        history.Granted("q.0", 3, 9, 1, 4),
     ]
