@@ -9,7 +9,7 @@ import threading
 import pytest
 
 import wedgeline
-from tests.support import run_cli, wait_until
+from tests.support import pad_result, run_cli, wait_until
 from tests.support.placement import pin_placement
 from wedgeline.client.verification import verify_run
 from wedgeline.protocol import control
@@ -33,7 +33,7 @@ def create_complete_run(client, name="run", frame_count=40):
     send_frames(run, range(frame_count))
     run.finish()
     while lease := client.claim_wedge(name, timeout=0):
-        lease.commit(b"wedge %d" % lease.wedge_index)
+        lease.commit(pad_result(b"wedge %d" % lease.wedge_index))
     return run
 
 
@@ -46,7 +46,8 @@ def create_pinned_run(client, **options):
 def check_complete_run(client, name="run", frame_count=40):
     run = client.get_run(name)
     assert [frame.payload for frame in run.iter_frames(range(1000))] == list(map(create_payload, range(frame_count)))
-    assert [result.payload for result in run.iter_results()] == [b"wedge %d" % i for i in range(frame_count // 10)]
+    expected_results = [pad_result(b"wedge %d" % index) for index in range(frame_count // 10)]
+    assert [result.payload for result in run.iter_results()] == expected_results
     assert run.attachments["geometry"] == b"clen = 0.1"
     assert run.get_status().watermark == frame_count // 10
 
@@ -78,7 +79,7 @@ def test_stream_continues_without_one_receiver(cluster, signal_number):
                     cluster.signal_node("receiver-1", signal_number)
                 sender.send_frame(number, create_payload(number))
         while lease := client.claim_wedge("run", timeout=0, lease_duration=120):
-            lease.commit(b"wedge %d" % lease.wedge_index)
+            lease.commit(pad_result(b"wedge %d" % lease.wedge_index))
         check_complete_run(client, frame_count=100)
 
 
@@ -188,7 +189,7 @@ def test_full_disks_refuse_frames_and_saved_wedges_still_complete(create_cluster
         run.finish()
         assert any("full" in problem or "fill" in problem for problem in client.get_status().problems)
         while lease := client.claim_wedge("run", timeout=0):
-            lease.commit(b"result")
+            lease.commit(pad_result(b"result"))
         status = run.wait_until_complete(timeout=60, allow_gaps=True)
         assert status.completed_wedge_count >= 6
         assert status.saved_frame_count + status.missing_frame_count == 120

@@ -13,7 +13,7 @@ from tests.faults.test_receiver_faults import (
     create_pinned_run,
     send_frames,
 )
-from tests.support import run_cli, wait_until
+from tests.support import pad_result, run_cli, wait_until
 from tests.support.placement import pin_placement
 from wedgeline import connect
 from wedgeline.client.verification import verify_run
@@ -68,8 +68,8 @@ def test_second_copies_take_the_last_space_and_a_drain_does_not(create_cluster):
         assert live_run.get_status().saved_frame_count == 5
 
         wait_until(lambda: is_free_space_below(2 * FRAME_SIZE))
-        client.claim_wedge("run", timeout=60).commit(b"result")
-        assert [result.payload for result in run.iter_results()] == [b"result"]
+        client.claim_wedge("run", timeout=60).commit(pad_result(b"result"))
+        assert [result.payload for result in run.iter_results()] == [pad_result(b"result")]
         with client.create_run("late", None).open_sender(timeout=120) as sender:
             future = sender.send_frame(0, bytes(3 * FRAME_SIZE))
             wait_until(lambda: "the disk is full" in (sender.get_status().problem or ""))

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import wedgeline
-from tests.support import wait_until
+from tests.support import pad_result, wait_until
 from tests.support.dashboard import send_request, start_dashboard
 from tests.support.etcd import EtcdMembers
 from tests.support.monitoring import read_until, start_command
@@ -82,7 +82,7 @@ def test_new_run_is_served_within_a_minute_of_a_reset_under_load(cluster, tmp_pa
                 lambda: old_run.delete(force=True),
                 lambda: list(old_run.iter_frames(range(1))),
                 lambda: list(old_lease.iter_frames()),
-                lambda: old_lease.commit(b"stale"),
+                lambda: old_lease.commit(pad_result(b"stale")),
             ):
                 with pytest.raises(wedgeline.RegistryResetError):
                     operation()

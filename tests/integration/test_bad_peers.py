@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 import wedgeline
-from tests.support import wait_until
+from tests.support import pad_result, wait_until
 from tests.support.receivers import connect_to_receiver, get_registry_id
 from wedgeline.config import Credential, Role
 from wedgeline.errors import AuthenticationError, WedgelineError
@@ -194,8 +194,8 @@ def test_worker_credential_writes_only_the_result_of_its_lease(shared_cluster, c
                 worker.records.write_object(
                     run.info.run_id, object_id, b"other", run.info.primaries, 30, offered_permit
                 )
-        worker.claim_wedge("permits", timeout=60, lease_duration=3600).commit(b"later result")
-    assert [run.get_result(index).payload for index in range(2)] == [b"result", b"later result"]
+        worker.claim_wedge("permits", timeout=60, lease_duration=3600).commit(pad_result(b"later result"))
+    assert [run.get_result(index).payload for index in range(2)] == [b"result", pad_result(b"later result")]
 
 
 def test_stored_object_cannot_be_replaced(client):

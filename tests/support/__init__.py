@@ -13,6 +13,12 @@ from pathlib import Path
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.cluster.local_files import _allocate_ports
 from wedgeline.cluster.node_process import get_start_time, is_paused_or_ended
+from wedgeline.protocol.limits import MAX_INLINE_RESULT_SIZE
+
+
+def pad_result(payload):
+    """Return a result that is too large to be inline, so that the receivers store it."""
+    return payload.ljust(MAX_INLINE_RESULT_SIZE + 1)
 
 
 def wait_until(get_value, timeout=60.0, interval=0.05, description=None):
