@@ -58,8 +58,10 @@ The final layout was sampled, not swept exhaustively. The crashes are those of 0
 
 ## No layout removes the hang of DIALS
 
-dxtbx opens every file with `swmr=True`. HDF5 then takes a failed checksum for a concurrent write, and retries. 62 of 142 flips in a wedge file gave no answer within 2 s through `ExperimentListFactory`.
+dxtbx reads every NXmx file with `swmr=True` (`FormatNXmx._start`). HDF5 then takes a failed checksum for a concurrent write, and retries. 62 of 142 flips in a wedge file gave no answer within 2 s through `ExperimentListFactory`.
 One flipped bit in an object header gave an error without SWMR, and no answer within 4 s with it, for superblock versions 2 and 3, on HDF5 1.14.6 and 2.0.0.
+A second reading repeated that with superblock version 0, which predates SWMR, on 1.14.6, by flipping the byte order of a dataset's type. With a checksummed object header the SWMR read gave no answer
+within 6 s. Without one, both modes returned byte-swapped pixels, which the chunk's Fletcher-32 cannot notice.
 The number of attempts is a property of the reader's file access list, which a file cannot set. So a structure either has a checksum and hangs dxtbx, or has none and
 [gives wrong pixels](pixel-checksums.md). The hang is the lesser fault. In a worker, the attempt timeout ends it.
 
