@@ -46,14 +46,16 @@ class _PayloadReader:
     ) -> None:
         self.remaining_size = size
         self.is_slow = False  # This refers to the last interval.
-        self._connection, self._stall_timeout, self._on_progress = connection, stall_timeout, on_progress
+        self._socket, self._stall_timeout, self._on_progress = connection.socket, stall_timeout, on_progress
         self._interval_start_time = self._progress_time = time.monotonic()
         self._interval_start_size = size
 
     def receive_piece(self, view: memoryview, flags: int = socket.MSG_WAITALL) -> int:
         """Return how many bytes were written to the start of `view`, which is 0 if the socket timed out."""
         try:
-            size = self._connection.receive_part(view, self.remaining_size, flags)
+            size = self._socket.recv_into(view, min(len(view), self.remaining_size), flags)
+            if not size:
+                raise ConnectionResetError("connection closed by the peer")
         except BlockingIOError:
             size = 0
         self.remaining_size -= size

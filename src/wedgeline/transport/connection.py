@@ -27,8 +27,7 @@ from wedgeline.transport.resolver import resolve_host
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
 _IOV_MAX = 1024
-# A thread that receives a large payload sleeps until this much has arrived. Otherwise each 64 KiB wakes it.
-WAKEUP_SIZE = 256 << 10
+_HUGE_PAGE_THRESHOLD = 4 << 20
 
 _MAX_INLINE_SIZE = 1 << 16
 # Each release hands the GIL to a waiting thread, which costs up to 0.1 ms in a virtual machine. Short calls that cannot
@@ -39,7 +38,6 @@ for _function in (libc_with_gil.recv, libc_with_gil.send):
     _function.restype = ctypes.c_ssize_t
 libc_with_gil.eventfd_write.argtypes = (ctypes.c_int, ctypes.c_uint64)
 _NO_SIGNAL_FLAG = int(socket.MSG_NOSIGNAL)
-_WAIT_ALL_FLAG = int(socket.MSG_WAITALL)
 _SEND_FLAGS = int(socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
 _RECEIVE_FLAGS, _PEEK_FLAGS, _MORE_FLAG = map(int, (socket.MSG_DONTWAIT, socket.MSG_PEEK, socket.MSG_MORE))
 
@@ -110,7 +108,6 @@ class Connection:
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
-        self._low_watermark = 1
 
     @classmethod
     def open(cls, endpoint: Endpoint, credential: Credential, timeout: float = CONNECT_TIMEOUT) -> "Connection":
@@ -203,7 +200,7 @@ class Connection:
         return content if len(content) == size else content + self.receive_bytes(size - len(content))
 
     def receive_bytes(self, size: int) -> bytes:
-        if size >= 4 * WAKEUP_SIZE:
+        if size >= _HUGE_PAGE_THRESHOLD:
             content, view = allocate_bytes(size)
             with view:
                 self._fill_buffer(view)
@@ -218,24 +215,9 @@ class Connection:
 
     def _fill_buffer(self, buffer: memoryview) -> None:
         while buffer:
-            buffer = buffer[self.receive_part(buffer, len(buffer)) :]
-
-    def receive_part(self, buffer: memoryview, remaining_size: int, flags: int = _WAIT_ALL_FLAG) -> int:
-        """Make one system call that receives into `buffer`, and return the size. The payload has `remaining_size` left.
-
-        The caller must go on until the payload has ended, or close the connection.
-
-        With `SO_RCVLOWAT`, the kernel wakes a thread only when that many bytes are queued, however few its call still
-        needs. So such a call leaves at least `WAKEUP_SIZE` of the payload unread, and the last call has no watermark.
-        """
-        low_watermark = WAKEUP_SIZE if remaining_size >= 2 * WAKEUP_SIZE else 1
-        if low_watermark != self._low_watermark:
-            self._low_watermark = low_watermark
-            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_watermark)
-        size_limit = remaining_size - WAKEUP_SIZE if low_watermark > 1 else remaining_size
-        if not (size := self.socket.recv_into(buffer, min(len(buffer), size_limit), flags)):
-            raise ConnectionResetError("connection closed by the peer")
-        return size
+            if not (received_size := self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)):
+                raise ConnectionResetError("connection closed by the peer")
+            buffer = buffer[received_size:]
 
     def shutdown(self) -> None:
         """Make every blocked and future operation fail."""

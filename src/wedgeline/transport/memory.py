@@ -12,7 +12,6 @@ CGROUP_TABLE_PATH = Path("/proc/self/cgroup")
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
 CGROUP_V1_LIMIT_FILES = ("memory.limit_in_bytes", "memory.soft_limit_in_bytes")
 CGROUP_V2_LIMIT_FILES = ("memory.max", "memory.high")  # Above the second, the kernel throttles every allocation.
-HUGE_PAGE_THRESHOLD = 4 << 20
 
 _WRITABLE = 0x200  # PyBUF_WRITE
 _create_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
@@ -28,15 +27,14 @@ _madvise = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, cty
 
 
 def allocate_bytes(size: int) -> tuple[bytes, memoryview]:
-    """Return large uninitialized `bytes`, and the view through which the caller fills them before any use.
+    """Return uninitialized `bytes` of several MiB, and the view through which the caller fills them before any use.
 
-    From `HUGE_PAGE_THRESHOLD` on they ask for huge pages: faulting a prefetched wedge in by 4 KiB costs more than
-    receiving it. The view does not keep the bytes alive.
+    They ask for huge pages: faulting a prefetched wedge in by 4 KiB costs more than receiving it.
+    The view does not keep the bytes alive.
     """
     content: bytes = _create_bytes(None, size)
     address = _get_bytes_address(content)
-    if size >= HUGE_PAGE_THRESHOLD:
-        _madvise(address - address % mmap.PAGESIZE, size + address % mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
+    _madvise(address - address % mmap.PAGESIZE, size + address % mmap.PAGESIZE, mmap.MADV_HUGEPAGE)
     return content, _view_memory(address, size, _WRITABLE)
 
 
