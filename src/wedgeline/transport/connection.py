@@ -6,10 +6,13 @@ which costs a system call and a GIL round trip for each few hundred kilobytes in
 
 import contextlib
 import ctypes
+import errno
+import os
 import select
 import signal
 import socket
 import struct
+import threading
 from collections.abc import Iterator, Sequence
 from typing import Protocol, TypeVar
 
@@ -27,6 +30,7 @@ from wedgeline.transport.resolver import resolve_host
 CONNECT_TIMEOUT = 2.0
 DEAD_LINK_TIMEOUT = 10  # Seconds without a TCP acknowledgment, or with a zero window, until the kernel gives up.
 _IOV_MAX = 1024
+_MAX_POLL_TIMEOUT = 2e6  # `poll` takes its timeout as 32 bits of milliseconds.
 _HUGE_PAGE_THRESHOLD = 4 << 20
 
 _MAX_INLINE_SIZE = 1 << 16
@@ -108,6 +112,7 @@ class Connection:
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
+        self._receive_timeout = 0.0
 
     @classmethod
     def open(cls, endpoint: Endpoint, credential: Credential, timeout: float = CONNECT_TIMEOUT) -> "Connection":
@@ -128,6 +133,7 @@ class Connection:
 
     def set_timeouts(self, receive_timeout: float, send_timeout: float) -> None:
         """An operation that transfers nothing for this many seconds raises `BlockingIOError`. Zero means no limit."""
+        self._receive_timeout = receive_timeout
         for option, timeout in ((socket.SO_RCVTIMEO, receive_timeout), (socket.SO_SNDTIMEO, send_timeout)):
             self.socket.setsockopt(socket.SOL_SOCKET, option, _pack_timeout(timeout))
 
@@ -207,6 +213,7 @@ class Connection:
             return content
         chunks = []
         while size:
+            self._wait_despite_signals()
             chunks.append(self.socket.recv(size, socket.MSG_WAITALL))
             if not chunks[-1]:
                 raise ConnectionResetError("connection closed by the peer")
@@ -215,9 +222,17 @@ class Connection:
 
     def _fill_buffer(self, buffer: memoryview) -> None:
         while buffer:
+            self._wait_despite_signals()
             if not (received_size := self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)):
                 raise ConnectionResetError("connection closed by the peer")
             buffer = buffer[received_size:]
+
+    def _wait_despite_signals(self) -> None:
+        """Enforce the receive timeout on the main thread, where each signal restarts the timeout of the kernel."""
+        timeout = self._receive_timeout
+        is_exposed = 0 < timeout <= _MAX_POLL_TIMEOUT and threading.current_thread() is threading.main_thread()
+        if is_exposed and not self.wait_until_readable(timeout):
+            raise BlockingIOError(errno.EAGAIN, os.strerror(errno.EAGAIN))
 
     def shutdown(self) -> None:
         """Make every blocked and future operation fail."""
