@@ -30,9 +30,12 @@ def convert_number(value: object) -> int | float:
     raise TypeError(f"type {type(value).__name__} is not supported")
 
 
+_encoder = msgspec.msgpack.Encoder(enc_hook=convert_number)
+
+
 def encode_value(value: object) -> bytes:
     try:
-        return msgspec.msgpack.encode(value, enc_hook=convert_number)
+        return _encoder.encode(value)
     except (TypeError, OverflowError, UnicodeEncodeError) as error:
         raise InvalidRequestError(f"cannot encode {type(value).__name__}: {error}") from None
 

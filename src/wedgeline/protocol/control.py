@@ -1259,7 +1259,9 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     position: Position = Position()
     membership_version: int = 0
     position_proof: bytes = b""
-    client_count: int = 0  # This counts the clients that are connected to this coordinator.
+    # This counts the clients of this coordinator, or the claims with open leases if there are more of those. Each such
+    # claim is a worker slot, which makes as many calls as a client.
+    client_count: int = 0
     # The generation of the registry `registry_id` is 0 unless `registry reset` has started that registry.
     generation: int = 0
 

@@ -23,7 +23,14 @@ def create_range(start: int, stop: int) -> BitMap:
     return numbers
 
 
+def is_ascending(numbers: NDArray[np.integer]) -> bool:
+    """Return whether each of `numbers` is above the one before it."""
+    return not np.count_nonzero(numbers[1:] <= numbers[:-1])
+
+
 def convert_to_bitmap(numbers: NDArray[np.integer]) -> BitMap:
+    if len(numbers) and int(numbers[-1]) - int(numbers[0]) + 1 == len(numbers) and is_ascending(numbers):
+        return create_range(int(numbers[0]), int(numbers[-1]) + 1)  # Nearly every report is one range of frames.
     bitmap = BitMap(array.array("I", numbers.astype(np.uint32).tobytes()))
     bitmap.run_optimize()
     return bitmap

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from typing import cast
 
 from wedgeline.config import Role
@@ -54,7 +54,7 @@ class TurnQueue:
 
 
 class ClientConnection(asyncio.Protocol):
-    def __init__(self, role: Role, receive_calls: Callable[[list[Call]], None], turns: TurnQueue) -> None:
+    def __init__(self, role: Role, receive_calls: Callable[[Iterable[Call]], None], turns: TurnQueue) -> None:
         self.role = role
         self.receive_calls = receive_calls  # A relay replaces it.
         self._turns = turns
@@ -63,6 +63,7 @@ class ClientConnection(asyncio.Protocol):
         self._is_writing_paused = False
         self._is_reading_paused = False
         self._is_turn_scheduled = False
+        self._is_turn_over = False  # The last turn has ended at one of its limits.
         self._is_new = True
         self.is_worker = False
         self.closed = asyncio.Event()
@@ -123,20 +124,27 @@ class ClientConnection(asyncio.Protocol):
         if self._is_writing_paused:
             self._set_reading_paused(True)
             return
-        deadline, call_count, is_turn_over = time.monotonic() + time_limit, 0, False
-        try:
-            while not is_turn_over and self._parser.buffered_size and (call := next(self._parser, None)):
-                self.receive_calls([call])
-                call_count += 1
-                is_turn_over = call_count == CALLS_PER_TURN or time.monotonic() >= deadline
-        except ProtocolError as error:
-            logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
-            self.abort()
-        if is_turn_over and self._parser.buffered_size:
+        self._is_turn_over = False
+        self.receive_calls(self._iter_calls(time.monotonic() + time_limit))
+        if self._is_turn_over and self._parser.buffered_size:
             self._set_reading_paused(True)
             self._schedule_turn()
         elif self._is_reading_paused:
             self._set_reading_paused(False)
+
+    def _iter_calls(self, deadline: float) -> Iterator[Call]:
+        """Yield the calls of one turn. `deadline` is compared after each call, so it covers the time to handle it."""
+        try:
+            for call_count, call in enumerate(self._parser, 1):
+                yield call
+                if not self._parser.buffered_size:
+                    return
+                if call_count == CALLS_PER_TURN or time.monotonic() >= deadline:
+                    self._is_turn_over = True
+                    return
+        except ProtocolError as error:
+            logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
+            self.abort()
 
     def _set_reading_paused(self, is_paused: bool) -> None:
         self._is_reading_paused = is_paused

@@ -8,7 +8,7 @@ import logging
 import secrets
 import socket
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -192,7 +192,7 @@ class Coordinator:
     async def _serve_connection(self, tcp_socket: socket.socket, role: Role) -> None:
         connection_id = next(self._connection_ids)
 
-        def pass_calls(calls: list[Call]) -> None:
+        def pass_calls(calls: Iterable[Call]) -> None:
             for call in calls:
                 self._core.receive_call(connection_id, role, call)
             connection.is_worker = connection.is_worker or connection_id in self._core.worker_connection_ids

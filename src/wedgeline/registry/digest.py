@@ -11,6 +11,7 @@ import xxhash
 from wedgeline.registry.schema import HEAD_KEY
 
 DIGEST_MODULUS = 1 << 64
+NO_GROUP_PREFIX = b"/"  # No key starts with this prefix.
 
 
 def hash_record(key: bytes, value: bytes) -> int:
@@ -48,14 +49,18 @@ class RecordDigest:
         for prefix in deleted_prefixes:
             keys = self._hashes.get(_get_group(prefix), ())
             self.apply_writes(dict.fromkeys(key for key in keys if key.startswith(prefix)))
+        group_prefix = NO_GROUP_PREFIX
         for key, value in writes.items():
-            hashes = self._hashes.setdefault(group := _get_group(key), {})
+            if not key.startswith(group_prefix):  # Nearly every key of a large batch is in the previous key's group.
+                hashes = self._hashes.setdefault(group := _get_group(key), {})
+                group_prefix = group + b"/"
             self._sum -= hashes.pop(key, 0)
             if value is not None:
-                hashes[key] = hash_record(key, value)
-                self._sum += hashes[key]
+                hashes[key] = record_hash = hash_record(key, value)
+                self._sum += record_hash
             elif not hashes:
                 del self._hashes[group]
+                group_prefix = NO_GROUP_PREFIX
         if self._damaged_keys:
             self._damaged_keys = {key for key in self._damaged_keys if key not in writes}
             if not self._damaged_keys:

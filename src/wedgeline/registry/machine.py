@@ -342,7 +342,7 @@ class StateMachine:
     def receive_request(self, connection_id: int, call_id: int, request: control.Request) -> None:
         state, client_id = self.state, self._client_ids[connection_id]
         deadline = state.clock.monotonic + getattr(request, "wait_seconds", math.inf)
-        if client_id in state.parked.by_client and isinstance(request, control.ClaimWedge | control.CancelClaim):
+        if client_id in state.parked.by_client and isinstance(request, (control.ClaimWedge, control.CancelClaim)):
             self._withdraw_claim(client_id, request.request_key)
         self._is_deferrable = getattr(request, "is_deferrable", False)
         self._run_handler(PendingCall(connection_id, call_id, client_id, request, deadline, state.batches.position))
@@ -537,7 +537,7 @@ class StateMachine:
             position,
             state.membership.version,
             self._proof_cache[1],
-            len(state.connection_counts),
+            max(len(state.connection_counts), self.scheduler.claim_count),
             state.head.generation,
         )
         data = encode_message(answer)

@@ -5,6 +5,7 @@ ends, so does the other, and the active coordinator sees a dead client as it wou
 """
 
 import asyncio
+from collections.abc import Iterable
 
 from wedgeline.config import Credential, RegistryNodeConfig
 from wedgeline.protocol.codec import encode_message
@@ -27,7 +28,7 @@ async def relay_connection(
     """Run until `target` closes its connection. The caller cancels this when `connection` closes."""
     writer: asyncio.StreamWriter | None = None
 
-    def forward_calls(calls: list[Call]) -> None:
+    def forward_calls(calls: Iterable[Call]) -> None:
         # A client must wait for the answer to `OpenRelay`, and one that outruns the coordinator is disconnected.
         if writer is None or writer.transport.get_write_buffer_size() > MAX_UNSENT_SIZE:
             connection.abort()

@@ -9,8 +9,6 @@ Rules:
   present route must first carry a large `Ping` both ways, because that path may drop only large packets.
 - Pings and searches add load to a coordinator that is merely busy. The timers of a client that claims wedges are
   therefore longer in proportion to the number of clients, which bounds that load. Senders and receivers keep theirs.
-- A deferrable `UpdateLeases` waits to share a packet with the next call, for at most as long as the previous one took
-  to be answered. The wait is thus negligible unless the coordinator is busy, which is when a packet costs it most.
 
 The driver calls `take_actions` after each event and at `wakeup_time`. It queues what is sent on a connection that is
 still being opened.
@@ -42,7 +40,6 @@ CONFIRMATION_TIMEOUT = 0.5  # A call that is this late starts a search for a hig
 FIRST_DIRECT_PROBE_DELAY = 0.3  # A relay that a mere takeover has caused must end before status reports it.
 DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
 UNSCALED_CLIENT_COUNT = 2000  # With more clients, the timers of workers are longer.
-MAX_HOLD_SECONDS = 0.1  # A deferrable `UpdateLeases` waits at most this long for another call.
 UNTRACKED_CALL_ID = 0
 # These can be parked without a deadline, and their effect is permanent.
 CANCELLED_REQUEST_TYPES = (control.FinishRun, control.ExcludeFrames, control.DeleteRun)
@@ -57,7 +54,6 @@ class OutgoingCall:
         self.encoded_request = encode_value(request)
         self.due_time: float = now + getattr(request, "wait_seconds", 0)  # A parked request stops waiting at this time.
         self.call_id = UNTRACKED_CALL_ID
-        self.may_be_held = isinstance(request, control.UpdateLeases) and request.is_deferrable
         # A `Ping` queues behind a large request on a slow link. Without a longer timeout for each repeat, the route
         # would change for ever before the request arrives.
         self.pong_timeout = PONG_TIMEOUT
@@ -109,8 +105,6 @@ class ControlChannel:
         self._is_worker = False
         self._seen = seen_position, b""  # The tuple holds the highest position that was seen, and its proof.
         self._calls: dict[int, OutgoingCall] = {}
-        self._held_calls: list[OutgoingCall] = []  # These members of `_calls` have not been sent on `route` yet.
-        self._hold_seconds = 0.0
         self._call_ids = itertools.count(UNTRACKED_CALL_ID + 1)
         self._route_numbers = itertools.count(1)
         self._replaced_connection_ids: list[int] = []
@@ -138,14 +132,12 @@ class ControlChannel:
         call.call_id = next(self._call_ids)
         self._calls[call.call_id] = call
         if self.route:
-            self._held_calls.append(call)
+            self._send_call(self.route.connection_id, call.call_id, call.encoded_request)
 
     def abandon_call(self, call: OutgoingCall) -> None:
         """Do not repeat `call`, and discard its answer. The parked calls of an earlier route end with that route."""
         is_unanswered = self._calls.pop(call.call_id, None) is not None
-        if call in self._held_calls:
-            self._held_calls.remove(call)
-        elif is_unanswered and self.route and isinstance(call.request, CANCELLED_REQUEST_TYPES):
+        if is_unanswered and self.route and isinstance(call.request, CANCELLED_REQUEST_TYPES):
             self._send_untracked_call(self.route.connection_id, control.CancelClaim(format_call_key(call.call_id)))
 
     def fail_calls(self, error: WedgelineError) -> None:
@@ -182,8 +174,7 @@ class ControlChannel:
     def take_actions(self, now: float) -> list[Action]:
         """Run the timers, and return what the driver has to do, in order."""
         if self.route:
-            hold_deadline = self._send_held_calls(self.route, now)
-            self.wakeup_time = min(self._watch_route(self.route, now), self._search.wakeup_time, hold_deadline)
+            self.wakeup_time = min(self._watch_route(self.route, now), self._search.wakeup_time)
         else:
             self._search.start_rounds(now)
             self._search.run_timers(now, excluded_name=None, needs_relay=True)
@@ -193,17 +184,6 @@ class ControlChannel:
         return actions
 
     # The route
-
-    def _send_held_calls(self, route: Route, now: float) -> float:
-        """Send the held calls in order, unless all may wait. Return when they must be sent, or else infinity."""
-        calls = self._held_calls
-        if calls and all(call.may_be_held for call in calls) and now < calls[0].due_time + self._hold_seconds:
-            return calls[0].due_time + self._hold_seconds
-        for call in calls:
-            call.due_time = max(call.due_time, now) if call.may_be_held else call.due_time
-            self._send_call(route.connection_id, call.call_id, call.encoded_request)
-        calls.clear()
-        return math.inf
 
     def _update_time_scale(self, answer: control.Answer) -> None:
         """A `Pong` cannot lower it: it may come from a successor to which most clients have yet to connect."""
@@ -249,8 +229,6 @@ class ControlChannel:
                 self._seen = max(self._seen, (answer.position, answer.position_proof))
         if call := self._calls.pop(answer.call_id, None):
             self._actions.append(DeliverReply(call, reply))
-            if call.may_be_held:
-                self._hold_seconds = min(now - call.due_time, MAX_HOLD_SECONDS)
 
     def _receive_probe_reply(self, connection_id: int, pong: control.Reply, now: float) -> None:
         probe = self._search.probes[connection_id]
@@ -280,7 +258,7 @@ class ControlChannel:
             for call in self._calls.values():
                 if len(call.encoded_request) > LARGE_REQUEST_SIZE or self._search.time_scale > 1:
                     call.pong_timeout = min(2 * call.pong_timeout, MAX_PONG_TIMEOUT)
-        self.route, self._held_calls = route, []
+        self.route = route
         self._search.suspect_names = {route.node_name, route.active_name}
         self._search.problems[route.node_name] = "active, but has not confirmed the request"
         if route.is_relay:

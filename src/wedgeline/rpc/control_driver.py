@@ -29,12 +29,6 @@ class _Connection:
     writer: asyncio.StreamWriter | None = None  # The writer is None until the handshake has ended.
     queued_data: list[bytes] = field(default_factory=list)
 
-    def write_queued_data(self) -> None:
-        """Write once for all calls, because each packet costs the coordinator as much as a request."""
-        if self.writer and self.queued_data:
-            write_bytes(self.writer, b"".join(self.queued_data))
-            self.queued_data.clear()
-
 
 class ControlDriver:
     """The registry client of asyncio programs. Its methods must be called on the loop on which `run_forever` runs."""
@@ -96,8 +90,6 @@ class ControlDriver:
         now = time.monotonic()
         for action in self.channel.take_actions(now):
             self._execute_action(action, self._task_group)
-        for connection in self._connections.values():
-            connection.write_queued_data()
         if self.channel.wakeup_time < self._timer_time:
             if self._timer:
                 self._timer.cancel()
@@ -114,7 +106,11 @@ class ControlDriver:
         if isinstance(action, DeliverReply):
             action.call.on_reply(action.reply)
         elif isinstance(action, SendCall):
-            self._connections[action.connection_id].queued_data.append(encode_message(action.call))
+            connection = self._connections[action.connection_id]
+            if connection.writer:
+                write_bytes(connection.writer, encode_message(action.call))
+            else:
+                connection.queued_data.append(encode_message(action.call))
         elif isinstance(action, OpenConnection):
             task = task_group.create_task(self._run_connection(action.connection_id, action.node_name))
             self._connections[action.connection_id] = _Connection(task)
@@ -132,7 +128,7 @@ class ControlDriver:
                     raise
                 raise UnavailableError(f"the new host {endpoint.host} in the cluster file: {error}") from None
             self._selector.record_handshake(endpoint)
-            connection.write_queued_data()
+            write_bytes(connection.writer, b"".join(connection.queued_data))
             while True:
                 parser.feed_bytes(await reader.read(READ_SIZE))
                 self.channel.receive_answers(connection_id, parser, time.monotonic())

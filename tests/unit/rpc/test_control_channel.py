@@ -159,22 +159,3 @@ def test_path_that_drops_large_packets_gives_way_to_a_relay(network, limited_nam
     network.size_limits = {}
     network.advance_time(6)
     assert not network.channel.route.is_relay
-
-
-def test_deferrable_update_waits_for_the_next_call_as_long_as_the_previous_one_took(network):
-    update, claim = control.UpdateLeases(is_deferrable=True), control.ClaimWedge("key", "worker", "p", "v1", 10, 0)
-    network.confirms_calls = False
-    network.channel.start_call(call := OutgoingCall(update, network.now, network.replies.append))
-    network.advance_time(6 * STEP)
-    answer = control.Answer(call.call_id, control.LeaseUpdates(), "id")
-    network.channel.receive_answers(network.channel.route.connection_id, [answer], network.now)
-    network.confirms_calls = True
-    network.start_call(update)
-    network.advance_time(3 * STEP)
-    assert network.confirmed_requests == []
-    network.start_call(claim)
-    network.advance_time(STEP)
-    assert network.confirmed_requests == [update, claim]
-    network.start_call(update)  # The previous one was answered at once.
-    network.advance_time(STEP)
-    assert network.confirmed_requests == [update, claim, update]

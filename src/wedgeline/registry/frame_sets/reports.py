@@ -129,8 +129,8 @@ class ReportHandler:
         an omitted frame may exist, the session keeps its copies after its final report, and sealing restores a repeat.
         """
         locations, record = self._state.locations, session.record
-        frames = bitmaps.convert_to_bitmap(rows["number"]) & locations.get_released_frames(record.frame_set_id)
-        if not frames:
+        released_frames = locations.get_released_frames(record.frame_set_id)
+        if not (released_frames and (frames := bitmaps.convert_to_bitmap(rows["number"]) & released_frames)):
             return rows
         for receiver in locations.receivers.values():
             if not receiver.is_up:  # If it restarts, it forgets the repeat, and no longer ignores the release's `Drop`.
@@ -161,7 +161,7 @@ class ReportHandler:
         rows = sort_unique_rows(reported_rows)
         frame_limit = limits.MAX_FRAME_COUNT if frame_set.record.frame_count is None else frame_set.record.frame_count
         limits.validate_range("frame number", int(rows["number"][-1]), 0, frame_limit - 1)
-        if np.any(rows["number"] // partition.block_size % partition.count != partition.index):
+        if partition.count > 1 and np.any(rows["number"] // partition.block_size % partition.count != partition.index):
             raise InvalidRequestError(f"the report has frames outside partition {partition.index}/{partition.count}")
         if len(rows) < len(reported_rows) and len(np.unique(reported_rows)) != len(rows):
             raise FrameConflictError(

@@ -47,7 +47,7 @@ def parse_rows(table: bytes) -> Rows:
 
 def sort_unique_rows(rows: Rows) -> Rows:
     """Sort by number, and keep the first row of each number."""
-    return rows[np.unique(rows["number"], return_index=True)[1]]
+    return rows if bitmaps.is_ascending(rows["number"]) else rows[np.unique(rows["number"], return_index=True)[1]]
 
 
 def select_rows(rows: Rows, numbers: BitMap) -> Rows:

@@ -101,6 +101,7 @@ class Scheduler:
         self._earliest_deadline = math.inf  # No lease expires before it.
         # The leases are keyed by client id, and then by the request key of their claim.
         self._leases_by_client: dict[str, dict[str, list[Lease]]] = {}
+        self.claim_count = 0  # This many claims have an open lease.
         self._suspect_worker_ids: dict[str, None] = {}  # The oldest suspect is first.
         self._yield_deadlines: dict[str | None, float] = {}  # The deadlines are keyed by processor.
 
@@ -320,7 +321,9 @@ class Scheduler:
     def _open_lease(self, run: Run, wedge: WedgeRecord, terms: StoredLease) -> Lease:
         now = self._state.clock.service
         lease = self.leases[terms.token] = Lease(run, wedge, terms, now, now + terms.duration, terms.is_started)
-        self._leases_by_client.setdefault(terms.client_id, {}).setdefault(terms.request_key, []).append(lease)
+        claim_leases = self._leases_by_client.setdefault(terms.client_id, {}).setdefault(terms.request_key, [])
+        self.claim_count += not claim_leases
+        claim_leases.append(lease)
         if lease.deadline < self._earliest_deadline:
             self._earliest_deadline = lease.deadline
         run.mark_leased(wedge.wedge_index, terms.worker_id)
@@ -333,6 +336,7 @@ class Scheduler:
         claim_leases.remove(lease)
         if not claim_leases:
             del client_leases[lease.terms.request_key]
+            self.claim_count -= 1
         if not client_leases:
             del self._leases_by_client[lease.terms.client_id]
         lease.run.mark_unleased(lease.wedge.wedge_index, lease.terms.worker_id)
@@ -423,7 +427,7 @@ class Scheduler:
     @property
     def reconnect_seconds(self) -> float:
         """How long it may take for the holders of all leases to connect again. A claim counts once."""
-        return sum(map(len, self._leases_by_client.values())) / MIN_RECONNECTS_PER_SECOND
+        return self.claim_count / MIN_RECONNECTS_PER_SECOND
 
     def _start_term(self, lease: Lease, start_time: float, restart_count: int = 0) -> None:
         lease.restart_count = restart_count
