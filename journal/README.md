@@ -120,6 +120,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [rare-seeds](measurements/rare-seeds.md): Rare simulation seeds
 - [rsync-backups](measurements/rsync-backups.md): Backups with real rsync
 - [scale](measurements/scale.md): Scale
+- [tail-latency](measurements/tail-latency.md): The slowest 1% of wedges, through failures and a storm of workers
 - [tcp-tuning](measurements/tcp-tuning.md): From 5 to 10 GB/s without a disk
 - [ten-thousand-workers](measurements/ten-thousand-workers.md): Ten thousand workers
 

@@ -26,7 +26,8 @@ a load average of 22 to 31. The first change affects only the worker's column, a
 | 1 MB | 1,430 | 900 | 3,630 | 3,380 |
 
 The latency of a 2 kB write fell from 2.1 to 1.4 ms. That of 1 MB did not fall (7.9 and 8.8 ms), because the disk sets it.
-`python -m benchmarks.result_cost DIRECTORY` measures whole commits.
+`python -m benchmarks.result_cost DIRECTORY` measures whole commits, one at a time. At 2 kB their CPU time fell from 1.9 to 1.3 ms in the worker, and from 3.0
+to 2.1 ms in the receivers, and their latency from 11.0 to 9.8 ms (one run each, at load averages of 14 and 29). At 1 MB there was no gain beyond the noise.
 
 What remains in the receivers is spread over the interpreter: 0.4 ms on the loop and 0.35 ms in the store for each request. Two attempts
 gained nothing beyond the noise of 5%: uvloop in place of asyncio's loop, and omitting the turn of the loop after each write. So the way to
