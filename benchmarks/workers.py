@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -97,11 +98,11 @@ def measure_claim_ahead(cluster, client):
     return rates
 
 
-def measure_wedge_cost(cluster, client, wedge_count=2000, slot_count=4):
+def measure_wedge_cost(cluster, client, wedge_count=2000, slot_count=4, processor="synthetic"):
     """Milliseconds of CPU in each kind of process for a wedge of 100 frames of 5 kB, while a backlog drains."""
-    stream = Stream.create(client, wedge_count * 100, 5000)
+    stream = Stream.create(client, wedge_count * 100, 5000, processor=processor)
     stream.send_frames()
-    with Worker(cluster, "--slots", str(slot_count)) as worker:
+    with Worker(cluster, "--slots", str(slot_count), processor=processor) as worker:
         worker.wait_for_events("started")
         pids = {
             "supervisor": [worker.pid],
@@ -171,6 +172,8 @@ MEASUREMENTS = {
     "memory": measure_memory,
     "claim-ahead": measure_claim_ahead,
     "wedge-cost": measure_wedge_cost,
+    # The worker traces the signals of a user's function, and reports the digests of its code.
+    "traced-wedge-cost": partial(measure_wedge_cost, processor="benchmarks.workers:integrate_and_time"),
     "many-workers": measure_many_workers,
     "detector": measure_detector,
 }

@@ -260,6 +260,7 @@ class JobServer:
     def _answer_grant(self, job: messages.Job) -> messages.Completed | messages.Failed:
         """Process `job.grant`, and return the reply that was sent."""
         reply: messages.Completed | messages.Failed
+        start_time = time.monotonic()
         try:
             reply, result = self._run_job(job)
         except BaseException as error:
@@ -285,6 +286,7 @@ class JobServer:
                 is_interruptible=is_interruptible,
                 is_complete=reply.is_complete and not is_interruptible,
                 code_digests=None if is_repeat else reply.code_digests,
+                start_time=start_time,
                 end_time=time.monotonic(),
             )
         self._connection.send_message(reply, [result] if isinstance(reply, messages.Completed) else [])

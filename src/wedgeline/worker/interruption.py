@@ -35,6 +35,7 @@ TERMINATING_SIGNALS = (
     signal.SIGXCPU,
 )
 PIPE_CAPACITY = 1 << 16
+WAIT_FOR_CLONES = 0x40000000  # __WALL
 
 _get_native_handler = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))
 
@@ -62,7 +63,9 @@ class SignalMonitor:
     def classify_attempt(self) -> tuple[signal.Signals | None, bool]:
         """Return the signal that interrupted the attempt that has just ended, and whether it was interruptible."""
         is_interruptible = (
-            self._has_reaped_child() or _has_exposed_descendant(os.getpid()) or self._has_hidden_handler()
+            self._has_reaped_child()
+            or (_has_child() and _has_exposed_descendant(os.getpid()))
+            or self._has_hidden_handler()
         )
         received = b""
         with contextlib.suppress(BlockingIOError):
@@ -94,6 +97,15 @@ def reset_ignored_signals() -> None:
     for signal_number in signal.valid_signals() - {signal.SIGPIPE, signal.SIGXFSZ}:  # Python itself ignores these.
         if signal.getsignal(signal_number) == signal.SIG_IGN:
             signal.signal(signal_number, signal.SIG_DFL)
+
+
+def _has_child() -> bool:
+    """One system call answers this, whereas a list of the children takes several for each thread."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT | WAIT_FOR_CLONES)
+    except ChildProcessError:
+        return False
+    return True
 
 
 def _has_exposed_descendant(pid: int) -> bool:

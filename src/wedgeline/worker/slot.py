@@ -185,10 +185,12 @@ class Slot:
         if self._context.stopping.is_set() or not self._child.is_alive():
             self._leases.release_leases(batch)
             return
-        start_time = time.monotonic()
-        completed_count, failure = self._run_batch(batch)
-        wedge_seconds = (time.monotonic() - start_time) / max(completed_count, 1)
-        self._batch_size = 1 if failure else choose_batch_size(self._batch_size, wedge_seconds)
+        durations, failure = self._run_batch(batch)
+        completed_count = len(durations)
+        if durations and not failure:
+            self._batch_size = choose_batch_size(self._batch_size, sum(durations) / completed_count)
+        else:
+            self._batch_size = 1
         self._leases.release_leases(batch[completed_count + 1 :] if failure else batch[completed_count:])
         if failure and not (attempt := batch[completed_count]).is_released:
             if attempt.fencing_error:
@@ -200,13 +202,18 @@ class Slot:
         if not self._child.is_alive():
             self._child.close()
 
-    def _run_batch(self, batch: list[Attempt]) -> tuple[int, messages.Failed | None]:
-        """Return how many attempts have a result, whose commits have started, and the failure of the next attempt."""
+    def _run_batch(self, batch: list[Attempt]) -> tuple[list[float], messages.Failed | None]:
+        """Return the durations of the attempts that have a result, and the failure of the attempt after them.
+
+        The commits of the results have started. The durations are the child's, because those of a busy supervisor
+        would shrink the batches, which would make it busier.
+        """
         signal_count = len(self._context.received_signals)
         # An unstarted lease is not renewed, so its attempt must start or be given up early in its term.
         start_deadline = time.monotonic() + min(START_TIMEOUT, self._settings.renewal_interval)
         self._send_job([attempt.lease for attempt in batch], start_deadline)
         outputs: _Outputs = {}
+        durations: list[float] = []
         try:
             for index, attempt in enumerate(batch):
                 timeout = self._settings.compute_attempt_timeout(attempt.lease.grant.failure_count)
@@ -218,13 +225,14 @@ class Slot:
                     self._leases.release_leases(batch[index + 1 :])
                 outcome = self._receive_outcome(attempt, timeout, deadline)
                 if not isinstance(outcome, messages.Completed):
-                    return index, outcome if isinstance(outcome, messages.Failed) else None
+                    return durations, outcome if isinstance(outcome, messages.Failed) else None
                 is_observed = outcome.is_declared or outcome.absorbed_signal_count or not self._child.can_miss_signals()
                 if not is_observed and len(self._context.received_signals) > signal_count:
                     self._child.kill()
-                    return index, None
+                    return durations, None
                 outputs[attempt] = outcome
-            return len(batch), None
+                durations.append(outcome.end_time - outcome.start_time)
+            return durations, None
         finally:
             self._start_commits(outputs, signal_count)
 
