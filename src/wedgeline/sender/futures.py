@@ -18,7 +18,7 @@ import math
 import threading
 import time
 from collections import UserList
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any
 
@@ -152,6 +152,9 @@ class FutureList(UserList[Future[None]]):
 
     def __init__(self, futures: Sequence[Future[None]] = ()) -> None:
         self.parts: list[Iterable[Future[None]]] = [list(futures)]
+
+    def __iter__(self) -> Iterator[Future[None]]:
+        return iter(self.data)  # The inherited method calls `__getitem__` for each future.
 
     @functools.cached_property
     def data(self) -> list[Future[None]]:  # type: ignore[override]
