@@ -610,6 +610,8 @@ class SenderCore:
             report = ledger.create_report(self.session_id, self.stripe_size, is_final, self._find_buffered_frames())
             if is_final:
                 report = replace(report, is_idle=not self._is_closing, may_have_successor=self.may_have_successor)
+            elif not (self._report_waiters or self._is_report_awaited or self._is_closing or self._unannounced):
+                report = replace(report, is_deferrable=True)
             self._call_registry(report)
 
     def _find_buffered_frames(self) -> BitMap:
