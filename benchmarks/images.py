@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 
 import wedgeline
-from benchmarks import discarding_receiver
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids
 from benchmarks.throughput import DETECTOR_RATE, FRAME_SIZE
 from wedgeline.cluster.local import WEDGELINE_COMMAND
@@ -29,17 +28,11 @@ from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 WORKER_COUNT = 10
 COMPRESSED_SIZE = 1_550_000
-DISCARDING_OPTIONS = {"receiver_command": discarding_receiver.COMMAND, "receiver_settings": {"buffer_pool": "3GiB"}}
 
 
 class RandomImageSource(ImageSource):
     def compute_variant(self, index):
         return list(np.random.default_rng(index).integers(0, 2**16, (2, *self.image_format.shape), np.uint16))
-
-
-class CopyingImageSource(ImageSource):
-    def send_frame(self, sender, frame_number):
-        return sender.send_image(frame_number, self.get_image(frame_number), self.get_metadata(frame_number))
 
 
 def check_images(stream, is_discarded=False):
@@ -94,14 +87,11 @@ def compute_lag_growths(stream, result_times):
     }
 
 
-def measure_photon_images(settings, is_copied=False, has_preview=False, is_discarded=False):
-    """Photon counts, open loop at the detector's rate, while workers decode each image."""
+def measure_photon_images(settings, has_preview=False):
+    """Photon counts, open loop at the detector's rate and synced, while workers decode each image."""
     frame_count, result_times = int(settings.byte_count / COMPRESSED_SIZE), {}
-    options = {"worker_count": WORKER_COUNT, **(DISCARDING_OPTIONS if is_discarded else {})}
-    with ThreadPoolExecutor(1) as executor, settings.start_cluster(**options) as (cluster, client):
+    with ThreadPoolExecutor(1) as executor, settings.start_cluster(worker_count=WORKER_COUNT) as (cluster, client):
         stream = Stream.create(client, frame_count, rate=DETECTOR_RATE, images="photons")
-        if is_copied:
-            stream.detector.source = CopyingImageSource(stream.detector.source.settings, IntegrationSettings())
         executor.submit(record_result_times, stream.run, result_times)
         pids = list_pids(cluster, "receiver")
         receiver_start, sender_start = get_cpu_seconds(pids), time.process_time()
@@ -116,7 +106,7 @@ def measure_photon_images(settings, is_copied=False, has_preview=False, is_disca
             "receiver cores": (get_cpu_seconds(pids) - receiver_start) / summary.elapsed_seconds,
         }
         stream.check_results(allow_gaps=True)
-        check_images(stream, is_discarded)
+        check_images(stream)
     sizes = [len(stream.detector.source.get_frame(number)) for number in range(1000)]
     lag_growths = compute_lag_growths(stream, result_times)
     return figures | {

@@ -17,8 +17,10 @@ import numpy as np
 
 import wedgeline
 from benchmarks import discarding_receiver
+from benchmarks.copy_path import FRAME_SIZE, measure_copy_path
 from benchmarks.harness import Stream, get_cpu_seconds
 from benchmarks.images import check_images, compute_lag_growths, record_result_times
+from benchmarks.throughput import DETECTOR_RATE
 from wedgeline.cluster.node_process import list_child_pids
 from wedgeline.qualification.capacity.verdict import Stage, find_lagging_stage
 from wedgeline.synthetic.frames import FrameSource
@@ -30,7 +32,7 @@ SOURCE_COUNT = 64  # The number of distinct buffers from which frames are sent.
 WORKER_COUNT = 12
 CHECKED_WEDGE_COUNT = 5
 MAX_PEAK_RATE = 4000
-SEARCH_FACTORS = (0.97, 0.92, 0.85, 0.75, 0.6)  # The rates that are tried, as shares of the peak.
+SEARCH_FACTORS = (1, 0.94, 0.88, 0.8, 0.7, 0.5)  # The rates that are tried, as shares of the peak.
 
 
 class BytesSource(FrameSource):
@@ -55,9 +57,6 @@ class UncachedImageSource(ImageSource):
         super().__init__(settings, IntegrationSettings())
         self._variants = [[blank.copy(), hit] for blank, hit in self._variants * (SOURCE_COUNT // VARIANT_COUNT)]
 
-    def send_frame(self, sender, frame_number):
-        return sender.send_image(frame_number, self.get_image(frame_number), self.get_metadata(frame_number))
-
 
 class UnpreparedPooledSource(PooledFrameSource):
     def prepare_sender(self, sender, byte_count):
@@ -78,7 +77,6 @@ class Trial:
     seconds: float
     rate: float = math.inf  # Without a rate, the sender stays a few wedges ahead of the workers, and blocks.
     has_workers: bool = True
-    is_discarded: bool = True
 
 
 def list_process_tree(pid):
@@ -108,7 +106,7 @@ def check_stream(stream, trial, result_times):
     """Compare the last frames, or their pixels, and a sample of the results, which hold every frame's checksum."""
     frame_count, source = stream.summary.sent_frame_count, stream.detector.source
     if trial.interface == "send_image":
-        check_images(stream, trial.is_discarded)
+        check_images(stream, is_discarded=True)
     else:
         for frame in stream.run.iter_frames(range(frame_count - 20, frame_count)):
             assert frame.payload == source.get_frame(frame.number), f"frame {frame.number} differs"
@@ -176,3 +174,43 @@ def start_discarding_cluster(settings):
     options = {"receiver_command": discarding_receiver.COMMAND, "receiver_settings": {"buffer_pool": "4GiB"}}
     with settings.start_cluster(worker_count=WORKER_COUNT, **options) as (cluster, _):
         yield cluster
+
+
+def prefix_figures(prefix, figures):
+    return {f"{prefix}: {name}": value for name, value in figures.items()}
+
+
+def find_held_rate(cluster, interface, seconds):
+    """Return the figures of the fastest open-loop trial that holds. If none does, the rate in them is 0."""
+    peak_rate = run_trial(cluster, Trial(interface, seconds / 2))["frames/s"]
+    for factor in SEARCH_FACTORS:
+        if (figures := run_trial(cluster, Trial(interface, seconds, factor * peak_rate))).pop("holds"):
+            return figures | {"peak frames/s": peak_rate, "frames/s": factor * peak_rate}
+    return figures | {"peak frames/s": peak_rate, "frames/s": 0}
+
+
+def measure_interfaces(settings, seconds=10):
+    """The detector's rate from the first frame of a new process and cluster. Discarding store, no workers."""
+    figures = {"probe without workers: frames/s": measure_copy_path(4, has_workers=False) / FRAME_SIZE}
+    for interface in ("bytes", "array", "allocate_frame"):
+        with settings.start_cluster(receiver_command=discarding_receiver.COMMAND) as (cluster, _):
+            figures |= prefix_figures(interface, run_trial(cluster, Trial(interface, seconds, DETECTOR_RATE, False)))
+    return figures | {"holds": all(value for name, value in figures.items() if name.endswith("holds"))}
+
+
+def measure_frames_and_images(settings, seconds=10, detector_seconds=60):
+    """The rates that hold with workers and the discarding store, and images at the detector's rate."""
+    probe_rate = measure_copy_path() / FRAME_SIZE
+    with start_discarding_cluster(settings) as cluster:
+        detector_figures = run_trial(cluster, Trial("send_image", detector_seconds, DETECTOR_RATE))
+        image_figures = find_held_rate(cluster, "send_image", seconds)
+        frame_figures = find_held_rate(cluster, "allocate_frame", seconds)
+    return {
+        "probe: frames/s": probe_rate,
+        **prefix_figures("incompressible", frame_figures),
+        **prefix_figures("images", image_figures),
+        **prefix_figures(f"{DETECTOR_RATE} images/s", detector_figures),
+        "incompressible over probe": frame_figures["frames/s"] / probe_rate,
+        "images over incompressible": image_figures["frames/s"] / (frame_figures["frames/s"] or math.nan),
+        "holds": detector_figures["holds"],
+    }

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import cyclopts
 
-from benchmarks import disruptions, harness, images, throughput
+from benchmarks import disruptions, harness, images, sending, throughput
 
 MEASUREMENTS = {
     "main-job": throughput.measure_main_job,
@@ -20,9 +20,9 @@ MEASUREMENTS = {
     "small-frames-no-workers": throughput.measure_small_frames,
     "frame-sizes-no-workers": throughput.measure_frame_sizes,
     "fetch": throughput.measure_fetch,
+    "sending-interfaces": sending.measure_interfaces,
+    "frames-and-images": sending.measure_frames_and_images,
     "photon-images": images.measure_photon_images,
-    "copied-images": lambda settings: images.measure_photon_images(settings, is_copied=True, is_discarded=True),
-    "copied-images-synced": lambda settings: images.measure_photon_images(settings, is_copied=True),
     "image-preview": lambda settings: images.measure_photon_images(settings, has_preview=True),
     "dense-images-no-workers": images.measure_dense_images,
     "image-readers": images.measure_image_readers,

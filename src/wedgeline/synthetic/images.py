@@ -67,10 +67,7 @@ class ImageSource:
         return memoryview(header + self._encoded_pixels[variant])
 
     def send_frame(self, sender: Sender, frame_number: int) -> Future[None]:
-        """The images never change, so like the frames of `FrameSource` they are not copied."""
-        return sender.send_image(
-            frame_number, self.get_image(frame_number), self.get_metadata(frame_number), copy=False
-        )
+        return sender.send_image(frame_number, self.get_image(frame_number), self.get_metadata(frame_number))
 
     def compute_variant(self, index: int) -> list[NDArray[np.uint16]]:
         """Return a blank and a hit."""
