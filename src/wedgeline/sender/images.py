@@ -34,6 +34,8 @@ class ImageWriter:
         self._scratch_stride = get_max_blocks_size(PIECE_SIZE)
         # There is one buffer for each concurrent caller. Only the pages that are written take memory.
         self._idle_scratch_buffers: deque[NDArray[np.uint8]] = deque()
+        if encoder.is_compressed:
+            self._encode_piece = load_encoder(encoder.dtype.itemsize, encoder.version)
         self._piece_lengths = [size // encoder.dtype.itemsize for size in self._piece_sizes]
 
     def create_payload(self, header: bytes, array: NDArray[Any], pool: FramePool) -> Payload:
@@ -51,7 +53,7 @@ class ImageWriter:
         scratch_address = scratch.ctypes.data
         piece_addresses = range(scratch_address, scratch_address + len(scratch), self._scratch_stride)
         piece_sizes = load_thread_team().map_function(
-            load_encoder(array.itemsize, self.encoder.version),
+            self._encode_piece,
             itertools.count(array.ctypes.data, PIECE_SIZE),
             piece_addresses,
             self._piece_lengths,

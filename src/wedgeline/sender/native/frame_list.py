@@ -45,6 +45,9 @@ class Frames(IntEnum):
     LOCATIONS = 12  # The address of a file descriptor and an offset for each payload, or 0.
 
 
+_FRAMES_SIZE = (max(Frames) + 1) * WORD_SIZE
+
+
 def compute_checksums(code: FunctionBuilder, frames: Value) -> Value:
     call_function(code, libc.pthread_mutex_lock, get_field_address(frames, Frames.MUTEX))
     with code.branch_if(load_field(frames, Frames.HAS_CHECKSUMS) == 0):
@@ -90,7 +93,7 @@ class FrameList:
         self._table = array("q", table or bytes(self.table_size))
         self._vectors = array("q", bytes(self.table_size))
         self._locations = _locate_payloads(payloads)
-        self._fields = fields = array("q", bytes((max(Frames) + 1) * WORD_SIZE))
+        self._fields = fields = array("q", bytes(_FRAMES_SIZE))
         fields[Frames.HAS_CHECKSUMS] = table is not None
         fields[Frames.SIZE] = self.table_size
         fields[Frames.TABLE] = self._table.buffer_info()[0]
