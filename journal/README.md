@@ -47,6 +47,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [history-checker](decisions/history-checker.md): The history checker
 - [host-identity](decisions/host-identity.md): Which machine, and which disk
 - [image-errors](decisions/image-errors.md): An image error must fail the attempt
+- [image-kernels](decisions/image-kernels.md): The bslz4 codec is LLVM IR that each process compiles
 - [images](decisions/images.md): Images
 - [internal-errors](decisions/internal-errors.md): Exceptions in the state machine
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
@@ -94,6 +95,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [unknown-is-not-zero](decisions/unknown-is-not-zero.md): A run and its stages are one thing, and an unknown figure is not zero
 - [unreachable-wedges](decisions/unreachable-wedges.md): Wedges with unreachable frames are not granted
 - [verified-deletion](decisions/verified-deletion.md): Verified deletion, and fenced file replacement
+- [wedge-file-cost](decisions/wedge-file-cost.md): A wedge file checks its images without decoding them
 - [why-the-known-issues-grew](decisions/why-the-known-issues-grew.md): Why the known issues grew from 35 to 66, and what removed them
 - [worker-prefetch](decisions/worker-prefetch.md): Keeping workers' reads off the disk
 - [worker-supervisor](decisions/worker-supervisor.md): The worker supervisor
