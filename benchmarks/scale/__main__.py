@@ -14,8 +14,8 @@ measure_connected_workers = partial(measure_10000_workers, wedge_seconds=3.2, fi
 
 MEASUREMENTS = {
     "10000-slots": commit_rate.measure_commit_rate,
-    "10000-slots-saturated": partial(commit_rate.measure_commit_rate, wedge_seconds=0.5),
-    "10000-slots-one-per-worker": partial(commit_rate.measure_commit_rate, slots_per_worker=1),
+    "10000-slower-slots": partial(commit_rate.measure_commit_rate, wedge_seconds=2.2),
+    "fast-wedges": partial(commit_rate.measure_commit_rate, slot_count=200, wedge_seconds=0.004),
     "wedge-cost": commit_rate.measure_wedge_cost,
     "200-workers": partial(clients.measure_workers, worker_count=200),
     "2000-workers": clients.measure_workers,

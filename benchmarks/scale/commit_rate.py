@@ -24,6 +24,7 @@ from wedgeline.protocol.records import compute_checksum, pack_rows
 
 FRAME_SIZE = 64
 RAMP_SECONDS = 3
+MAX_RATE = 20_000  # The run has enough wedges for this many commits a second.
 SEND_FRAME_COUNT = 100  # One call of the sender takes this many frames.
 CHECKED_RESULT_COUNT = 2000
 
@@ -55,7 +56,7 @@ def measure_commit_rate(
     settings, slot_count=10_000, slots_per_worker=20, wedge_seconds=0.85, seconds=10, process_count=10
 ):
     """A tenth of the lightweight slots joins the others within one second, at the start of the measured `seconds`."""
-    wedge_count = round(slot_count / wedge_seconds * (RAMP_SECONDS + 1 + seconds), -2)
+    wedge_count = round(min(slot_count / wedge_seconds, MAX_RATE) * (RAMP_SECONDS + 1 + seconds), -2)
     with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
         run = client.create_run("run", PROCESSOR, wedge_size=10)
         send_frames(run, int(wedge_count) * run.wedge_size)
