@@ -95,6 +95,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [unknown-is-not-zero](decisions/unknown-is-not-zero.md): A run and its stages are one thing, and an unknown figure is not zero
 - [unreachable-wedges](decisions/unreachable-wedges.md): Wedges with unreachable frames are not granted
 - [verified-deletion](decisions/verified-deletion.md): Verified deletion, and fenced file replacement
+- [wedge-cost-in-the-registry](decisions/wedge-cost-in-the-registry.md): The cost of a wedge in the registry
 - [wedge-file-cost](decisions/wedge-file-cost.md): A wedge file checks its images without decoding them
 - [why-the-known-issues-grew](decisions/why-the-known-issues-grew.md): Why the known issues grew from 35 to 66, and what removed them
 - [worker-prefetch](decisions/worker-prefetch.md): Keeping workers' reads off the disk
