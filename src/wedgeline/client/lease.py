@@ -210,6 +210,7 @@ class Lease:
         such a run, the frames that `iter_frames` has not yielded are read first, for their metadata. A caller that has
         collected the `groups` itself passes them instead.
         """
+        convert_timeout(timeout)  # An invalid argument must not bind the token to these bytes.
         if groups is None:
             groups = self._collect_groups(crystal_counts or {}, indexed_frames, timeout)
         view = get_byte_view("result", result)
