@@ -38,9 +38,9 @@ from wedgeline.worker.code_reporter import CodeReporter
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
 
-BATCH_SECONDS = 0.1
+BATCH_SECONDS = 0.2  # This is about as long as a claim takes while frames saturate the registry's disk.
 GROWTH_FACTOR = 4
-START_TIMEOUT = 0.25
+START_TIMEOUT = 0.4
 MAX_COMMIT_THREAD_COUNT = 4096  # Each batch that waits for `COMMIT_DELAY` has a thread.
 SHORT_CLAIM_TIMEOUT = 0.25  # A claim has this timeout when the reason for having no work is needed soon.
 CLAIM_TIMEOUT = 10.0
