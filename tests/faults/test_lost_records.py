@@ -51,14 +51,17 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
             lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
             lease.commit(create_result(lease.wedge_index))
         wait_until(lambda: run.get_status().is_packed)
+        # Both caches must be empty before any copy is corrupt, or repair restores the first one found from the other.
+        for name in ("receiver-0", "receiver-1"):
+            cluster.signal_node(name, signal.SIGKILL)
+            cluster.start_node(name)
         # A part starts with the format version and the MessagePack header of its table. The first one holds frame 0.
         row = pack_rows([(0, len(create_payload(0)), compute_checksum(create_payload(0)))])
         corrupt_every_copy(cluster, re.escape(bytes([FORMAT_VERSION])) + b"\xc4." + re.escape(row))
         corrupt_every_copy(cluster, create_payload(1))
         corrupt_every_copy(cluster, b"<result 1>")
         for node in cluster.get_nodes():
-            # The restarts empty the cache of parts, and the receivers' caches, from which repair would restore a copy.
-            if node.role in ("coordinator", "receiver"):
+            if node.role == "coordinator":  # Empties the cache of parts.
                 cluster.signal_node(node.name, signal.SIGKILL)
                 cluster.start_node(node.name)
         wait_until(lambda: all(receiver.is_up for receiver in client.get_status().receivers))
