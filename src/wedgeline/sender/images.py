@@ -22,6 +22,7 @@ from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 from wedgeline.transport.shared_memory import get_address
 
 MAX_STRIPED_SIZE = 2 << 20  # An image message of up to this size shares a stripe with others.
+MAX_COPY_SIZE_WITH_GIL = 2 << 20  # The team copies this much in about 0.1 ms.
 IMAGE_STRIPE_SIZE = 16  # This stripe size applies to payloads that would otherwise have a stripe each.
 
 
@@ -83,5 +84,6 @@ class ImageWriter:
         payload = pool.allocate_buffer(message_size)
         payload[: len(prefix)] = prefix
         target_addresses = itertools.accumulate(sizes, initial=get_address(payload) + len(prefix))
-        load_thread_team().map_function(libc.memcpy, target_addresses, addresses, sizes)
+        keeps_gil = message_size <= MAX_COPY_SIZE_WITH_GIL
+        load_thread_team().map_function(libc.memcpy, target_addresses, addresses, sizes, keeps_gil=keeps_gil)
         return payload

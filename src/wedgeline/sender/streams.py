@@ -19,6 +19,7 @@ from wedgeline.sender.native.stream_writer import (
     StreamWriter,
     load_writer_kernel,
 )
+from wedgeline.sender.native.thread_team import load_team_kernels
 from wedgeline.transport.poller import Poller
 
 # One stream checksums and sends 1 to 2 GB/s. See journal/measurements/tcp-tuning.md.
@@ -62,9 +63,10 @@ class _ReceiverStreams:
 
 
 def load_kernels() -> None:
-    """Compile what `StreamSet` runs. Only the first call in a process takes time."""
+    """Compile a sender's native code, so that no frame waits for that. Only the first call in a process takes time."""
     load_frame_kernels()
     load_writer_kernel()
+    load_team_kernels()
 
 
 class StreamSet:

@@ -19,7 +19,7 @@ from enum import IntEnum
 from typing import Any
 
 from wedgeline.formats.kernels.builder import I64, FunctionBuilder, Value
-from wedgeline.formats.kernels.compiler import load_kernel
+from wedgeline.formats.kernels.compiler import Kernel, load_kernel
 from wedgeline.sender.native.primitives import (
     WORD_SIZE,
     allocate_words,
@@ -28,6 +28,7 @@ from wedgeline.sender.native.primitives import (
     get_function_address,
     get_read_address,
     is_success,
+    keep_gil,
     libc,
     load_field,
     store_field,
@@ -119,11 +120,16 @@ def _run_job(
     return code.create_constant(0)
 
 
+def load_team_kernels() -> tuple[Kernel, Kernel]:
+    return load_kernel(_run_job), load_kernel(_serve_jobs)
+
+
 class ThreadTeam:
     """Thread-safe. Its threads and its state last as long as the process."""
 
     def __init__(self, thread_count: int) -> None:
-        self._run_job, serve_jobs = load_kernel(_run_job), load_kernel(_serve_jobs)
+        self._run_job, serve_jobs = load_team_kernels()
+        self._run_job_with_gil = keep_gil(self._run_job)
         self._address: int = _calloc(max(_Team) + 1, WORD_SIZE)
         for field in (_Team.JOB_POSTED, _Team.JOB_FINISHED):
             libc.sem_init(ctypes.c_void_p(self._address + field * WORD_SIZE), 0, 0)
@@ -131,10 +137,11 @@ class ThreadTeam:
         # At a limit on threads, the caller makes more of the calls.
         self._native_thread_count = sum(libc.pthread_create(*arguments) == 0 for _ in range(thread_count - 1))
 
-    def map_function(self, function: Any, *columns: Iterable[int]) -> list[int]:
-        """Like `map`, for a `ctypes` function whose arguments and result are integers or pointers. Releases the GIL.
+    def map_function(self, function: Any, *columns: Iterable[int], keeps_gil: bool = False) -> list[int]:
+        """Like `map`, for a `ctypes` function whose arguments and result are integers or pointers.
 
-        One of `columns` must be finite. The caller keeps the memory that they point to alive.
+        One of `columns` must be finite. The caller keeps the memory that they point to alive. `keeps_gil` suits a
+        job that is shorter than the wait for the GIL that would follow it.
         """
         padding = (itertools.repeat(0),) * (ARGUMENT_COUNT - len(columns))
         arguments = array("q", list(itertools.chain.from_iterable(zip(*columns, *padding, strict=False))))
@@ -145,7 +152,8 @@ class ThreadTeam:
                 arguments.buffer_info()[0],
                 results.buffer_info()[0],
             )
-            self._run_job(*addresses, len(results), min(self._native_thread_count, len(results) - 1))
+            run_job = self._run_job_with_gil if keeps_gil else self._run_job
+            run_job(*addresses, len(results), min(self._native_thread_count, len(results) - 1))
         return results.tolist()
 
 
