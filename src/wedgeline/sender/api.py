@@ -30,7 +30,7 @@ from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
 from wedgeline.sender.core import State
-from wedgeline.sender.driver import OutcomeCallback, SenderDriver
+from wedgeline.sender.driver import IMAGE_BATCH_DELAY, OutcomeCallback, SenderDriver
 from wedgeline.sender.futures import FutureList, Waiter
 from wedgeline.sender.pool import is_pooled
 from wedgeline.sender.remote import RemotePayload
@@ -327,6 +327,7 @@ class Sender:
         if (image_format := self._get_image_format()) is None:
             raise InvalidRequestError(f"run {self._run.name} has no image_format; pass one to create_run")
         self._intake.require_open()
+        self._driver.batch_delay = IMAGE_BATCH_DELAY
         self._image_writer = writer = ImageWriter(image_format)
         return writer
 

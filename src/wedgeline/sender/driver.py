@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 FAILOVER_SETTINGS = FailoverSettings()
 BATCH_DELAY = 0.004  # A batch of small frames waits this long for the rest of its stripe while others are in flight.
+IMAGE_BATCH_DELAY = 0.01  # At 1,100 images/s, a stripe of ten takes 9 ms to fill.
 TICK_INTERVAL = 0.01
 IDLE_TICK_INTERVAL = 0.1
 MAX_CLOCK_STEP = 0.5  # A longer step means that the process was paused, which must not time frames out.
@@ -69,6 +70,7 @@ class SenderDriver:
         self._run_name = run.name
         self._is_detached = False
         self._is_wake_pending = False
+        self.batch_delay = BATCH_DELAY
         self.get_caller_occupancy: Callable[[], float] = float
         self.on_outcome: OutcomeCallback | None = None
         self.core_lock = threading.RLock()
@@ -118,7 +120,7 @@ class SenderDriver:
     def drain_intake(self) -> None:
         self._is_wake_pending = False
         is_batching = self.core.has_unresolved_frames and not self._is_detached
-        for event in self.intake.take_events(time.monotonic() - BATCH_DELAY if is_batching else math.inf):
+        for event in self.intake.take_events(time.monotonic() - self.batch_delay if is_batching else math.inf):
             self.handle_event(event)
 
     def handle_tick(self) -> None:
@@ -285,8 +287,8 @@ class SenderLoop:
         tick_time = active_time = self.now
         while not self._registry.is_closed:
             drivers = self._drivers.values()
-            if any(driver.intake.has_filling_batch for driver in drivers):
-                timeout = BATCH_DELAY / 2
+            if batch_delays := [driver.batch_delay for driver in drivers if driver.intake.has_filling_batch]:
+                timeout = min(batch_delays) / 2
             else:
                 timeout = TICK_INTERVAL if any(driver.core.has_work for driver in drivers) else IDLE_TICK_INTERVAL
             self._run_queued_calls(timeout)

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
@@ -17,6 +18,7 @@ from tests.support import pause_process, wait_until
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
+from wedgeline.sender.native import thread_team
 from wedgeline.sender.native.frame_list import FrameList
 from wedgeline.sender.native.primitives import libc
 from wedgeline.sender.native.stream_writer import LOAD_PLACEHOLDER, TABLE_PLACEHOLDER_BYTE, SharedLoad, StreamWriter
@@ -185,3 +187,10 @@ if os.fork():
 assert copy_frame() == thread_count
 """
     subprocess.run([sys.executable, "-c", program], timeout=TIMEOUT, check=True)
+
+
+def test_threads_poll_long_only_while_jobs_follow_each_other_closely(monkeypatch):
+    team = ThreadTeam(1)
+    for pause, expected in [(0.0002, thread_team.LONG_SPIN_NANOSECONDS), (0.01, thread_team.SHORT_SPIN_NANOSECONDS)]:
+        monkeypatch.setattr(thread_team, "time", SimpleNamespace(monotonic=lambda pause=pause: pause))
+        assert [team._choose_spin_nanoseconds() for _ in range(50)][-1] == expected

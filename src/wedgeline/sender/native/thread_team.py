@@ -36,10 +36,15 @@ from wedgeline.sender.native.primitives import (
 )
 from wedgeline.transport.shared_memory import get_address
 
-MAX_THREAD_COUNT = 6  # The count includes the caller.
-# Waking an idle virtual CPU takes about 0.1 ms, so a thread polls for that long before it sleeps.
-SPIN_NANOSECONDS = 100_000
-PIECE_SIZE = 512 << 10  # A call should process about this many bytes.
+MAX_THREAD_COUNT = 12  # The count includes the caller. A team has at most half of the cores.
+# Waking an idle virtual CPU costs the waker 0.05 ms, and takes longer. So a thread polls for the next job before it
+# sleeps: briefly, unless the callers' mean pause between jobs shows that they can hardly keep up.
+SHORT_SPIN_NANOSECONDS = 100_000
+LONG_SPIN_NANOSECONDS = 1_000_000
+MAX_BUSY_PAUSE_SECONDS = 0.0004
+PAUSE_WEIGHT = 1 / 16  # The weight of the latest pause in their mean.
+WAKE_FAN_OUT = 2  # The caller wakes this many threads, and so does each thread that wakes.
+PIECE_SIZE = 256 << 10  # A call should process about this many bytes.
 MIN_PARALLEL_COPY_SIZE = 2 << 20  # One core copies less in about the time that it takes to wake another.
 ARGUMENT_COUNT = 5
 
@@ -56,6 +61,8 @@ class _Team(IntEnum):
     UNCLAIMED_COUNT = 36  # It may fall below zero. The next job overwrites it.
     UNFINISHED_COUNT = 37
     IS_RUNNING = 38
+    WAKE_COUNT = 39  # The threads that remain to be woken. It may fall below zero too.
+    SPIN_NANOSECONDS = 40
 
 
 def _read_clock(code: FunctionBuilder) -> Value:
@@ -63,12 +70,19 @@ def _read_clock(code: FunctionBuilder) -> Value:
     return load_field(timespec, 0) * 10**9 + load_field(timespec, 1)
 
 
-def _acquire_semaphore(code: FunctionBuilder, semaphore: Value) -> None:
-    sleep_time = _read_clock(code) + SPIN_NANOSECONDS
+def _acquire_semaphore(code: FunctionBuilder, team: Value, field: _Team) -> None:
+    semaphore = get_field_address(team, field)
+    sleep_time = _read_clock(code) + load_field(team, _Team.SPIN_NANOSECONDS)
     with code.loop_forever() as break_if:  # `sem_wait` fails if a signal interrupts it.
         break_if(is_success(call_function(code, libc.sem_trywait, semaphore)))
         with code.branch_if(_read_clock(code) >= sleep_time):
             break_if(is_success(call_function(code, libc.sem_wait, semaphore)))
+
+
+def _wake_threads(code: FunctionBuilder, team: Value) -> None:
+    for _ in range(WAKE_FAN_OUT):
+        with code.branch_if(update_field("sub", team, _Team.WAKE_COUNT, 1) > 0):
+            call_function(code, libc.sem_post, get_field_address(team, _Team.JOB_POSTED))
 
 
 def _make_call(code: FunctionBuilder, function: Value, arguments: Value, results: Value, index: Value) -> None:
@@ -88,7 +102,8 @@ def _make_unclaimed_calls(code: FunctionBuilder, team: Value) -> None:
 
 def _serve_jobs(code: FunctionBuilder, team: Value) -> Value:
     with code.loop_forever():
-        _acquire_semaphore(code, get_field_address(team, _Team.JOB_POSTED))
+        _acquire_semaphore(code, team, _Team.JOB_POSTED)
+        _wake_threads(code, team)
         _make_unclaimed_calls(code, team)
     return code.create_constant(0)
 
@@ -101,6 +116,7 @@ def _run_job(
     results: Value,
     call_count: Value,
     wake_count: Value,
+    spin_nanoseconds: Value,
 ) -> Value:
     """`call_count` is at least 1."""
     with code.branch_if(update_field("xchg", team, _Team.IS_RUNNING, 1) == 1):
@@ -112,10 +128,11 @@ def _run_job(
     store_field(team, _Team.RESULTS, results)
     for field in (_Team.CALL_COUNT, _Team.UNFINISHED_COUNT, _Team.UNCLAIMED_COUNT):  # The last publishes the job.
         store_field(team, field, call_count)
-    with code.loop_range(0, wake_count, 1):
-        call_function(code, libc.sem_post, get_field_address(team, _Team.JOB_POSTED))
+    store_field(team, _Team.WAKE_COUNT, wake_count)
+    store_field(team, _Team.SPIN_NANOSECONDS, spin_nanoseconds)
+    _wake_threads(code, team)
     _make_unclaimed_calls(code, team)
-    _acquire_semaphore(code, get_field_address(team, _Team.JOB_FINISHED))
+    _acquire_semaphore(code, team, _Team.JOB_FINISHED)
     store_field(team, _Team.IS_RUNNING, 0)
     return code.create_constant(0)
 
@@ -130,6 +147,7 @@ class ThreadTeam:
     def __init__(self, thread_count: int) -> None:
         self._run_job, serve_jobs = load_team_kernels()
         self._run_job_with_gil = keep_gil(self._run_job)
+        self._job_end_time, self._mean_pause = 0.0, 2 * MAX_BUSY_PAUSE_SECONDS
         self._address: int = _calloc(max(_Team) + 1, WORD_SIZE)
         for field in (_Team.JOB_POSTED, _Team.JOB_FINISHED):
             libc.sem_init(ctypes.c_void_p(self._address + field * WORD_SIZE), 0, 0)
@@ -153,8 +171,15 @@ class ThreadTeam:
                 results.buffer_info()[0],
             )
             run_job = self._run_job_with_gil if keeps_gil else self._run_job
-            run_job(*addresses, len(results), min(self._native_thread_count, len(results) - 1))
+            wake_count = min(self._native_thread_count, len(results) - 1)
+            run_job(*addresses, len(results), wake_count, self._choose_spin_nanoseconds())
+            self._job_end_time = time.monotonic()
         return results.tolist()
+
+    def _choose_spin_nanoseconds(self) -> int:
+        pause = min(time.monotonic() - self._job_end_time, 4 * MAX_BUSY_PAUSE_SECONDS)
+        self._mean_pause += PAUSE_WEIGHT * (pause - self._mean_pause)
+        return LONG_SPIN_NANOSECONDS if self._mean_pause < MAX_BUSY_PAUSE_SECONDS else SHORT_SPIN_NANOSECONDS
 
 
 def list_piece_sizes(size: int, piece_size: int) -> list[int]:
@@ -166,7 +191,7 @@ def list_piece_sizes(size: int, piece_size: int) -> list[int]:
 @functools.cache
 def load_thread_team() -> ThreadTeam:
     """Return the team of this process. The first call starts it."""
-    return ThreadTeam(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0))))
+    return ThreadTeam(min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0)) // 2))
 
 
 def copy_buffer(target: memoryview, source: memoryview) -> None:
