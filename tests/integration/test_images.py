@@ -4,6 +4,7 @@ import secrets
 from concurrent.futures import ThreadPoolExecutor
 
 import h5py
+import hdf5plugin  # noqa: F401 - registers the filter of the exported files
 import numpy as np
 import pytest
 

@@ -194,3 +194,17 @@ def test_threads_poll_long_only_while_jobs_follow_each_other_closely(monkeypatch
     for pause, expected in [(0.0002, thread_team.LONG_SPIN_NANOSECONDS), (0.01, thread_team.SHORT_SPIN_NANOSECONDS)]:
         monkeypatch.setattr(thread_team, "time", SimpleNamespace(monotonic=lambda pause=pause: pause))
         assert [team._choose_spin_nanoseconds() for _ in range(50)][-1] == expected
+
+
+def test_team_shrinks_while_its_caller_waits_for_stalled_threads_and_then_recovers():
+    team = ThreadTeam(3)
+
+    def run_stalled_job():
+        """The caller usually claims the first call, and then waits for the thread that has the second."""
+        team.map_function(libc.usleep, [20_000, 40_000])
+        return round(team._wake_limit) == 0
+
+    wait_until(run_stalled_job)
+    for _ in range(2 * thread_team.RECOVERY_JOB_COUNT):
+        team._adapt_wake_limit(0)
+    assert team._wake_limit == 2

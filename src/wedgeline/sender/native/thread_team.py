@@ -43,6 +43,10 @@ SHORT_SPIN_NANOSECONDS = 100_000
 LONG_SPIN_NANOSECONDS = 1_000_000
 MAX_BUSY_PAUSE_SECONDS = 0.0004
 PAUSE_WEIGHT = 1 / 16  # The weight of the latest pause in their mean.
+# A caller that waits this long for the last calls has a thread that was preempted, so it uses one thread less. The
+# team grows again by one thread in `RECOVERY_JOB_COUNT` jobs.
+STALL_NANOSECONDS = 1_000_000
+RECOVERY_JOB_COUNT = 32
 WAKE_FAN_OUT = 2  # The caller wakes this many threads, and so does each thread that wakes.
 PIECE_SIZE = 256 << 10  # A call should process about this many bytes.
 MIN_PARALLEL_COPY_SIZE = 2 << 20  # One core copies less in about the time that it takes to wake another.
@@ -118,7 +122,7 @@ def _run_job(
     wake_count: Value,
     spin_nanoseconds: Value,
 ) -> Value:
-    """`call_count` is at least 1."""
+    """Return how many nanoseconds the caller has waited for other threads. `call_count` is at least 1."""
     with code.branch_if(update_field("xchg", team, _Team.IS_RUNNING, 1) == 1):
         with code.loop_range(0, call_count, 1) as index:
             _make_call(code, function, arguments, results, index)
@@ -132,9 +136,10 @@ def _run_job(
     store_field(team, _Team.SPIN_NANOSECONDS, spin_nanoseconds)
     _wake_threads(code, team)
     _make_unclaimed_calls(code, team)
+    wait_start_time = _read_clock(code)
     _acquire_semaphore(code, team, _Team.JOB_FINISHED)
     store_field(team, _Team.IS_RUNNING, 0)
-    return code.create_constant(0)
+    return _read_clock(code) - wait_start_time
 
 
 def load_team_kernels() -> tuple[Kernel, Kernel]:
@@ -154,6 +159,7 @@ class ThreadTeam:
         arguments = ctypes.byref(ctypes.c_void_p()), None, serve_jobs, ctypes.c_void_p(self._address)
         # At a limit on threads, the caller makes more of the calls.
         self._native_thread_count = sum(libc.pthread_create(*arguments) == 0 for _ in range(thread_count - 1))
+        self._wake_limit: float = self._native_thread_count
 
     def map_function(self, function: Any, *columns: Iterable[int], keeps_gil: bool = False) -> list[int]:
         """Like `map`, for a `ctypes` function whose arguments and result are integers or pointers.
@@ -171,10 +177,14 @@ class ThreadTeam:
                 results.buffer_info()[0],
             )
             run_job = self._run_job_with_gil if keeps_gil else self._run_job
-            wake_count = min(self._native_thread_count, len(results) - 1)
-            run_job(*addresses, len(results), wake_count, self._choose_spin_nanoseconds())
+            wake_count = min(round(self._wake_limit), len(results) - 1)
+            self._adapt_wake_limit(run_job(*addresses, len(results), wake_count, self._choose_spin_nanoseconds()))
             self._job_end_time = time.monotonic()
         return results.tolist()
+
+    def _adapt_wake_limit(self, wait_nanoseconds: int) -> None:
+        change = -1 if wait_nanoseconds > STALL_NANOSECONDS else 1 / RECOVERY_JOB_COUNT
+        self._wake_limit = min(max(self._wake_limit + change, 0), self._native_thread_count)
 
     def _choose_spin_nanoseconds(self) -> int:
         pause = min(time.monotonic() - self._job_end_time, 4 * MAX_BUSY_PAUSE_SECONDS)
