@@ -20,6 +20,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [code-identity](decisions/code-identity.md): Code identity from what was really loaded
 - [congestion-control](decisions/congestion-control.md): Keeping background traffic from refusing frames
 - [cost-of-a-stored-result](decisions/cost-of-a-stored-result.md): The cost of a result that is stored on the receivers
+- [cost-of-small-frames-in-receivers](decisions/cost-of-small-frames-in-receivers.md): The cost of small frames in the receivers and the read path
 - [dashboard](decisions/dashboard.md): Status and dashboard
 - [declared-counts](decisions/declared-counts.md): Only a declared frame count is final
 - [deterministic-tests](decisions/deterministic-tests.md): Deterministic tests on real processes
