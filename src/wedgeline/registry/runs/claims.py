@@ -32,7 +32,7 @@ from wedgeline.registry.runs.scheduler import Lease, Scheduler, has_lost_lease
 from wedgeline.registry.state import State
 
 MAX_CLAIM_FRAME_COUNT = 1 << 14  # The wedges of a claim that gets several have at most this many frames.
-MIN_SHARE_DIVISOR = 4  # A worker asks for 0.1 s of work, so the smallest share is 25 ms of work.
+MIN_SHARE_DIVISOR = 4  # A worker asks for 0.2 s of work, so the smallest share is 50 ms of work.
 TABLE_WAIT_SECONDS = 5.0  # A claim waits this long past its deadline for the packed rows of a ready wedge.
 GRANT_CREDIT = 1 << 40  # The credit that one grant is worth.
 FINISHED_RUNS = 0  # The key under which the finished runs compete.
