@@ -97,6 +97,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [unreachable-wedges](decisions/unreachable-wedges.md): Wedges with unreachable frames are not granted
 - [verified-deletion](decisions/verified-deletion.md): Verified deletion, and fenced file replacement
 - [wedge-cost-in-the-registry](decisions/wedge-cost-in-the-registry.md): The cost of a wedge in the registry
+- [wedge-cost-on-the-worker](decisions/wedge-cost-on-the-worker.md): The cost of a wedge on the worker
 - [wedge-file-cost](decisions/wedge-file-cost.md): A wedge file checks its images without decoding them
 - [why-the-known-issues-grew](decisions/why-the-known-issues-grew.md): Why the known issues grew from 35 to 66, and what removed them
 - [worker-prefetch](decisions/worker-prefetch.md): Keeping workers' reads off the disk
