@@ -91,7 +91,7 @@ class Slot:
         self._batch_size = 1
         self._commit_executor = DaemonExecutor(MAX_COMMIT_THREAD_COUNT, "commit")
         self._commit_times: dict[Future[None], float] = {}  # Each background commit is sent at this time.
-        self._failed_wedges: set[tuple[int, int]] = set()  # (run_id, wedge_index), since the last result.
+        self._first_failure_count = 0  # This many wedges have failed for the first time since the slot's last result.
         self._request_key: str | None = None
         self._draft_error: str | None = None
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
@@ -101,9 +101,10 @@ class Slot:
 
     def serve_wedges(self) -> None:
         try:
-            # One failing wedge says nothing about the worker, and must not delay the other wedges.
+            # One failing wedge says nothing about the worker, and neither does a wedge that has failed before. Those
+            # must not delay the other wedges, and the registry spaces their retries.
             stopping = self._context.stopping
-            while not stopping.wait(compute_backoff(len(self._failed_wedges) - 1, INITIAL_BACKOFF, MAX_BACKOFF)):
+            while not stopping.wait(compute_backoff(self._first_failure_count - 1, INITIAL_BACKOFF, MAX_BACKOFF)):
                 if self._ensure_child() and (leases := self._claim_wedges()):
                     earlier_commit_times = self._commit_times.copy()
                     self._process_batch(leases)
@@ -259,7 +260,7 @@ class Slot:
         return messages.Failed(f"the processor did not finish within the attempt timeout of {timeout:g} s")
 
     def _report_failure(self, attempt: Attempt, failure: messages.Failed) -> None:
-        self._failed_wedges.add((attempt.lease.grant.run_id, attempt.lease.wedge_index))
+        self._first_failure_count += attempt.lease.grant.failure_count == 0
         send_reports(self._context.client.registry, failure.loss_reports)
         self._leases.report_failure(attempt, failure.reason, failure.traceback)
 
@@ -270,7 +271,7 @@ class Slot:
             attempt.renewal_deadline = math.inf  # A commit waits only for calls that have their own timeouts.
             self._log_warnings(attempt, output)
             self._draft_error = output.draft_error
-            self._failed_wedges.clear()
+            self._first_failure_count = 0
             outputs_by_delay.setdefault(COMMIT_DELAY if output.is_interruptible else 0.0, {})[attempt] = output
         for delay, group in outputs_by_delay.items():
             task = self._commit_executor.submit(self._commit_outputs, group, self._code_reporter, signal_count, delay)
