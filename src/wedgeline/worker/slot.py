@@ -32,6 +32,7 @@ from wedgeline.errors import CodeMismatchError, ConfigurationError, UnavailableE
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_CLAIM_WEDGE_COUNT
 from wedgeline.rpc.daemon_executor import DaemonExecutor
+from wedgeline.rpc.object_upload import MAX_GROUP_SIZE
 from wedgeline.worker import messages
 from wedgeline.worker.attempt import Attempt, LeaseKeeper
 from wedgeline.worker.code_reporter import CodeReporter
@@ -266,14 +267,16 @@ class Slot:
 
     def _start_commits(self, outputs: _Outputs, signal_count: int) -> None:
         """`signal_count` is the length of `received_signals` at the start of the batch."""
-        outputs_by_delay: dict[float, _Outputs] = {}
+        groups: dict[tuple[float, Attempt | None], _Outputs] = {}
         for attempt, output in outputs.items():
             attempt.renewal_deadline = math.inf  # A commit waits only for calls that have their own timeouts.
             self._log_warnings(attempt, output)
             self._draft_error = output.draft_error
             self._first_failure_count = 0
-            outputs_by_delay.setdefault(COMMIT_DELAY if output.is_interruptible else 0.0, {})[attempt] = output
-        for delay, group in outputs_by_delay.items():
+            # A result that shares no request with others is committed alone, so that they do not wait for its upload.
+            lone_attempt = attempt if len(output.result) > MAX_GROUP_SIZE else None
+            groups.setdefault((COMMIT_DELAY if output.is_interruptible else 0.0, lone_attempt), {})[attempt] = output
+        for (delay, _), group in groups.items():
             task = self._commit_executor.submit(self._commit_outputs, group, self._code_reporter, signal_count, delay)
             self._commit_times[task] = time.monotonic() + delay
 
