@@ -32,7 +32,8 @@ SOURCE_COUNT = 64  # The number of distinct buffers from which frames are sent.
 WORKER_COUNT = 12
 CHECKED_WEDGE_COUNT = 5
 MAX_PEAK_RATE = 4000
-SEARCH_FACTORS = (1, 0.94, 0.88, 0.8, 0.7, 0.5)  # The rates that are tried, as shares of the peak.
+# The rates that are tried, as shares of the peak. The peak is short, and fills the whole buffer, so more may hold.
+SEARCH_FACTORS = (1.12, 1.06, 1, 0.94, 0.88, 0.8, 0.7, 0.5)
 
 
 class BytesSource(FrameSource):
