@@ -102,6 +102,8 @@ With `qualify capacity --rate 150000 --slots 12`, the six receivers use about tw
 Both synced trials processed 70% of the wedges, which suggested the moment at which the caches fill or the scrub starts. The second row passes the
 first of those without a stall, and its scrub began only at the end. The likely cause is this kind of disk, which slows fivefold after 12 to 25 GB, but that is not proven.
 
+On the integrated code, two of three synced trials of 5 s [held](wedge-cost-on-the-worker.md#repeated-on-an-otherwise-idle-vm-7caa260), after 7.5 and 15 GB of earlier writes.
+
 ## Slow readers of cached frames
 
 A reply from the cache pinned its entries until it was sent, and a quarter of the pool may be pinned. A reader that took a few bytes a second kept

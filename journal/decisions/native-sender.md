@@ -115,6 +115,26 @@ acknowledgment of 22 s; the host and the disk were not told apart. `failover-700
 
 Not tried: computing the checksum during the copy, which would save one of seven passes over memory; and a sender on a host of its own, which is what a beamline has.
 
+## Repeated on the integrated code (7caa260)
+
+VM F, `python -m benchmarks.suite sending-interfaces`, three runs. Its virtual CPUs waited for the host for 15.1, 3.8 and 2.5 s, in runs of 112, 87 and 84 s that included other trials.
+
+| 1,100 frames/s offered for 10 s; the probe gave 1,530; 1,411; 1,463 | Frames/s | Refused | Worst acknowledgment, s | Worst emission delay, s |
+|---|---|---|---|---|
+| `bytes` | 997; 965; 1,031 | 547; 913; 244 | 0.80; 1.06; 1.13 | 0.05; 0.04; 0.06 |
+| Arrays | 567; 777; 834 | 0; 0; 0 | 9.4; 4.2; 3.2 | 9.0; 4.1; 3.1 |
+| `allocate_frame`, the only one that held | 1,098; 1,098; 1,099 | 0; 0; 0 | 0.21; 0.13; 0.10 | 0.14; 0.08; 0.07 |
+
+VM G was contended: in each run its virtual CPUs waited for 0.2 to 1.0 cores of the host on average.
+
+- **The suspected regression of `allocate_frame` did not appear.** `python -m experiments.interpreters receivers=6` gave 10.4, 12.3 and 12.7 GB/s, alternating with 11.0, 11.2 and 12.5 for 0.4.0.
+  The ranges overlap, and would hide a difference of 10%. The sender used 4.1 to 4.8 cores instead of 4.9 to 5.2, and the receivers 13.9 to 16.4 instead of 12.7 to 14.0, which is about 13% more for each byte.
+- **Synced images did not hold.** `Trial("send_image", 3, 1100)` on a fresh disk and a new default cluster with 12 workers carried 370 images/s at 3.1 core-s/GB. None was refused, the acknowledgment took 1.35 s at the median
+  and 6.0 s at worst, and the caller fell 1.9 s behind. The stream needs 3.5 GB/s of writes. The disk was not measured in that run, so the cause is not known.
+- `failover-700mb`, after those 10 GB of writes, had no gap. The worst acknowledgments were 0.104 s at the kill and 0.151 s at the hang. The first is over three times the figure of VM E, and was not repeated.
+- The probe with workers gave 962, 953 and 1,049 frames/s. The trials of frames and images with workers that were to follow it failed to start, because of an error in their script, which had not been run beforehand.
+  So the figures of VM D remain a single run.
+
 ## The sender that kept 3.4 GB of shared memory
 
 A client's loop ends 2 s after its last sender, and drops its pool. But the stopped helper's table of memories still referred to every arena, and the loop, its streams and its

@@ -120,3 +120,20 @@ not yet reliably on a disk**. No trial of the final code ran on a quiet machine,
 With wedges of 900 MB (`benchmarks.workers memory`, in memory, load 27 to 35, three alternating runs), a slot's second and third wedges took 3.8 to 6.9 GB/s in 0.4.0,
 and 3.3 to 5.7 GB/s now. The medians are 4.6 and 4.7. The supervisor's 38 MB are unchanged. **The child's peak was 405 to 469 MB, against 288 to 361 MB.** Both are far below
 `--prefetch`, and depend on how far the prefetch threads run ahead of the processor. Such a wedge is never in a shared read. The read path changed in the same version, and the cause was not isolated.
+
+### Repeated on an otherwise idle VM (7caa260)
+
+The same command at 150,000 frames/s, with a new cluster for each trial. Each run has a trial of 5 s on the disk, and then one of 10 s on tmpfs.
+
+| Run; time that the virtual CPUs waited for the host | Store | Outcome | Backlog trend of ingest; of workers | Acknowledgment p50; p99, ms | Last frame to result p99, ms |
+|---|---|---|---|---|---|
+| 1; 15.1 s in 112 s | Disk, fresh | Did not hold; 86% of the wedges processed | +1.9%; +4.9% | 73; 1,200 | 2,030 |
+| | tmpfs | Did not hold; 97% processed | +0.7%; +1.0% | 118; 291 | 680 |
+| 2; 3.8 s in 87 s | Disk, after 7.5 GB | Held | 0.0%; +1.6% | 58; 189 | 624 |
+| | tmpfs | Held | -0.2%; +1.0% | 89; 291 | 625 |
+| 3; 2.5 s in 84 s | Disk, after 15 GB | Held | +0.1%; -0.5% | 50; 166 | 438 |
+| | tmpfs | Held | 0.0%; +0.2% | 40; 128 | 379 |
+
+The guess was that the fresh disk would do best. Its trial was the one that failed, and so did the trial on tmpfs in that run. Both named `sender CPU`: the sender used 1.0 and 1.3 cores,
+and waited for 0.3 and 0.5 more. That run was the most contended, and also the first on the VM. So the rate holds synced, but with little margin in the sending process.
+No trial lasted the default 20 s, and ingest alone was not measured beside it.
