@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from tests.support import wait_until
+from wedgeline.errors import CodeMismatchError
 from wedgeline.rpc.object_upload import MAX_GROUP_SIZE
 from wedgeline.worker import messages
 from wedgeline.worker.slot import Slot
@@ -40,3 +41,15 @@ def test_large_result_that_cannot_be_stored_delays_no_other_commit_of_its_batch(
         has_space.set()
     wait_until(lambda: "large" in committed_names)
     slot._commit_executor.shutdown()
+
+
+def test_commits_that_are_refused_for_one_edit_do_not_delay_the_next_claim():
+    context = mock.Mock(**{"stopping.wait.return_value": True})
+    slot = Slot(context, 0, mock.Mock())
+    commit = mock.Mock(is_accepted=False, error=CodeMismatchError("the file differs", "parameters.txt"))
+    fields = {"has_ended": False, "prepare_commit.return_value": commit, "lease.grant.failure_count": 0}
+    outputs = {mock.Mock(**fields): mock.Mock(code_digests={"parameters.txt": b"digest"}) for _ in range(8)}
+    slot._commit_outputs(outputs, mock.Mock(), 0, 0.0)
+    slot.serve_wedges()
+    assert context.leases.report_failure.call_count == 8
+    context.stopping.wait.assert_called_once_with(0)

@@ -13,8 +13,9 @@ compression is stored whole, and also recompressed into the image datasets. Imag
 | `/entry/frames/stubs` | CBOR: a `FrameStub` for each frame whose pixels were left out. Its metadata has a row too |
 
 The checksums of the frames cover their chunks and `BYTES_PATH`, and the trailer of `file_checksum` covers every other
-byte. If the trailer does not match, frames and stubs are read through the file's `FrameMap`. If that is damaged too,
-HDF5 reads them. This is safe, because the read touches no variable-length value: HDF5's global heap is its only
+byte, except the unused end of the last chunk of `BYTES_PATH`. If the trailer does not match, frames and stubs are read
+through the file's `FrameMap`. If that is damaged too, HDF5 reads them.
+This is safe, because the read touches no variable-length value: HDF5's global heap is its only
 structure without a checksum, and HDF5 can loop for ever on a corrupt one.
 """
 

@@ -841,6 +841,7 @@ class CommitResult(Message, frozen=True):
     # absent file. The worker may omit the digests that an accepted result of the run has carried.
     code_digests: dict[str, bytes] = {}
     payload: bytes | None = None  # An inline result has at most `MAX_INLINE_RESULT_SIZE` bytes.
+    attempt_seconds: float = 0.0  # The worker has spent this long on the wedge, without the others of its claim.
 
 
 class CodeMismatch(Message, frozen=True):

@@ -455,6 +455,8 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_complete: bool = False  # The result is known to account for every frame of its wedge. Absent before format 3.
     groups: StoredGroups | None = None  # The groups are None unless the run has `group_by`.
     payload: bytes | None = None  # This is the result itself if it is inline. No receiver then has `pointer`.
+    # If the wedge shared its claim, its attempt took this long. Otherwise it took from its grant to its commit.
+    attempt_seconds: float | None = None
 
     def decode_hit_frames(self) -> BitMap | None:
         """Return None unless the result shows that every other frame of its wedge is no hit."""

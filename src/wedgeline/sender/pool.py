@@ -13,6 +13,8 @@ import threading
 import weakref
 from collections import defaultdict, deque
 
+import msgspec
+
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
@@ -26,13 +28,12 @@ SIZE_CLASS_BITS = 2  # Four capacities for each power of two.
 _Slot = tuple[SharedMemory, int]  # A slot is a shared memory and an offset in it.
 
 
-class _Allocation:
-    """Lives as long as any object that exports the buffer."""
+class _Allocation(msgspec.Struct, eq=False):
+    """Lives as long as any object that exports the buffer. Its constructor is native, so Ctrl-C cannot interrupt it."""
 
-    def __init__(self, slot: _Slot, capacity: int, free_slots: deque[_Slot]) -> None:
-        self.slot = slot
-        self._capacity = capacity
-        self._free_slots = free_slots
+    slot: _Slot
+    capacity: int
+    free_slots: deque[_Slot]
 
     def create_view(self) -> memoryview:
         """Return a view of the whole slot, with an exporter of its own.
@@ -40,12 +41,12 @@ class _Allocation:
         It shares no managed buffer with other slots, whose export count threads would corrupt without the GIL.
         """
         arena, offset = self.slot
-        exporter = (ctypes.c_ubyte * self._capacity).from_address(arena.address + offset)
+        exporter = (ctypes.c_ubyte * self.capacity).from_address(arena.address + offset)
         exporter.__dict__.update(allocation=self, memory=arena)
         return memoryview(exporter).cast("B")
 
     def __del__(self) -> None:
-        self._free_slots.append(self.slot)
+        self.free_slots.append(self.slot)
 
 
 class FramePool:

@@ -60,6 +60,7 @@ class Attempt:
             output.read_seconds,
             output.groups,
             code_digests,
+            attempt_seconds=output.end_time - output.start_time,
         )
         self.commit = Commit(request, output.result)
         return self.commit

@@ -311,9 +311,13 @@ class Slot:
                 if commit.is_accepted:
                     reporter.record_acceptance(run_key, commit.request.code_digests)
                 elif not attempt.has_ended:
+                    reason = f"the result was not committed: {commit.error}"
                     if isinstance(error := commit.error, CodeMismatchError):
+                        # The registry refuses the slot's claims for this run, so the slot itself need not back off.
                         reporter.record_conflict(error.name, (outputs[attempt].code_digests or {})[error.name])
-                    self._report_failure(attempt, messages.Failed(f"the result was not committed: {error}"))
+                        self._leases.report_failure(attempt, reason)
+                    else:
+                        self._report_failure(attempt, messages.Failed(reason))
         finally:
             for attempt in outputs:
                 attempt.has_ended = True

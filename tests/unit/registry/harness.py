@@ -184,10 +184,10 @@ class ModelClient:
     def claim_wedge(self, **fields):
         return self.wait_for_reply(self.format_claim(**fields), timeout=100)
 
-    def format_commit(self, grant, payload=b"result", counters=None, read_seconds=0.0):
+    def format_commit(self, grant, payload=b"result", counters=None, **fields):
         pointer = ObjectPointer.create(grant.run_id, grant.token, payload)
         self.harness.store_object(pointer)
-        return control.CommitResult(grant.wedge_index, pointer, counters or {}, read_seconds=read_seconds)
+        return control.CommitResult(grant.wedge_index, pointer, counters or {}, **fields)
 
     def format_inline_commit(self, grant, payload=b"result"):
         pointer = ObjectPointer.create(grant.run_id, grant.token, payload)

@@ -1,3 +1,5 @@
+import math
+
 import pytest
 
 from tests.unit.registry.harness import PACK_DELAY
@@ -130,3 +132,18 @@ def test_deferrable_requests_share_a_transaction_unless_another_request_arrives(
     assert outcome.reply is None
     assert admin.call(control.GetRunStatus(run.run_id, 0)).status.completed_wedge_count == 3
     assert outcome.get_reply().replies == [control.Done()]
+
+
+@pytest.mark.parametrize(
+    ("wedge_count", "attempt_seconds", "expected_seconds"), [(4, 0.05, 0.05), (1, 0.05, 2), (4, math.inf, 2)]
+)
+def test_time_of_a_wedge_excludes_the_others_of_its_claim(
+    harness, admin, run, worker, wedge_count, attempt_seconds, expected_seconds
+):
+    grants = worker.claim_wedges(wedge_count)
+    harness.advance_time(2)
+    for grant in grants:
+        worker.commit_result(grant, attempt_seconds=attempt_seconds)
+    assert admin.get_status(run).mean_wedge_seconds == pytest.approx(expected_seconds, rel=0.1)
+    harness.restart_coordinator()
+    assert admin.get_status(run).mean_wedge_seconds == pytest.approx(expected_seconds, rel=0.1)

@@ -430,7 +430,7 @@ class Run:
             self.hit_frame_count += len(hit_frames)
         self.complete_result_count += result.is_complete
         # The last two events are the grant and the commit.
-        seconds = max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)
+        seconds = result.attempt_seconds or max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)
         mean = self.mean_wedge_seconds or 0.0
         self.mean_wedge_seconds = mean + (seconds - mean) / min(len(self.completed), 200)
 

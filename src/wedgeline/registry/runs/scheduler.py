@@ -239,6 +239,8 @@ class Scheduler:
             self._exclude_omitted_frames(run, decode_bitmap(lease.terms.omitted_frames))
         self._close_lease(lease)
         self._suspect_worker_ids.pop(lease.terms.worker_id, None)
+        now = self._state.change_times[run.run_id] = self._state.clock.service
+        has_own_duration = lease.claim_size > 1 and request.attempt_seconds > 0  # The comparison is False for NaN.
         wedge.result = StoredResult(
             len(run.completed) + 1,
             lease.terms.worker_id,
@@ -248,6 +250,7 @@ class Scheduler:
             request.is_complete,
             groups,
             payload,
+            min(request.attempt_seconds, now - lease.start_time) if has_own_duration else None,
         )
         wedge.failure_reason = ""
         self._save_event(lease, "committed")
@@ -258,7 +261,6 @@ class Scheduler:
             self._state.locations.require_object(pointer, self._state.batches.position)
         else:
             self._state.inline_bytes += len(payload)
-        now = self._state.change_times[run.run_id] = self._state.clock.service
         # Each lease of a claim lasts through the reads of all its wedges.
         run.activity.record_result(now - lease.start_time, request.read_seconds * lease.claim_size)
         run.completion_rate.add_amount(self._state.clock.monotonic, 1)
