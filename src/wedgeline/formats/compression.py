@@ -95,7 +95,7 @@ def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderV
     """
     size = bind_encoder(array, output, version)()
     if size < 0:
-        raise MemoryError(f"bitshuffle failed with error code {size}")
+        raise MemoryError(f"the encoder failed with error code {size}")
     return size
 
 
@@ -104,7 +104,7 @@ def bind_encoder(
 ) -> Callable[[], int]:
     """Check the buffers once, and return a function that does `compress_blocks` on their content at each call.
 
-    The caller keeps both buffers alive. Only the library's encoder can fail, and it then returns a negative code.
+    The caller keeps both buffers alive. The function returns a negative code if it cannot allocate memory.
     """
     if not array.flags.c_contiguous:
         raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")

@@ -189,3 +189,17 @@ if os.fork() == 0:
 print(os.wait()[1])
 """
     assert subprocess.check_output([sys.executable, "-W", "ignore", "-c", program]) == b"0\n"
+
+
+def test_thread_with_a_small_stack_encodes():
+    program = """
+import threading
+import numpy as np
+from wedgeline.formats.compression import compress_array
+
+array = np.arange(100_000, dtype="u2")
+expected_chunk = compress_array(array)
+threading.stack_size(64 << 10)
+threading.Thread(target=lambda: print(compress_array(array) == expected_chunk)).start()
+"""
+    assert subprocess.check_output([sys.executable, "-c", program]) == b"True\n"

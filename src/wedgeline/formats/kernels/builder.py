@@ -146,6 +146,15 @@ class FunctionBuilder:
         pointer.align = CACHE_LINE_SIZE
         return Value(self._builder, self._builder.ptrtoint(pointer, I64))
 
+    def allocate_memory(self, size: int) -> Value:
+        """Return the address of `size` undefined bytes on the heap, which start a cache line, or 0 on failure."""
+        function = ir.Function(self.module, ir.FunctionType(I64, [I64, I64]), "aligned_alloc")
+        aligned_size = -(-size // CACHE_LINE_SIZE) * CACHE_LINE_SIZE
+        return Value(self._builder, self._builder.call(function, [I64(CACHE_LINE_SIZE), I64(aligned_size)]))
+
+    def free_memory(self, address: Value) -> None:
+        self._builder.call(ir.Function(self.module, ir.FunctionType(ir.VoidType(), [I64]), "free"), [address.read()])
+
     def _convert_operand(self, operand: Operand) -> Value:
         return operand if isinstance(operand, Value) else self.create_constant(operand)
 

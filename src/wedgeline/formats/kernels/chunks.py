@@ -33,9 +33,11 @@ def encode_blocks(
     """Write the bslz4 blocks of `elements`, and return their size. The arguments are those of `bshuf_compress_lz4`.
 
     `block_size` is at most 64 KiB. `output` must hold the worst case of LZ4, and `lz4_encoder.COPY_SIZE` more bytes.
-    The workspace, about 85 kB, is on the stack, so that native threads can call the kernel.
+    The kernel allocates its workspace of about 85 kB, so that any thread can call it. If that fails, it returns -1.
     """
-    short_buffer, tables, planes = _split_workspace(code.allocate_on_stack(get_workspace_size(block_size)))
+    workspace = code.allocate_memory(get_workspace_size(block_size))
+    code.return_if(workspace == 0, -1)
+    short_buffer, tables, planes = _split_workspace(workspace)
     size = element_count * element_size
     shuffled_size, target = size & -8 * element_size, code.create_variable(output)
     with code.loop_range(0, shuffled_size, block_size) as offset:
@@ -50,6 +52,7 @@ def encode_blocks(
         )
         code.store(block_start - BLOCK_HEADER_SIZE, (target - block_start).truncate(I32).swap_bytes())
     code.copy_memory(target, elements + shuffled_size, size - shuffled_size)
+    code.free_memory(workspace)
     return target - output + size - shuffled_size
 
 
