@@ -61,6 +61,18 @@ The child may be in the next wedge when the supervisor reads a reply. The tracer
 counts only the signals up to its own end. The end is read after the child has counted its own signals. In the other order, a SIGTERM between the two would be
 absorbed by one attempt and charged to the next.
 
+### What independent tests found
+
+None of these lost a result or accepted a wrong one. Each came from a rule that had been right for one wedge at a time.
+
+| Defect | Rule now |
+|---|---|
+| With 2% of fast wedges always failing, the others ran at 82 wedges/s instead of 2,262. Retries come back to back, and the slot took them for its own fault | Only a wedge's first failure counts towards the slot's backoff. The slowdown fell from 27 times to 4 to 6. The rest is probably the retries themselves: each is claimed alone, and so is the wedge after it. **That remains** |
+| A 40 MB result that fitted on no receiver held the other 63 wedges of its batch for 90 s, and each then counted a failure | A result over 4 MB is committed alone. The others took 3 s. Smaller results still share their fate |
+| Status showed 199 ms a wedge for wedges of 6 ms, because the grant and the commit enclose the whole batch | The worker states each attempt's duration. Dividing by the size of the claim would have been wrong for a slow wedge whose neighbours were released |
+| The refused commits of one edit counted as failures in a row, so the slot resumed 14 s after the undo | They do not count, since the registry refuses that slot's claims anyway. It took 3.7 s |
+| A wedge that ends the whole worker is charged to the first wedge of its batch | Unchanged, and documented. Recording each start would cost a message for each wedge, and later attempts come alone |
+
 ## What was rejected
 
 | Option | Numbers | Why not |
