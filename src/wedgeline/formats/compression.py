@@ -93,10 +93,7 @@ def compress_blocks(array: "NDArray[Any]", output: memoryview, version: EncoderV
     Blocks are independent. So `array` may be a part of an image, if it starts at a multiple of `BLOCK_SIZE` bytes and
     ends at one or at the image's end. The outputs of all parts, after `encode_chunk_header`, are the image's chunk.
     """
-    size = bind_encoder(array, output, version)()
-    if size < 0:
-        raise MemoryError(f"the encoder failed with error code {size}")
-    return size
+    return bind_encoder(array, output, version)()
 
 
 def bind_encoder(
@@ -104,7 +101,7 @@ def bind_encoder(
 ) -> Callable[[], int]:
     """Check the buffers once, and return a function that does `compress_blocks` on their content at each call.
 
-    The caller keeps both buffers alive. The function returns a negative code if it cannot allocate memory.
+    The caller keeps both buffers alive. The function raises `MemoryError` if it cannot allocate its workspace.
     """
     if not array.flags.c_contiguous:
         raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")
@@ -114,7 +111,14 @@ def bind_encoder(
         raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
     address = ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
     arguments = array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
-    return functools.partial(load_encoder(array.itemsize, version), *arguments)
+    encode_blocks = load_encoder(array.itemsize, version)
+
+    def compress_content() -> int:
+        if (size := encode_blocks(*arguments)) < 0:
+            raise MemoryError(f"the encoder failed with error code {size}")
+        return size
+
+    return compress_content
 
 
 def encode_chunk_header(size: int) -> bytes:

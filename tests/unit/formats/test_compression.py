@@ -12,6 +12,7 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.compression import (
     BLOCK_SIZE,
     CHUNK_HEADER,
+    bind_encoder,
     compress_array,
     compress_blocks,
     decompress_chunk,
@@ -203,3 +204,9 @@ threading.stack_size(64 << 10)
 threading.Thread(target=lambda: print(compress_array(array) == expected_chunk)).start()
 """
     assert subprocess.check_output([sys.executable, "-c", program]) == b"True\n"
+
+
+def test_bound_encoder_raises_if_it_cannot_allocate_memory(monkeypatch):
+    monkeypatch.setattr("wedgeline.formats.compression.load_encoder", lambda *_: lambda *_: -1)
+    with pytest.raises(MemoryError, match="error code -1"):
+        bind_encoder(np.zeros(8, "u2"), memoryview(bytearray(1 << 20)))()
