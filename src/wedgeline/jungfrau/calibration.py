@@ -1,0 +1,148 @@
+"""A calibration, and its file.
+
+The file is `FILE_HEADER` and then one CBOR map, in which each array is compressed like an image. The header has the
+XXH3-64 of that map. A calibration does not depend on the photon energy.
+"""
+
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import IntFlag
+from typing import Any
+
+import cbor2
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from wedgeline.errors import InvalidRequestError, ProtocolError
+from wedgeline.formats.cbor import decode_cbor
+from wedgeline.formats.compression import compress_array
+from wedgeline.formats.pixels import create_array_item, parse_pixel_data
+from wedgeline.jungfrau.detector import GAIN_CODES, ReadoutMode
+from wedgeline.protocol.records import Payload
+
+CALIBRATION_ATTACHMENT = "jungfrau.calibration"
+FILE_HEADER = struct.Struct(">16sIQ")  # Signature, version and checksum.
+SIGNATURE = b"WEDGELINE JFCAL\n"
+FILE_VERSION = 1
+
+
+class MaskBit(IntFlag):
+    """The reasons in a pixel mask. The bits have the meanings of NXmx's `pixel_mask`."""
+
+    DEAD = 1 << 1  # A gain stage has no pedestal or no gain.
+    NOISY = 1 << 4
+    USER = 1 << 8  # A gain file masks the pixel.
+    DOUBLE_SIZE = 1 << 9
+
+
+@dataclass(frozen=True, eq=False)
+class Calibration:
+    """`pixel_mask` has the shape of an image. The other arrays have one more axis, in front, for G0, G1 and G2."""
+
+    pedestals: NDArray[np.float32] = field(repr=False)  # ADU.
+    gains: NDArray[np.float32] = field(repr=False)  # ADU/keV.
+    noise: NDArray[np.float32] = field(repr=False)  # The standard deviation of the dark values, in ADU.
+    pixel_mask: NDArray[np.uint32] = field(repr=False)  # A nonzero pixel is invalid.
+    readout_mode: ReadoutMode = field(default_factory=ReadoutMode)
+    module_ids: tuple[int | None, ...] = ()  # The `modId` of each module, as far as the dark runs recorded them.
+    provenance: dict[str, Any] = field(default_factory=dict)  # The inputs, for the record.
+
+    def __post_init__(self) -> None:
+        if np.ndim(self.pixel_mask) not in (2, 3):
+            raise InvalidRequestError(f"pixel_mask has the shape {np.shape(self.pixel_mask)}, expected 2 or 3 axes")
+        object.__setattr__(self, "pixel_mask", np.ascontiguousarray(self.pixel_mask, np.uint32))
+        for name in ("pedestals", "gains", "noise"):
+            array, expected_shape = (
+                np.ascontiguousarray(getattr(self, name), np.float32),
+                (len(GAIN_CODES), *self.shape),
+            )
+            if array.shape != expected_shape:
+                raise InvalidRequestError(f"{name} has the shape {array.shape}, expected {expected_shape}")
+            object.__setattr__(self, name, array)
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.pixel_mask.shape
+
+    def validate_detector(self, shape: tuple[int, ...], module_ids: Sequence[int | None] = ()) -> None:
+        """Raise `InvalidRequestError` if this is the calibration of another detector. An id of None is unknown."""
+        if tuple(shape) != self.shape:
+            raise InvalidRequestError(f"the calibration has the shape {self.shape}, but the images have {tuple(shape)}")
+        for index, (expected_id, module_id) in enumerate(zip(self.module_ids, module_ids, strict=False)):
+            if None not in (expected_id, module_id) and expected_id != module_id:
+                raise InvalidRequestError(
+                    f"module {index} has modId {module_id}, but the calibration is for modId {expected_id}"
+                )
+
+    def validate_readout_mode(self, daq_info: int) -> None:
+        """Raise `InvalidRequestError` unless this calibration applies to a frame whose `detSpec3` is `daq_info`."""
+        if (readout_mode := ReadoutMode.from_daq_info(daq_info)) != self.readout_mode:
+            raise InvalidRequestError(
+                f"the frame was taken with {readout_mode.describe()}, "
+                f"but the calibration is for {self.readout_mode.describe()}"
+            )
+
+
+class _FileContent(msgspec.Struct):
+    """The CBOR map of a file. Each `Any` is an array item."""
+
+    pedestals: list[Any]
+    gains: list[Any]
+    noise: list[Any]
+    pixel_mask: Any
+    readout_mode: ReadoutMode
+    module_ids: tuple[int | None, ...]
+    provenance: dict[str, Any]
+
+
+def encode_calibration(calibration: Calibration) -> bytes:
+    """Return the content of a calibration file."""
+
+    def encode_array(array: NDArray[Any]) -> cbor2.CBORTag:
+        return create_array_item(array.shape, array.dtype, "bslz4", compress_array(array))
+
+    content = _FileContent(
+        list(map(encode_array, calibration.pedestals)),
+        list(map(encode_array, calibration.gains)),
+        list(map(encode_array, calibration.noise)),
+        encode_array(calibration.pixel_mask),
+        calibration.readout_mode,
+        calibration.module_ids,
+        calibration.provenance,
+    )
+    body = cbor2.dumps(msgspec.structs.asdict(content))
+    return FILE_HEADER.pack(SIGNATURE, FILE_VERSION, xxhash.xxh3_64_intdigest(body)) + body
+
+
+def decode_calibration(payload: Payload, source: str = "the calibration") -> Calibration:
+    """Raise `InvalidRequestError`, whose message names `source`, unless `payload` is an intact calibration file."""
+    view = memoryview(payload).cast("B")
+    if len(view) < FILE_HEADER.size or view[: len(SIGNATURE)] != SIGNATURE:
+        raise InvalidRequestError(f"{source} is not a file that `wedgeline calibrate jungfrau` wrote")
+    _, version, checksum = FILE_HEADER.unpack_from(view)
+    if version != FILE_VERSION:
+        raise InvalidRequestError(
+            f"{source} has the format version {version}, expected {FILE_VERSION}; upgrade wedgeline"
+        )
+    if xxhash.xxh3_64_intdigest(body := view[FILE_HEADER.size :]) != checksum:
+        raise InvalidRequestError(f"{source} is truncated or damaged: its checksum differs from its content")
+
+    def decode_planes(name: str, items: list[Any]) -> NDArray[Any]:
+        return np.stack([parse_pixel_data(name, item).to_array() for item in items])
+
+    try:
+        content = msgspec.convert(decode_cbor(body), _FileContent)
+        return Calibration(
+            decode_planes("pedestals", content.pedestals),
+            decode_planes("gains", content.gains),
+            decode_planes("noise", content.noise),
+            parse_pixel_data("pixel_mask", content.pixel_mask).to_array(),
+            content.readout_mode,
+            content.module_ids,
+            content.provenance,
+        )
+    except (ProtocolError, ValueError) as error:
+        raise InvalidRequestError(f"{source} is invalid: {error}") from None
