@@ -2,7 +2,8 @@
 
 Running a kernel's Python function *generates* its code. So a Python `for` is unrolled and a Python `if` selects code,
 whereas `loop_range`, `loop_while` and `branch_if` become jumps. Scalars, including addresses, are signed 64-bit
-integers. Operators on vectors work on each element, and `>>` shifts in zeros.
+integers. Operators on vectors work on each element, and `>>` shifts in zeros. Floating-point operators follow IEEE 754
+and are never fused or reordered, so their results are the same on every CPU. Any comparison with a NaN is false.
 """
 
 import functools
@@ -12,8 +13,9 @@ from typing import Any, TypeAlias
 
 from llvmlite import ir
 
-Operand: TypeAlias = "Value | int"
+Operand: TypeAlias = "Value | float"
 I1, I8, I16, I32, I64 = (ir.IntType(width) for width in (1, 8, 16, 32, 64))
+F32, F64 = ir.FloatType(), ir.DoubleType()
 CACHE_LINE_SIZE = 64
 
 
@@ -23,16 +25,30 @@ def create_vector_type(element_type: ir.IntType, size: int) -> ir.VectorType:
 
 
 @functools.cache  # A vector constant is slow to create and to format, and keeps its text.
-def _create_constant(value_type: ir.Type, value: int | tuple[int, ...]) -> ir.Constant:
+def _create_constant(value_type: ir.Type, value: float | tuple[float, ...]) -> ir.Constant:
     """For a vector type, `value` is all elements or the value of each."""
     if isinstance(value_type, ir.VectorType):
-        return ir.Constant(value_type, [value] * value_type.count if isinstance(value, int) else list(value))
+        return ir.Constant(value_type, list(value) if isinstance(value, tuple) else [value] * value_type.count)
     return ir.Constant(value_type, value)
+
+
+def _is_float(value_type: ir.Type) -> bool:
+    return getattr(value_type, "element", value_type) in (F32, F64)
+
+
+def _get_intrinsic_suffix(value_type: ir.Type) -> str:
+    if isinstance(value_type, ir.VectorType):
+        return f"v{value_type.count}{value_type.element.intrinsic_name}"
+    return str(value_type.intrinsic_name)
+
+
+_FLOAT_INSTRUCTIONS = {"add": "fadd", "sub": "fsub", "mul": "fmul", "icmp_signed": "fcmp_ordered"}
 
 
 def _create_operator(instruction: str, *predicate: str) -> Callable[["Value", Operand], "Value"]:
     def apply_operator(left: "Value", right: Operand) -> "Value":
-        emit = getattr(left.builder, instruction)
+        name = _FLOAT_INSTRUCTIONS.get(instruction, instruction) if _is_float(left.type) else instruction
+        emit = getattr(left.builder, name)
         return Value(left.builder, emit(*predicate, left.read(), left.convert_operand(right)))
 
     return apply_operator
@@ -54,6 +70,7 @@ class Value:
     __sub__ = _create_operator("sub")
     __mul__ = __rmul__ = _create_operator("mul")
     __floordiv__ = _create_operator("udiv")
+    __truediv__ = _create_operator("fdiv")
     __and__ = _create_operator("and_")
     __or__ = _create_operator("or_")
     __xor__ = _create_operator("xor")
@@ -79,6 +96,22 @@ class Value:
     def truncate(self, value_type: ir.Type) -> "Value":
         return Value(self.builder, self.builder.trunc(self.read(), value_type))
 
+    def convert(self, value_type: ir.Type, is_signed: bool = True) -> "Value":
+        """Convert an integer to a float, a float to another width, or a float to an integer, rounding toward zero.
+
+        `is_signed` describes the integer. The result is undefined for a float outside the range of the integer.
+        """
+        if not _is_float(self.type):
+            emit = self.builder.sitofp if is_signed else self.builder.uitofp
+        elif not _is_float(value_type):
+            emit = self.builder.fptosi if is_signed else self.builder.fptoui
+        else:
+            emit = self.builder.fpext if getattr(value_type, "element", value_type) == F64 else self.builder.fptrunc
+        return Value(self.builder, emit(self.read(), value_type))
+
+    def get_element(self, index: int) -> "Value":
+        return Value(self.builder, self.builder.extract_element(self.read(), I32(index)))
+
     def count_trailing_zeros(self) -> "Value":
         return Value(self.builder, self.builder.cttz(self.read(), I1(0)))
 
@@ -98,7 +131,8 @@ class Value:
         return Value(self.builder, self.builder.shuffle_vector(self.read(), other.read(), mask))
 
     def broadcast(self, vector_type: ir.VectorType) -> "Value":
-        single = self.truncate(vector_type.element).reinterpret(ir.VectorType(vector_type.element, 1))
+        element = self if _is_float(self.type) else self.truncate(vector_type.element)
+        single = element.reinterpret(ir.VectorType(vector_type.element, 1))
         return single.shuffle(single, [0] * vector_type.count)
 
 
@@ -130,7 +164,7 @@ class FunctionBuilder:
         self._builder = ir.IRBuilder(function.append_basic_block())
         self.arguments = [Value(self._builder, argument) for argument in function.args]
 
-    def create_constant(self, value: int | tuple[int, ...], value_type: ir.Type = I64) -> Value:
+    def create_constant(self, value: float | tuple[float, ...], value_type: ir.Type = I64) -> Value:
         return Value(self._builder, _create_constant(value_type, value))
 
     def create_variable(self, initial_value: Operand) -> Variable:
@@ -178,6 +212,15 @@ class FunctionBuilder:
         function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
         return self._builder.call(self.module.declare_intrinsic(name, fnty=function_type), arguments)
 
+    def call_function(self, address: Value, *arguments: Value) -> Value:
+        """Call the kernel at `address`, and return its result."""
+        function = self._create_pointer(address, ir.FunctionType(I64, [I64] * len(arguments)))
+        return Value(self._builder, self._builder.call(function, [argument.read() for argument in arguments]))
+
+    def compute_square_root(self, value: Value) -> Value:
+        name = f"llvm.sqrt.{_get_intrinsic_suffix(value.type)}"
+        return Value(self._builder, self._call_intrinsic(name, value.type, value.read()))
+
     def copy_memory(self, target: Value, source: Value, size: Value) -> None:
         """Copy exactly `size` bytes, with the C library's `memcpy`."""
         pointers = self._create_pointer(target), self._create_pointer(source)
@@ -201,8 +244,9 @@ class FunctionBuilder:
         return Value(self._builder, self._call_intrinsic(name, I64, wide_vector.read()))
 
     def select(self, condition: Value, if_true: Operand, if_false: Operand) -> Value:
-        """Return one of two values, without a branch."""
-        values = (self._convert_operand(operand).read() for operand in (if_true, if_false))
+        """Return one of two values, without a branch. A constant gets the type of the other value."""
+        typed_value = if_true if isinstance(if_true, Value) else self._convert_operand(if_false)
+        values = (typed_value.convert_operand(operand) for operand in (if_true, if_false))
         instruction = self._builder.select(condition.read(), *values)
         instruction.set_metadata("unpredictable", self.module.add_metadata([]))  # Else LLVM may use a branch.
         return Value(self._builder, instruction)
