@@ -23,6 +23,7 @@ from wedgeline.cli.common import (
 )
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
+from wedgeline.cli.simulate_sls import SlsOptions, publish_sls_streams
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
@@ -69,6 +70,7 @@ def simulate_detector(
     group_by: str | None = None,
     buffer: Size = DEFAULT_BUFFER_BYTES,
     stream_v2: Annotated[str | None, Parameter(name="--stream-v2")] = None,
+    sls: SlsOptions | None = None,
     connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
     cluster: ClusterFile = None,
     json: JsonFlag = False,
@@ -142,10 +144,16 @@ def simulate_detector(
     share = parse_partition(partition, partition_block_size)
     stages = parse_stages(stage)
     attachments = read_attachments(attach)
+    if (stream_v2 is not None or sls is not None) and (stages or attachments):
+        option, mode = "--stage" if stages else "--attach", "--stream-v2" if sls is None else "--sls"
+        raise InvalidRequestError(f"{option} does not apply to {mode}; give it to `wedgeline gateway`")
+    if sls is not None:
+        if run or stream_v2 or images or burst_size > 1 or max_frame_size is not None:
+            raise InvalidRequestError(
+                "a run name, --stream-v2, --images, --burst-size and --max-frame-size do not apply to --sls"
+            )
+        return publish_sls_streams(sls, frames, rate, seed, hit_rate, repeat_crystals, share, json)
     if stream_v2 is not None:
-        if stages or attachments:
-            option = "--stage" if stages else "--attach"
-            raise InvalidRequestError(f"{option} does not apply to --stream-v2; give it to `wedgeline gateway`")
         if share.count > 1 or burst_size > 1 or max_frame_size is not None:
             raise InvalidRequestError("--partition, --burst-size and --max-frame-size do not apply to --stream-v2")
         return _emit_stream_v2(stream_v2, frames, rate, hit_rate, frame_settings, json)

@@ -38,17 +38,17 @@ class DiffractionModel:
         self.shape = shape
         self._seed = seed
         edge_angle = 2 * math.asin(WAVELENGTH / (2 * EDGE_RESOLUTION))
-        self._distance = min(shape) / 2 / math.tan(edge_angle)  # Pixels.
+        self.distance = min(shape) / 2 / math.tan(edge_angle)  # Pixels.
         generator = np.random.default_rng(seed)
         self._is_hot = generator.random(shape, np.float32) < HOT_PIXEL_FRACTION
         self.pedestal = MEAN_PEDESTAL + PEDESTAL_SPREAD * generator.standard_normal(shape, np.float32)
         rows, columns = np.indices(shape, np.float32, sparse=True)
         radius = np.hypot(rows - shape[0] / 2, columns - shape[1] / 2) / min(shape)
         profile = 0.05 + 0.6 * np.exp(-radius / 0.193) + np.exp(-(((radius - 0.29) / 0.0435) ** 2))
-        self._background = WATER_RING_COUNT * profile
+        self.background = WATER_RING_COUNT * profile
         geometry = Geometry(
             wavelength=WAVELENGTH,
-            distance=self._distance * PIXEL_SIZE,
+            distance=self.distance * PIXEL_SIZE,
             pixel_size=PIXEL_SIZE,
             sensor_thickness=10e-6,  # The model has no parallax.
             beam_center=(shape[1] / 2, shape[0] / 2),
@@ -58,7 +58,7 @@ class DiffractionModel:
         )
 
     def compute_blank(self, index: int) -> NDArray[np.uint16]:
-        image = np.asarray(np.random.default_rng([self._seed, 1, index]).poisson(self._background), np.uint16)
+        image = np.asarray(np.random.default_rng([self._seed, 1, index]).poisson(self.background), np.uint16)
         image[self._is_hot] = HOT_PIXEL_COUNT
         return image
 
@@ -66,9 +66,16 @@ class DiffractionModel:
         self, image: NDArray[np.uint16], index: int, laser_on: bool = False, gain: float = 1
     ) -> NDArray[np.uint16]:
         """Return a copy of `image` plus `gain` for each photon of a crystal, whose orientation depends on `index`."""
+        offsets, counts = self.compute_spots(index, laser_on)
+        image = image.copy()
+        image.put(offsets, np.minimum(image.take(offsets) + gain * counts, MAX_COUNT).astype(np.uint16))
+        return image
+
+    def compute_spots(self, index: int, laser_on: bool) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return the distinct flat offsets of the pixels in the spots of crystal `index`, and their photon counts."""
         generator = np.random.default_rng([self._seed, 2, index])
         still = compute_still(generator, laser_on)
-        centers = (np.array(self.shape) / 2 - self._distance * still.rays[:, 1::-1] / still.rays[:, 2:])[:, None]
+        centers = (np.array(self.shape) / 2 - self.distance * still.rays[:, 1::-1] / still.rays[:, 2:])[:, None]
         # The array is indexed by reflection, by pixel of its spot, and by axis.
         pixels = np.floor(centers).astype(int) + _SPOT_STEPS
         rows, columns = np.moveaxis(pixels, 2, 0)
@@ -77,9 +84,7 @@ class DiffractionModel:
         is_inside = (rows >= 0) & (rows < self.shape[0]) & (columns >= 0) & (columns < self.shape[1])
         offsets, offset_indexes = np.unique((rows * self.shape[1] + columns)[is_inside], return_inverse=True)
         counts = generator.poisson(np.bincount(offset_indexes, expected_counts[is_inside]))  # Spots can overlap.
-        image = image.copy()
-        image.put(offsets, np.minimum(image.take(offsets) + gain * counts, MAX_COUNT).astype(np.uint16))
-        return image
+        return offsets, counts
 
     def convert_to_adc(self, photons: NDArray[np.uint16], index: int) -> NDArray[np.uint16]:
         """Return what an integrating detector reads: `pedestal`, plus `ADU_PER_PHOTON` for each photon, plus noise."""

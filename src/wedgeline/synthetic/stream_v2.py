@@ -14,7 +14,7 @@ from cbor2 import CBORTag, dumps
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.errors import UnavailableError
 from wedgeline.formats.compression import Compression, get_filter
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.image_format import create_geometry_fields
@@ -23,11 +23,7 @@ from wedgeline.formats.stream_v2 import SELF_DESCRIBED_TAG
 from wedgeline.protocol.limits import validate_range
 from wedgeline.synthetic.crystals import WAVELENGTH, is_laser_on
 from wedgeline.synthetic.images import ImageSource
-
-try:
-    import zmq
-except ImportError:
-    raise ConfigurationError("pyzmq is not installed: run pip install 'wedgeline[gateway]'") from None
+from wedgeline.synthetic.sockets import bind_socket, zmq
 
 DEFAULT_ENDPOINT = "tcp://127.0.0.1:31001"
 VARIANT_COUNT = 16  # Distinct blank images, and distinct hit images. Computing one takes longer than sending it.
@@ -238,10 +234,7 @@ def emit_series(
         socket.sndhwm = max(2, (1 << 30) // largest_size)
         socket.sndtimeo = round(timeout * 1000)
         socket.linger = 0
-        try:
-            socket.bind(endpoint)
-        except zmq.ZMQError as error:
-            raise ConfigurationError(f"cannot bind {endpoint!r}: {zmq.strerror(error.errno or 0)}") from None
+        bind_socket(socket, endpoint)
         try:
             socket.send(series.encode_start())
             start_time = time.monotonic()
