@@ -25,8 +25,8 @@ import wedgeline
 from benchmarks import discarding_receiver
 from benchmarks.gateway_probe import start_probe
 from benchmarks.harness import start_cluster
-from wedgeline.gateway.service import Gateway
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.stream_service import Gateway
 from wedgeline.protocol import control
 from wedgeline.protocol.records import compute_checksum, unpack_rows
 from wedgeline.synthetic.stream_v2 import SyntheticSeries

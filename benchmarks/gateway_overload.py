@@ -16,8 +16,8 @@ from benchmarks.discarding_receiver import DiscardingStore
 from benchmarks.gateway import Messages, Workload, check_checksums
 from benchmarks.harness import start_cluster
 from wedgeline.config import load_config
-from wedgeline.gateway.service import Gateway
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.stream_service import Gateway
 from wedgeline.protocol.records import ROW
 from wedgeline.receiver.interpreter import SWITCH_VARIABLE
 from wedgeline.receiver.server import serve_receiver

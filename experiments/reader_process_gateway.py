@@ -9,7 +9,7 @@ from unittest import mock
 
 from benchmarks import gateway
 from wedgeline.gateway.processes import ReaderSupervisor
-from wedgeline.gateway.service import Gateway
+from wedgeline.gateway.stream_service import Gateway
 
 
 class ReaderProcessGateway(Gateway):

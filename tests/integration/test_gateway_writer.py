@@ -11,8 +11,8 @@ from tests.support.gateway import Detector, assert_images, create_series, drop_i
 from wedgeline.client.run import Run
 from wedgeline.flow.sender_load import DelayTracker
 from wedgeline.gateway.buffer import MESSAGE_OVERHEAD, START_SHARE
-from wedgeline.gateway.service import Gateway
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.stream_service import Gateway
 from wedgeline.protocol import data
 
 

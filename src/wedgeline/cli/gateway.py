@@ -19,8 +19,9 @@ from wedgeline.gateway.processes import (
     parse_leader_address,
     start_listener,
 )
-from wedgeline.gateway.service import POLL_INTERVAL, Gateway
+from wedgeline.gateway.service import POLL_INTERVAL
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.stream_service import Gateway
 from wedgeline.observability import configure_logging, start_metrics_server
 
 logger = logging.getLogger(__name__)

@@ -11,6 +11,7 @@ import queue
 import socket
 import threading
 from collections.abc import Iterator
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -98,26 +99,28 @@ class StopReading(Message, frozen=True):
 
 ReaderMessage = Join | Offer | Outcomes | ReaderStatus
 LeaderMessage = OfferAnswered | SetMembership | SendImage | ReleaseImages | StopReading | Failure
-_decoder: "msgspec.msgpack.Decoder[ReaderMessage | LeaderMessage]" = msgspec.msgpack.Decoder(
+DECODER: "msgspec.msgpack.Decoder[ReaderMessage | LeaderMessage]" = msgspec.msgpack.Decoder(
     ReaderMessage | LeaderMessage
 )
+_Message = TypeVar("_Message")
 
 
-class Link:
+class Link(Generic[_Message]):
     """Owns `link_socket`. Any thread may send, and never blocks: offers and the receivers' credit bound the queue."""
 
-    def __init__(self, link_socket: socket.socket) -> None:
-        self._socket = link_socket
+    def __init__(self, link_socket: socket.socket, decoder: "msgspec.msgpack.Decoder[_Message]") -> None:
+        self._socket, self._decoder = link_socket, decoder
         self._queue: queue.SimpleQueue[bytes] = queue.SimpleQueue()
         self._writer = threading.Thread(target=self._write_messages, name="wedgeline-link", daemon=True)
         self._writer.start()
 
-    def send_message(self, message: ReaderMessage | LeaderMessage) -> None:
+    def send_message(self, message: Message) -> None:
         self._queue.put(encode_message(message))
 
-    def iter_messages(self) -> Iterator[ReaderMessage | LeaderMessage]:
+    def iter_messages(self) -> Iterator[_Message]:
         """Ends with one of `CONNECTION_ERRORS`."""
-        parser, buffer = MessageParser(_decoder, MAX_LINK_MESSAGE_SIZE), mmap.mmap(-1, RECEIVE_SIZE, mmap.MAP_PRIVATE)
+        parser = MessageParser(self._decoder, MAX_LINK_MESSAGE_SIZE)
+        buffer = mmap.mmap(-1, RECEIVE_SIZE, mmap.MAP_PRIVATE)
         while True:
             parser.feed_bytes(buffer[: self._socket.recv_into(buffer)])
             yield from parser

@@ -1,4 +1,4 @@
-"""Starts the reader processes of a gateway that joins another, and links them to that leader."""
+"""Starts the processes of a gateway, and links them to the leader."""
 
 import asyncio
 import contextlib
@@ -61,14 +61,15 @@ def start_listener(address: LeaderAddress, credential: Credential, on_link: Call
     threading.Thread(target=asyncio.run, args=[listener.serve_forever()], name="wedgeline-links", daemon=True).start()
 
 
-class ReaderSupervisor(threading.Thread):
-    """Keeps one reader of `endpoint` running until `stop`, and ends when that reader has."""
+class ProcessSupervisor(threading.Thread):
+    """Keeps one process of `module` running until `stop`, and ends when that process has. See `child.run_child`."""
 
-    def __init__(self, endpoint: str, credential: Credential, open_link: Callable[[], socket.socket]) -> None:
+    def __init__(
+        self, module: str, argument: str, credential: Credential, open_link: Callable[[], socket.socket]
+    ) -> None:
         super().__init__(name="wedgeline-supervisor", daemon=True)
-        parse_endpoint(endpoint)
-        self.endpoint = endpoint
-        self.has_lost_images = False  # The last reader process may have ended with unsaved images.
+        self._module, self._argument = module, argument
+        self.has_lost_images = False  # The last process may have ended with unsaved images.
         self._credential, self._open_link = credential, open_link
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopping = threading.Event()
@@ -83,18 +84,18 @@ class ReaderSupervisor(threading.Thread):
         while not self._is_stopping.wait(delay):
             delay = RESTART_DELAY
             try:
-                self._run_reader()
+                self._run_process()
                 logged_cause = None
             except CONNECTION_ERRORS as error:
                 if logged_cause != (logged_cause := describe_error(error)):
-                    fields = {"event": "join_failed", "endpoint": self.endpoint, "error": logged_cause}
-                    logger.warning("cannot link a reader to the leading gateway, and keeps trying", extra=fields)
+                    fields = {"event": "join_failed", "endpoint": self._argument, "error": logged_cause}
+                    logger.warning("cannot link a process to the leading gateway, and keeps trying", extra=fields)
 
-    def _run_reader(self) -> None:
+    def _run_process(self) -> None:
         with self._open_link() as link_socket:
             descriptor = link_socket.fileno()
-            command = [sys.executable, "-P", "-m", "wedgeline.gateway.reader", self.endpoint, str(descriptor)]
-            # The reader exits when its standard input ends. In its own session, it does not get the terminal's SIGINT.
+            command = [sys.executable, "-P", "-m", self._module, self._argument, str(descriptor)]
+            # The process exits when its standard input ends. In its own session, it gets no SIGINT of the terminal.
             process = subprocess.Popen(command, 0, stdin=subprocess.PIPE, pass_fds=[descriptor], start_new_session=True)
         with process:
             self._process = process
@@ -102,5 +103,17 @@ class ReaderSupervisor(threading.Thread):
             process.stdin.write(msgspec.json.encode(self._credential) + b"\n")
             if self._is_stopping.is_set():
                 process.terminate()
-            # SIGTERM ends a reader only before it has installed its handler, and so before it holds an image.
+            # SIGTERM ends a process only before it has installed its handler, and so before it holds an image.
             self.has_lost_images = process.wait() not in (0, -signal.SIGTERM) and self._is_stopping.is_set()
+
+
+class ReaderSupervisor(ProcessSupervisor):
+    def __init__(
+        self,
+        endpoint: str,
+        credential: Credential,
+        open_link: Callable[[], socket.socket],
+        module: str = "wedgeline.gateway.reader",
+    ) -> None:
+        parse_endpoint(endpoint)
+        super().__init__(module, endpoint, credential, open_link)

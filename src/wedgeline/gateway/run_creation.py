@@ -95,7 +95,8 @@ class RunCreator:
             processor=processor,
             wedge_size=settings.wedge_size,
             metadata=metadata,
-            attachments=self._wait_for_attachment_files() | ({START_ATTACHMENT: start.payload} if start else {}),
+            attachments=self._wait_for_attachment_files()
+            | ({**start.attachments, START_ATTACHMENT: start.payload} if start else {}),
             expected_frame_count=series.armed_count if start else None,
             timeout=NO_TIMEOUT,  # A timeout would lead to a new reservation, which stores the start message again.
             on_gap=settings.on_gap,
@@ -140,4 +141,5 @@ def _describe_start(start: SeriesStart | None) -> dict[str, Any]:
         "start_fingerprint": start.fingerprint,
         "number_of_images": start.message.number_of_images,
         **describe_user_data(start.message.fields.get("user_data")),
+        **start.metadata,
     }

@@ -2,9 +2,10 @@
 
 import enum
 from array import array
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from pyroaring import BitMap
@@ -26,6 +27,8 @@ class SeriesStart(NamedTuple):
     message: StartMessage
     payload: Payload
     fingerprint: str  # The fingerprint is equal for the copies that several endpoints send for one series.
+    metadata: Mapping[str, Any] = {}  # The run gets this metadata and these attachments too.
+    attachments: Mapping[str, Payload] = {}
 
 
 class FrameCount(enum.Enum):

@@ -1,33 +1,29 @@
-"""The leading gateway. It assigns the messages of every connection to series, and a pool of threads saves those.
+"""What the leading gateway does for every protocol: it owns the buffer, and a pool of threads saves each series.
 
-Each of its own connections has a thread. Those of gateways that have joined it are read by reader processes.
+A subclass reads the detector, and has a tracker that assigns the images to series.
 """
 
+import abc
 import logging
 import socket
 import threading
 import time
 from collections.abc import Callable
-from functools import partial
+from typing import Generic, Protocol, TypeVar
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import ProtocolError, UnavailableError
-from wedgeline.formats.stream_v2 import EndMessage
+from wedgeline.errors import UnavailableError
 from wedgeline.gateway.abandoned import AbandonedRunFinisher
 from wedgeline.gateway.attachments import AttachmentReader
-from wedgeline.gateway.buffer import ImageBuffer, ImagePayload
+from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
-from wedgeline.gateway.messages import ConnectionEnded, Event, ImagesReceived, MessageRejected
-from wedgeline.gateway.remote_source import RemoteSource
-from wedgeline.gateway.series import DetectorSeries, SeriesStart
+from wedgeline.gateway.messages import MessageRejected
+from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.gateway.source import Source, create_source, drain_sources
-from wedgeline.gateway.tracker import SeriesTracker
 from wedgeline.gateway.writer import SeriesWriter
 from wedgeline.gateway.writer_pool import WriterPool
 from wedgeline.protocol.records import format_ranges, iter_ranges
-from wedgeline.sender.pool import FramePool
 from wedgeline.sender.streams import load_kernels
 
 logger = logging.getLogger(__name__)
@@ -40,27 +36,33 @@ STALL_REPORT_INTERVAL = 2.0
 SPARE_WRITER_THREAD_COUNT = 23
 
 
-def _list_payloads(events: list[Event]) -> list[ImagePayload]:
-    images = [payload for event in events if isinstance(event, ImagesReceived) for payload in event.batch.payloads]
-    return images + [event.payload for event in events if isinstance(event, SeriesStart)]
+class Tracker(Protocol):
+    endpoints: list[str]
+    series_count: int  # The service decrements it when a series is saved.
+    received_frame_count: int
+    received_bytes: int
+    orphan_frame_count: int
+    refused_frame_count: int
+
+    def list_open_series(self) -> list[DetectorSeries]: ...
+    def has_passed_earlier_series(self) -> bool: ...
+    def close_all(self) -> None: ...
 
 
-class Gateway:
+_Tracker = TypeVar("_Tracker", bound=Tracker)
+
+
+class GatewayService(abc.ABC, Generic[_Tracker]):
     """`serve` runs in one thread. Any thread may call the other methods, and a signal handler `stop` or `abort`."""
+
+    _tracker: _Tracker  # The constructor of the subclass sets it.
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self._index, self._settings = RunIndex(client, settings), settings
         self._lock = threading.RLock()  # The lock protects the tracker, the writer pool and the clock.
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
-        self._tracker = SeriesTracker(settings, self._buffer, self._start_writer)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
-        self._remote_sources: dict[int, RemoteSource] = {}  # The sources are keyed by connection.
         load_kernels()  # Otherwise the first series would wait for their compilation.
-        frame_pool = FramePool()
-        self._sources = [
-            create_source(endpoint, frame_pool, partial(self.offer_events, connection))
-            for connection, endpoint in enumerate(settings.endpoints)
-        ]
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
         self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use, self._has_passed_earlier_series)
         # These counts cover the writers that have ended.
@@ -78,14 +80,13 @@ class Gateway:
     def serve(self) -> None:
         """Return after `stop`, when everything is saved. Raise `UnavailableError` after `shutdown_timeout`."""
         logger.info("the gateway started", extra={"event": "started", "endpoints": list(self._settings.endpoints)})
-        for thread in (self._finisher, *self._sources):
-            thread.start()
+        self._finisher.start()
+        self._start_sources()
         try:
             while not self._is_stopping:
                 time.sleep(POLL_INTERVAL)
                 self._handle_tick()
-                if failed_endpoints := [source.endpoint for source in self._sources if not source.is_alive()]:
-                    raise RuntimeError(f"the thread that reads {failed_endpoints[0]} failed; its traceback is above")
+                self._check_sources()
         finally:
             deadline = time.monotonic() + self._settings.shutdown_timeout
             self._is_stopping = True
@@ -96,8 +97,7 @@ class Gateway:
                     self._tracker.close_all()
                 self._wait_for_writers(deadline)
             finally:
-                for remote_source in self._list_remote_sources():
-                    remote_source.close()
+                self._close_links()
                 self._index.close()
 
     def stop(self) -> None:
@@ -107,36 +107,9 @@ class Gateway:
         """Stop as if `shutdown_timeout` had expired."""
         self._is_aborted = self._is_stopping = True
 
+    @abc.abstractmethod
     def accept_link(self, link_socket: socket.socket) -> None:
-        RemoteSource(link_socket, self).start()
-
-    def add_source(self, source: RemoteSource) -> int:
-        with self._lock:
-            if self._is_stopping:
-                raise UnavailableError("the leading gateway is stopping")
-            connection = self._tracker.open_connection(source.endpoint)
-            self._remote_sources[connection] = source
-            return connection
-
-    def remove_source(self, connection: int) -> None:
-        with self._lock:
-            if not self._remote_sources.pop(connection).is_drained:
-                self._tracker.record_interruption(connection)
-            self._tracker.close_connection(connection, self._advance_clock())
-
-    def offer_events(self, connection: int, events: list[Event], may_wait: bool) -> bool:
-        """Return False if `may_wait` is set and the images do not fit."""
-        with self._lock:
-            if may_wait and not self._buffer.has_space(_list_payloads(events)):
-                return False
-            now = self._advance_clock()
-            for event in events:
-                try:
-                    self._handle_event(connection, event, now)
-                except ProtocolError as error:
-                    self._record_rejection(connection, MessageRejected(None, str(error)))
-            self._wake_writers()
-            return True
+        """Serve the process at the other end of an authenticated connection."""
 
     def get_metrics(self) -> dict[str, float]:
         tracker, writers = self._tracker, self._pool.list_writers()
@@ -153,13 +126,30 @@ class Gateway:
             "buffered_bytes": self._buffer.used_bytes,
             "buffer_capacity_bytes": self._buffer.capacity,
             "active_series": tracker.series_count,
-            "connected_endpoints": sum(source.is_reachable for source in self._get_sources().values()),
+            "connected_endpoints": self._count_connected_endpoints(),
         }
         return {f"gateway_{name}": value for name, value in metrics.items()}
 
-    def _get_sources(self) -> dict[int, Source | RemoteSource]:
-        """Return the sources by connection."""
-        return {**dict(enumerate(self._sources)), **self._remote_sources}
+    @abc.abstractmethod
+    def _start_sources(self) -> None: ...
+
+    @abc.abstractmethod
+    def _check_sources(self) -> None:
+        """Raise an exception if the gateway can no longer read one of its endpoints."""
+
+    @abc.abstractmethod
+    def _count_connected_endpoints(self) -> int: ...
+
+    @abc.abstractmethod
+    def _expire_timers(self, now: float) -> None:
+        """The caller holds the lock."""
+
+    @abc.abstractmethod
+    def _drain_sources(self, deadline: float) -> None:
+        """Stop reading, and return once the tracker has every image that was received, or at `deadline`."""
+
+    @abc.abstractmethod
+    def _close_links(self) -> None: ...
 
     def _advance_clock(self) -> float:
         """Return the time for which this process has run."""
@@ -169,32 +159,12 @@ class Gateway:
 
     def _handle_tick(self) -> None:
         with self._lock:
-            now = self._advance_clock()
-            if not self._tracker.are_endpoints_known and self._index.earlier_joined_endpoints is not None:
-                self._tracker.add_absent_endpoints(self._index.earlier_joined_endpoints, now)
-            self._tracker.expire_timers(now)
+            self._expire_timers(self._advance_clock())
             self._remove_ended_writers()
             self._wake_writers()
-        for source in self._sources:
-            source.check_link()
         self._report_problems(time.monotonic())
 
-    def _handle_event(self, connection: int, event: Event, now: float) -> None:
-        match event:
-            case ImagesReceived():
-                self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
-            case SeriesStart():
-                self._tracker.add_start(connection, event, now)
-            case EndMessage():
-                self._tracker.add_end(connection, event.series, now)
-            case MessageRejected():
-                self._record_rejection(connection, event)
-                self._tracker.record_interruption(connection)
-            case ConnectionEnded():
-                self._tracker.record_interruption(connection)
-
-    def _record_rejection(self, connection: int, rejection: MessageRejected) -> None:
-        endpoint = self._tracker.endpoints[connection]
+    def _record_rejection(self, endpoint: str, rejection: MessageRejected) -> None:
         self._last_rejection = {"endpoint": endpoint, "error": rejection.error, "size": rejection.size}
         self._rejected_message_count += 1
         self._lost_message_count += rejection.is_lost
@@ -214,25 +184,10 @@ class Gateway:
             writers = self._pool.list_writers()
         return any(writer.series.key == key and writer.may_write_run(run) for writer in writers)
 
-    def _list_remote_sources(self) -> list[RemoteSource]:
-        with self._lock:
-            return list(self._remote_sources.values())
-
     def _tick_while(self, condition: Callable[[], object], deadline: float) -> None:
         while condition() and time.monotonic() < deadline and not self._is_aborted:
             time.sleep(POLL_INTERVAL)
             self._handle_tick()
-
-    def _drain_sources(self, deadline: float) -> None:
-        for remote_source in self._list_remote_sources():
-            remote_source.request_drain()
-        drain_sources(self._sources)
-        self._tick_while(lambda: not all(source.is_drained for source in self._list_remote_sources()), deadline)
-        for remote_source in self._list_remote_sources():
-            if not remote_source.is_drained:
-                remote_source.close()
-                remote_source.join()
-        self._handle_tick()
 
     def _start_writer(self, series: DetectorSeries) -> None:
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]

@@ -1,4 +1,4 @@
-"""The connection to one ZeroMQ PUSH socket of a detector, read by a thread of its own.
+"""The connection to one ZeroMQ socket of a detector, read by a thread of its own.
 
 The kernel copies a large message straight into the buffer from which it is sent, with the GIL released once. Small
 messages share one system call. libzmq allows neither; see journal/decisions/gateway-receive-path.md.
@@ -70,6 +70,7 @@ class Source(threading.Thread):
         on_messages: Callable[[list[Payload]], None],
         on_loss: Callable[[int, str], None],
         on_disconnect: Callable[[], object],
+        pattern: zmtp.Pattern = zmtp.PULL,
     ) -> None:
         super().__init__(name="wedgeline-endpoint", daemon=True)
         self.endpoint = endpoint
@@ -80,7 +81,7 @@ class Source(threading.Thread):
         self.read_count = 0
         self._address = parse_endpoint(endpoint)
         self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
-        self._on_disconnect = on_disconnect
+        self._on_disconnect, self._pattern = on_disconnect, pattern
         self._was_silent_at_close = False
         self._socket: socket.socket | None = None
         self._is_closed = threading.Event()
@@ -124,19 +125,19 @@ class Source(threading.Thread):
             self._log_event(logging.INFO, "link_up", "the detector answers again")
 
     def run(self) -> None:
-        delay, logged_cause = 0.0, None
+        delay, logged_cause, peer_type = 0.0, None, self._pattern.peer_types[0]
         while not self._is_closed.wait(delay):
             delay, cause = RECONNECT_DELAY, "the detector closed the connection"
             try:
                 with self._connect() as self._socket:
                     logged_cause = None
                     if not self._is_closed.is_set():
-                        _perform_handshake(self._socket)
+                        _perform_handshake(self._socket, self._pattern)
                         self.is_connected = True
                         self._log_event(logging.INFO, "connected", "connected to the detector")
                         self._receive_messages(self._socket)
             except ProtocolError as error:
-                message = "the endpoint did not answer as a ZeroMQ PUSH socket; check its port"
+                message = f"the endpoint did not answer as a ZeroMQ {peer_type} socket; check its port"
                 delay, cause = PROTOCOL_ERROR_DELAY, str(error)
                 if not self._is_closed.is_set():
                     self._log_event(logging.ERROR, "protocol_error", message, error=cause)
@@ -176,7 +177,7 @@ class Source(threading.Thread):
         data = mmap.mmap(-1, READ_SIZE, mmap.MAP_PRIVATE)
         view = memoryview(data)
         offset = end = 0
-        read_limit = READ_SIZE
+        read_limit = self._pattern.first_read_size
         while True:
             messages, commands, offset, large_size = zmtp.parse_frames(data, offset, end, MIN_POOLED_SIZE)
             if reply := b"".join(map(zmtp.create_reply, commands)):
@@ -199,7 +200,7 @@ class Source(threading.Thread):
                     break
                 self.is_idle = False
                 end += size
-                read_limit = READ_SIZE
+                read_limit = self._pattern.first_read_size
             self.read_count += 1
         if end:
             self._on_loss(end, "the connection ended within the message")
@@ -282,17 +283,17 @@ def _receive_bytes(connection: socket.socket, size: int) -> bytes:
     return bytes(buffer)
 
 
-def _perform_handshake(connection: socket.socket) -> None:
+def _perform_handshake(connection: socket.socket, pattern: zmtp.Pattern) -> None:
     connection.settimeout(GREETING_TIMEOUT)
     try:
         connection.sendall(zmtp.GREETING)
         zmtp.validate_version(greeting := _receive_bytes(connection, zmtp.VERSION_END))
         connection.settimeout(None)
         zmtp.validate_mechanism(greeting + _receive_bytes(connection, len(zmtp.GREETING) - zmtp.VERSION_END))
-        connection.sendall(zmtp.READY)
+        connection.sendall(pattern.opening)
         data = b""  # Read byte by byte, so that the first message stays in the socket.
         while not (frames := zmtp.parse_frames(data, 0, len(data), 1)).offset:
             data += _receive_bytes(connection, 1)
-        zmtp.validate_ready(frames)
+        zmtp.validate_ready(frames, pattern)
     except OSError as error:
         raise ProtocolError(f"the handshake failed: {error}") from None

@@ -1,11 +1,11 @@
-"""The PULL side of ZMTP 3.1, the wire protocol of ZeroMQ (https://rfc.zeromq.org/spec/37/). No I/O.
+"""The PULL and SUB sides of ZMTP 3.1, the wire protocol of ZeroMQ (https://rfc.zeromq.org/spec/37/). No I/O.
 
 Rules:
 - Each peer sends a greeting of 64 bytes, then a READY command, then frames: a flags byte, a size and a body.
-- The peer must be a PUSH socket with the NULL security mechanism, and version 3.0 or later (libzmq 4).
+- The peer must be a socket of the `Pattern`, with the NULL security mechanism, and version 3.0 or later.
 - A PING command is answered with a PONG. Its time-to-live is ignored, because closing a connection discards the images
   that the detector has queued for it. Other commands are ignored.
-- Stream V2 has no multipart messages, so each part counts as a message.
+- Each part of a multipart message counts as a message.
 
 Every function raises `ProtocolError` if the peer breaks these rules.
 """
@@ -32,6 +32,17 @@ def _encode_command(name: bytes, data: bytes) -> bytes:
 
 GREETING = (b"\xff" + bytes(8) + b"\x7f\x03\x01NULL").ljust(64, b"\0")
 READY = _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x04PULL")
+
+
+class Pattern(NamedTuple):
+    opening: bytes  # These bytes follow the greeting.
+    peer_types: tuple[str, ...]
+    first_read_size: int  # A read that starts at a message takes at most this many bytes.
+
+
+PULL = Pattern(READY, ("PUSH",), 1 << 20)
+# The message after READY subscribes to everything. A short header precedes each image, which should not be copied.
+SUBSCRIBE = Pattern(_encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x03SUB") + b"\0\x01\x01", ("PUB", "XPUB"), 4096)
 
 
 class ParsedFrames(NamedTuple):
@@ -84,7 +95,7 @@ def validate_mechanism(greeting: bytes) -> None:
         raise ProtocolError(f"the peer's security mechanism is {mechanism!r}, expected NULL")
 
 
-def validate_ready(frames: ParsedFrames) -> None:
+def validate_ready(frames: ParsedFrames, pattern: Pattern) -> None:
     """`frames` holds the first frame after the greeting."""
     command = frames.commands[0] if frames.commands else b""
     if not command.startswith(b"\x05READY"):
@@ -96,8 +107,9 @@ def validate_ready(frames: ParsedFrames) -> None:
         offset = name_end + 4 + int.from_bytes(command[name_end : name_end + 4])
         if offset > len(command):
             raise ProtocolError(f"the property {name!r} of the peer's READY command is truncated")
-        if name.lower() == b"socket-type" and (socket_type := command[name_end + 4 : offset]) != b"PUSH":
-            raise ProtocolError(f"the peer's socket type is {socket_type!r:.100}, expected PUSH")
+        value = command[name_end + 4 : offset]
+        if name.lower() == b"socket-type" and value.decode("latin-1") not in pattern.peer_types:
+            raise ProtocolError(f"the peer's socket type is {value!r:.100}, expected {pattern.peer_types[0]}")
 
 
 def create_reply(command: bytes) -> bytes:

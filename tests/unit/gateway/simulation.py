@@ -17,8 +17,8 @@ import cbor2
 
 from tests.unit.gateway.fake_cluster import FakeClient
 from wedgeline.gateway.messages import ConnectionEnded, MessageParser
-from wedgeline.gateway.service import Gateway
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.stream_service import Gateway
 
 SILENCE_TIMEOUT = 60
 DATE = datetime(2026, 2, 10, tzinfo=UTC)
