@@ -107,18 +107,24 @@ def bind_encoder(
         raise ValueError(f"array has the strides {array.strides}, expected a C-contiguous array")
     if array.itemsize not in (1, 2, 4, 8):
         raise ValueError(f"array has elements of {array.itemsize} bytes, expected 1, 2, 4 or 8")
-    if len(output) < (required_size := get_max_blocks_size(array.nbytes)):
-        raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
-    address = ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
+    address = get_output_address(output, array.nbytes)
     arguments = array.ctypes.data, address, array.size, array.itemsize, BLOCK_SIZE // array.itemsize
     encode_blocks = load_encoder(array.itemsize, version)
+    return lambda: check_encoder_result(encode_blocks(*arguments))
 
-    def compress_content() -> int:
-        if (size := encode_blocks(*arguments)) < 0:
-            raise MemoryError(f"the encoder failed with error code {size}")
-        return size
 
-    return compress_content
+def get_output_address(output: memoryview, size: int) -> int:
+    """Return the address of `output`, after checking that it can take the blocks of an array of `size` bytes."""
+    if len(output) < (required_size := get_max_blocks_size(size)):
+        raise ValueError(f"output has {len(output)} bytes, expected at least {required_size}")
+    return ctypes.addressof(ctypes.c_char.from_buffer(output))  # Unlike `get_address`, it refuses read-only memory.
+
+
+def check_encoder_result(result: int) -> int:
+    """Return the size of an encoder's output, or raise `MemoryError` for an error code."""
+    if result < 0:
+        raise MemoryError(f"the encoder failed with error code {result}")
+    return result
 
 
 def encode_chunk_header(size: int) -> bytes:

@@ -11,14 +11,30 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from wedgeline.errors import ProtocolError
+from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.stream_v2 import StartMessage
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 MAX_INTEGER_LIMIT = 2**31 - 256  # CrystFEL parses a limit as a 32-bit float, and stores it as a 32-bit integer.
 INVALID_FLOAT = -(2.0**31)  # The marker in the images that programs read.
+# A start message has this entry if the pixels are a JUNGFRAU's gain bits and ADC values, to which no rule here applies.
+ENCODING_FIELD, RAW_JUNGFRAU_ENCODING = "pixel_encoding", "jungfrau_raw"
+
+
+def has_raw_pixels(start: StartMessage | None) -> bool:
+    return start is not None and start.fields.get(ENCODING_FIELD) == RAW_JUNGFRAU_ENCODING
+
+
+def require_photon_counts(start: StartMessage | None) -> None:
+    """Raise `InvalidRequestError` for a run of raw values, in which a program would take each pedestal for photons."""
+    if has_raw_pixels(start):
+        raise InvalidRequestError(
+            "the run has raw JUNGFRAU values instead of photon counts; to convert them, use "
+            f"`wedgeline run reprocess RUN NEW --attach {CALIBRATION_ATTACHMENT}=FILE`"
+        )
 
 
 @functools.lru_cache(maxsize=2)

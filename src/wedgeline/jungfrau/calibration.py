@@ -21,9 +21,9 @@ from wedgeline.formats.cbor import decode_cbor
 from wedgeline.formats.compression import compress_array
 from wedgeline.formats.pixels import create_array_item, parse_pixel_data
 from wedgeline.jungfrau.detector import GAIN_CODES, ReadoutMode
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT as CALIBRATION_ATTACHMENT
 from wedgeline.protocol.records import Payload
 
-CALIBRATION_ATTACHMENT = "jungfrau.calibration"
 FILE_HEADER = struct.Struct(">16sIQ")  # Signature, version and checksum.
 SIGNATURE = b"WEDGELINE JFCAL\n"
 FILE_VERSION = 1
@@ -66,6 +66,17 @@ class Calibration:
     @property
     def shape(self) -> tuple[int, ...]:
         return self.pixel_mask.shape
+
+    def select_rows(self, rows: range) -> "Calibration":
+        """Return the calibration of `rows` of the module stack, in which module `m` starts at row `512 * m`."""
+        row_count = self.pixel_mask.size // self.shape[-1]
+        if not (rows.step == 1 and 0 <= rows.start < rows.stop <= row_count):
+            raise InvalidRequestError(f"rows is {rows}, expected a part of the {row_count} rows of the calibration")
+        arrays: list[NDArray[Any]] = [self.pedestals, self.gains, self.noise, self.pixel_mask]
+        pedestals, gains, noise, pixel_mask = (
+            array.reshape(-1, row_count, self.shape[-1])[:, rows.start : rows.stop] for array in arrays
+        )
+        return Calibration(pedestals, gains, noise, pixel_mask[0], self.readout_mode)
 
     def validate_detector(self, shape: tuple[int, ...], module_ids: Sequence[int | None] = ()) -> None:
         """Raise `InvalidRequestError` if this is the calibration of another detector. An id of None is unknown."""

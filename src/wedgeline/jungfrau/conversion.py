@@ -1,4 +1,13 @@
-"""Converts raw values to photon counts."""
+"""Converts raw values to photon counts.
+
+A count is `(ADC value - pedestal) / (gain * photon energy)` in single precision, rounded to the nearest integer, and to
+the even one at a tie. It is signed, because clipping the noise at 0 would add photons. The exceptions are:
+
+- `INVALID_COUNT` for a masked pixel, for the padding of a lost packet and for the invalid gain code.
+- `SATURATED_COUNT` for a raw value at the end of its gain stage's range, and for a count above that.
+
+A pixel whose only mask bit is `DOUBLE_SIZE` keeps its count, which is a true measurement. The pixel mask excludes it.
+"""
 
 import math
 from collections.abc import Mapping
@@ -8,14 +17,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.formats.compression import compress_blocks
+from wedgeline.formats.compression import BLOCK_SIZE, check_encoder_result, get_output_address
 from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE
+from wedgeline.formats.kernels.compiler import load_kernel
+from wedgeline.jungfrau import kernels
 from wedgeline.jungfrau.calibration import Calibration, MaskBit
-from wedgeline.jungfrau.detector import ADC_BIT_COUNT, MAX_ADC_VALUE, PADDING_VALUE, SATURATED_VALUES
+from wedgeline.jungfrau.detector import GAIN_CODES
+from wedgeline.jungfrau.detector import INVALID_COUNT as INVALID_COUNT
+from wedgeline.jungfrau.detector import SATURATED_COUNT as SATURATED_COUNT
 
+RAW_DTYPE = np.dtype("<u2")
 COUNT_DTYPE = np.dtype("<i2")
-INVALID_COUNT = -(2**15)
-SATURATED_COUNT = 2**15 - 1
 PHOTON_ENERGY_KEY = "photon_energy_kev"
 PHOTON_ENERGY_RANGE = (0.2, 200.0)  # keV. It excludes a value in eV.
 
@@ -44,36 +57,57 @@ def _convert_photon_energy(value: Any) -> float:
 
 
 class Converter:
-    """Thread-safe. `rows` limits it to those rows of the module stack, where module `m` starts at row `512 * m`."""
+    """Thread-safe. It keeps 24 bytes for each pixel, and no reference to `calibration`."""
 
-    def __init__(self, calibration: Calibration, photon_energy_kev: float, rows: range | None = None) -> None:
-        column_count = calibration.shape[-1]
-        row_count = calibration.pixel_mask.size // column_count
-        rows = range(row_count) if rows is None else rows
-        if not (rows.step == 1 and 0 <= rows.start < rows.stop <= row_count):
-            raise InvalidRequestError(f"rows is {rows}, expected a part of the {row_count} rows of the calibration")
-        pixels = slice(rows.start * column_count, rows.stop * column_count)
-        self._pedestals = calibration.pedestals.reshape(3, -1)[:, pixels].copy()
-        self._gains = calibration.gains.reshape(3, -1)[:, pixels] * np.float32(
-            _convert_photon_energy(photon_energy_kev)
-        )
-        self._pedestals[:, calibration.pixel_mask.reshape(-1)[pixels] | MaskBit.DOUBLE_SIZE != MaskBit.DOUBLE_SIZE] = (
-            np.nan
-        )
+    def __init__(self, calibration: Calibration, photon_energy_kev: float) -> None:
+        self._pixel_count = calibration.pixel_mask.size
+        self._shape = (self._pixel_count // calibration.shape[-1], calibration.shape[-1])
+        if self._pixel_count % kernels.GROUP_LENGTH:
+            raise InvalidRequestError(
+                f"the calibration has {self._pixel_count} pixels, expected a multiple of {kernels.GROUP_LENGTH}"
+            )
+        self._tables = _create_tables(calibration, _convert_photon_energy(photon_energy_kev))
+        self._tables_address = self._tables.ctypes.data
+        # Now, because a compilation at the first frame would delay a detector.
+        self._convert_pixels = load_kernel(kernels.convert_pixels)
+        self._encode_counts = load_kernel(kernels.encode_counts, BLOCK_SIZE)
 
     def convert(self, raw: NDArray[Any]) -> NDArray[np.int16]:
-        """Return the photon counts of `raw` as a new array of the same shape."""
-        values = raw.reshape(-1)
-        codes, indexes = values >> ADC_BIT_COUNT, np.arange(values.size)
-        stages = np.minimum(codes, 2)
-        with np.errstate(all="ignore"):
-            counts = np.rint(
-                ((values & MAX_ADC_VALUE) - self._pedestals[stages, indexes]) / self._gains[stages, indexes]
-            )
-        counts[np.isin(values, SATURATED_VALUES) & ~np.isnan(counts)] = SATURATED_COUNT
-        counts[np.isnan(counts) | (codes == 2) | (values == PADDING_VALUE)] = INVALID_COUNT
-        return counts.clip(INVALID_COUNT, SATURATED_COUNT).astype(COUNT_DTYPE).reshape(raw.shape)  # type: ignore[no-any-return]
+        """Return the photon counts of `raw` as a new array of the same shape. Releases the GIL."""
+        raw = self._validate_raw(raw)
+        counts = np.empty(raw.shape, COUNT_DTYPE)
+        self._convert_pixels(raw.ctypes.data, self._tables_address, counts.ctypes.data, raw.nbytes)
+        return counts
 
     def compress_blocks(self, raw: NDArray[Any], output: memoryview) -> int:
-        """Do `compress_blocks(self.convert(raw), output)`."""
-        return compress_blocks(self.convert(raw), output)
+        """Do `compression.compress_blocks(self.convert(raw), output)` in one pass. Releases the GIL."""
+        raw = self._validate_raw(raw)
+        output_address = get_output_address(output, raw.nbytes)
+        return check_encoder_result(
+            self._encode_counts(raw.ctypes.data, self._tables_address, output_address, raw.nbytes)
+        )
+
+    def _validate_raw(self, raw: NDArray[Any]) -> NDArray[Any]:
+        """Return `raw` as a C-contiguous array. It may be flat, or have the rows in one axis or in several."""
+        raw = np.ascontiguousarray(raw)
+        if raw.dtype != RAW_DTYPE:
+            raise InvalidRequestError(f"the image has the dtype {raw.dtype}, expected raw values of {RAW_DTYPE}")
+        if raw.size != self._pixel_count or raw.shape[-1] not in (raw.size, self._shape[1]):
+            raise InvalidRequestError(
+                f"the image has the shape {raw.shape}, expected {self._shape[0]} rows of {self._shape[1]} pixels"
+            )
+        return raw
+
+
+def _create_tables(calibration: Calibration, photon_energy_kev: float) -> NDArray[np.float32]:
+    """Return the tables of `kernels`, aligned to a cache line. A pixel without a count has the pedestal NaN."""
+    group_shape = (len(GAIN_CODES), -1, kernels.GROUP_LENGTH)
+    pedestals, gains = calibration.pedestals.reshape(group_shape), calibration.gains.reshape(group_shape)
+    is_masked = calibration.pixel_mask & ~np.uint32(MaskBit.DOUBLE_SIZE) != 0
+    memory = np.empty(2 * gains.nbytes + CACHE_LINE_SIZE, np.uint8)
+    tables = memory[-memory.ctypes.data % CACHE_LINE_SIZE :][: 2 * gains.nbytes].view(np.float32)
+    tables = tables.reshape(len(GAIN_CODES), -1, 2, kernels.GROUP_LENGTH)
+    tables[:, :, 0] = pedestals
+    np.multiply(gains, np.float32(photon_energy_kev), out=tables[:, :, 1])
+    tables[:, :, 0][is_masked.reshape(group_shape[1:]) | ~np.isfinite(gains) | (gains == 0)] = np.nan
+    return tables

@@ -14,6 +14,10 @@ PADDING_VALUE = 0xFFFF  # The rows of a lost packet have this raw value.
 # The raw value at the end of each stage's range. The ADC value rises with the charge in G0, and falls in G1 and G2.
 SATURATED_VALUES = (0x3FFF, 0x4000, 0xC000)
 
+# The two photon counts that are no measurement. `formats.pixel_validity` takes both as markers.
+INVALID_COUNT = -(2**15)
+SATURATED_COUNT = 2**15 - 1
+
 
 class ReadoutMode(NamedTuple):
     """The settings that the detector reports with each frame, and on which pedestals or gains depend."""

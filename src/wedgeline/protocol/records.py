@@ -30,6 +30,7 @@ from pyroaring import AbstractBitMap, BitMap
 from wedgeline.errors import ProtocolError
 
 START_ATTACHMENT = "start.cbor"
+CALIBRATION_ATTACHMENT = "jungfrau.calibration"  # With it, workers convert raw JUNGFRAU values to photon counts.
 ID_COUNTER_BITS = 32
 DESCRIPTOR_ORIGIN = 0
 

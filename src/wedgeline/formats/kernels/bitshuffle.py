@@ -12,7 +12,15 @@ bottom of the position bits or of the lane bits, and the top bit of that field t
 set has such interleaves, so this is fast without instructions that are specific to one.
 """
 
-from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I8, I64, FunctionBuilder, Value, create_vector_type
+from wedgeline.formats.kernels.builder import (
+    CACHE_LINE_SIZE,
+    I8,
+    I64,
+    FunctionBuilder,
+    Prefetcher,
+    Value,
+    create_vector_type,
+)
 
 LANE_SIZE = 16
 # A block whose planes are shorter than a step passes through a buffer of this size, for elements of up to 8 bytes.
@@ -26,11 +34,11 @@ def shuffle_block(
     planes: Value,
     plane_size: Value,
     short_buffer: Value,
-    prefetch_address: Value,
+    prefetch: Prefetcher,
 ) -> None:
     """Write the planes of `elements`, and up to `CACHE_LINE_SIZE` undefined bytes after them.
 
-    Meanwhile half as many bytes are prefetched from `prefetch_address`.
+    Meanwhile `prefetch` gets the offsets up to half the size of `elements`.
     """
     vector_size, plane_count = code.vector_size, 8 * element_size
     source = code.create_variable(elements)
@@ -48,9 +56,8 @@ def shuffle_block(
                 (line_offset + offset_in_line) * plane_count,
                 create_vector_type(I8, vector_size),
             )
-            address = prefetch_address + (source_offset >> 1)
             for prefetch_offset in range(0, vector_size * plane_count // 2, CACHE_LINE_SIZE):
-                code.prefetch(address + prefetch_offset)
+                prefetch((source_offset >> 1) + prefetch_offset)
             address = source + source_offset
             vectors = [code.load(address + index * vector_size, vector_type) for index in range(plane_count)]
             address = lines + offset_in_line

@@ -2,7 +2,7 @@
 
 from wedgeline.formats.kernels import lz4_decoder, lz4_encoder
 from wedgeline.formats.kernels.bitshuffle import SHORT_BLOCK_BUFFER_SIZE, shuffle_block, unshuffle_block
-from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I32, FunctionBuilder, Value, Variable
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I32, FunctionBuilder, Prefetcher, Value, Variable
 
 CORRUPT = lz4_decoder.CORRUPT
 BLOCK_HEADER_SIZE = 4
@@ -37,23 +37,44 @@ def encode_blocks(
     """
     workspace = code.allocate_memory(get_workspace_size(block_size))
     code.return_if(workspace == 0, -1)
-    short_buffer, tables, planes = _split_workspace(workspace)
     size = element_count * element_size
     shuffled_size, target = size & -8 * element_size, code.create_variable(output)
     with code.loop_range(0, shuffled_size, block_size) as offset:
         current_size = code.select_minimum(shuffled_size - offset, block_size)
-        plane_size, block_start = current_size // (8 * element_size), target + BLOCK_HEADER_SIZE
-        # Each of the two steps prefetches half of the next block, so the memory is busy all the time.
         next_block = elements + offset + current_size
-        shuffle_block(code, element_size, elements + offset, planes, plane_size, short_buffer, next_block)
-        target.assign(block_start)
-        lz4_encoder.encode_planes(
-            code, planes, plane_size, current_size, target, tables, next_block + (current_size >> 1)
+        encode_block(
+            code,
+            element_size,
+            elements + offset,
+            current_size,
+            target,
+            workspace,
+            lambda prefetch_offset: code.prefetch(next_block + prefetch_offset),
         )
-        code.store(block_start - BLOCK_HEADER_SIZE, (target - block_start).truncate(I32).swap_bytes())
     code.copy_memory(target, elements + shuffled_size, size - shuffled_size)
     code.free_memory(workspace)
     return target - output + size - shuffled_size
+
+
+def encode_block(
+    code: FunctionBuilder,
+    element_size: int,
+    elements: Value,
+    size: Value,
+    output: Variable,
+    workspace: Value,
+    prefetch: Prefetcher,
+) -> None:
+    """Write `size` bytes of `elements` as one block with its header, and advance `output`."""
+    short_buffer, tables, planes = _split_workspace(workspace)
+    plane_size, block_start = size // (8 * element_size), output + BLOCK_HEADER_SIZE
+    # Each of the two steps prefetches half of the next block, so the memory is busy all the time.
+    shuffle_block(code, element_size, elements, planes, plane_size, short_buffer, prefetch)
+    output.assign(block_start)
+    lz4_encoder.encode_planes(
+        code, planes, plane_size, size, output, tables, lambda offset: prefetch(offset + (size >> 1))
+    )
+    code.store(block_start - BLOCK_HEADER_SIZE, (output - block_start).truncate(I32).swap_bytes())
 
 
 def _read_block_header(code: FunctionBuilder, source: Variable, end: Value) -> Value:

@@ -10,7 +10,17 @@ Repeated images are compared by checksum. Any change of the output therefore nee
 import functools
 import operator
 
-from wedgeline.formats.kernels.builder import I8, I16, I32, I64, FunctionBuilder, Value, Variable, create_vector_type
+from wedgeline.formats.kernels.builder import (
+    I8,
+    I16,
+    I32,
+    I64,
+    FunctionBuilder,
+    Prefetcher,
+    Value,
+    Variable,
+    create_vector_type,
+)
 
 MIN_RUN_LENGTH = 6
 MIN_MATCH_LENGTH = 4  # LZ4 stores the length of a match less this.
@@ -32,17 +42,17 @@ def encode_planes(
     block_size: Value,
     output: Variable,
     workspace: Value,
-    prefetch_address: Value,
+    prefetch: Prefetcher,
 ) -> None:
     """Write `block_size` bytes of `planes` as one LZ4 block, and advance `output`.
 
     Reads 1 byte before the planes and `COPY_SIZE` bytes after them, and overwrites `COPY_SIZE` bytes after the output.
-    Meanwhile `block_size // 2` bytes are prefetched from `prefetch_address`.
+    Meanwhile `prefetch` gets the offsets up to `block_size // 2`.
     """
     literal_start, edges = code.create_variable(planes), workspace + 2 * _BITMAP_SIZE
     with code.loop_range(0, block_size, plane_size) as plane_offset:
         plane = planes + plane_offset
-        bitmap, distance = _predict_bytes(code, plane, plane_offset, plane_size, workspace, prefetch_address)
+        bitmap, distance = _predict_bytes(code, plane, plane_offset, plane_size, workspace, prefetch)
         matchable_size = code.select_minimum(plane_size, block_size - plane_offset - LAST_LITERAL_COUNT)
         edges_end = _find_runs(code, bitmap, code.select_maximum(matchable_size, 0), edges)
         with code.loop_range(edges, edges_end, 8) as edge_pair:
@@ -58,16 +68,16 @@ def encode_planes(
 
 
 def _predict_bytes(
-    code: FunctionBuilder, plane: Value, plane_offset: Value, plane_size: Value, bitmaps: Value, prefetch_address: Value
+    code: FunctionBuilder, plane: Value, plane_offset: Value, plane_size: Value, bitmaps: Value, prefetch: Prefetcher
 ) -> tuple[Value, Value]:
     """Return the address of a bitmap of the bytes that equal the byte at a distance before them, and that distance."""
     vector_type = create_vector_type(I8, WORD_BITS)
     is_first_plane = plane_offset == 0
     plane_distance = code.select(is_first_plane, 1, plane_size)
     advantage = code.create_variable(0)  # How many more bytes the previous plane predicts than the previous byte.
-    previous_plane, next_plane = plane - plane_distance, prefetch_address + (plane_offset >> 1)
+    previous_plane = plane - plane_distance
     with code.loop_range(0, plane_size, WORD_BITS) as offset:
-        code.prefetch(next_plane + (offset >> 1))
+        prefetch(plane_offset + offset >> 1)
         values = code.load(plane + offset, vector_type)
         byte_word = (values == code.load(plane + offset - 1, vector_type)).pack_bits()
         plane_word = (values == code.load(previous_plane + offset, vector_type)).pack_bits()
