@@ -9,8 +9,9 @@ from cyclopts import Parameter
 from wedgeline.cli.common import EXIT_GAPS, print_json
 from wedgeline.cli.progress import show_progress
 from wedgeline.errors import InvalidRequestError
+from wedgeline.jungfrau.conversion import PHOTON_ENERGY_KEY
 from wedgeline.protocol.placement import Partition
-from wedgeline.synthetic.jungfrau import AcquisitionKind, JungfrauModel, JungfrauSettings
+from wedgeline.synthetic.jungfrau import PHOTON_ENERGY, AcquisitionKind, JungfrauModel, JungfrauSettings
 from wedgeline.units import format_duration, format_size
 
 _MULTIPLE_VALUES = Parameter(consume_multiple=True, negative=())
@@ -77,12 +78,14 @@ def publish_sls_streams(
     settings = JungfrauSettings(
         module_count=module_count, seed=seed, hit_rate=hit_rate, repeats_crystals=repeats_crystals
     )
+    beam_parameters = settings.to_json_parameters() | {PHOTON_ENERGY_KEY: f"{PHOTON_ENERGY:.4f}"}
     acquisitions = [
         sls_stream.Acquisition(
             frame_count,
             kind,
             options.first_frame_number + index * frame_count,
             rate,
+            json_parameters=beam_parameters if kind == "beam" else {"store_only": "true"},
             packet_loss_rate=options.packet_loss,
             omission_rate=options.image_loss,
         )

@@ -4,12 +4,13 @@ As a processor, for runs of `wedgeline simulate --images`: `--processor wedgelin
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from wedgeline.client.lease import Frame
 from wedgeline.errors import InvalidRequestError
 from wedgeline.synthetic.crystals import EDGE_RESOLUTION, UNIT_CELL, WAVELENGTH, compute_still, is_laser_on
 from wedgeline.synthetic.frames import FrameSettings
@@ -75,12 +76,23 @@ def index_wedge(wedge: Wedge) -> bytes:
             f"run {wedge.run_name} was not sent by `wedgeline simulate RUN --images` without --repeat-crystals, "
             "so its crystals are not known"
         )
-    integration, chunks, hit_frames = IntegrationSettings.from_metadata(wedge.metadata), [], []
+    integration = IntegrationSettings.from_metadata(wedge.metadata)
+
+    def find_crystal(frame: Frame) -> Crystal | None:
+        is_hit = integration.is_hit(settings.hash_frame_number(frame.number))
+        return measure_crystal(frame.number, settings.seed) if is_hit else None
+
+    return create_result(wedge, find_crystal)
+
+
+def create_result(wedge: Wedge, find_crystal: Callable[[Frame], Crystal | None]) -> bytes:
+    """Return the stream of the wedge, and record its hits and counters."""
+    chunks, hit_frames = [], []
     for frame in wedge.iter_frames():
         crystals = []
-        if integration.is_hit(settings.hash_frame_number(frame.number)):
+        if (crystal := find_crystal(frame)) is not None:
             hit_frames.append(frame.number)
-            crystals.append(measure_crystal(frame.number, settings.seed))
+            crystals.append(crystal)
         chunks.append(format_chunk(*wedge.locate_exported_image(frame.number), frame.number, crystals))
     wedge.hit_frames.update(hit_frames)
     wedge.crystal_counts.update(hit_frames)

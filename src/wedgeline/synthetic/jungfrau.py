@@ -10,17 +10,18 @@ Modules are numbered as slsDetectorPackage numbers them: they fill the first col
 import functools
 import math
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Any, Literal, NamedTuple, Self, TypeAlias
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
+from wedgeline.errors import InvalidRequestError
 from wedgeline.jungfrau.detector import ADC_BIT_COUNT, CHIP_SIZE, GAIN_CODES, MAX_ADC_VALUE, MODULE_SHAPE
 from wedgeline.protocol.limits import validate_range
 from wedgeline.synthetic.crystals import WAVELENGTH, is_laser_on
 from wedgeline.synthetic.diffraction import DiffractionModel
-from wedgeline.synthetic.settings import RunSettings
 
 AcquisitionKind: TypeAlias = Literal["beam", "dark-g0", "dark-g1", "dark-g2", "pedestal"]
 GainStage: TypeAlias = Literal[0, 1, 2]
@@ -44,9 +45,7 @@ BLANK_COUNT = 8  # The backgrounds repeat after this many frames, because comput
 _MODULE_PIXEL_COUNT = math.prod(MODULE_SHAPE)
 
 
-class JungfrauSettings(RunSettings, frozen=True, kw_only=True):
-    METADATA_KEY = "synthetic_jungfrau"
-
+class JungfrauSettings(msgspec.Struct, frozen=True, kw_only=True, rename="simulated_{}".format):
     module_count: int = 8
     seed: int = 0
     hit_rate: float = 0.1
@@ -56,6 +55,16 @@ class JungfrauSettings(RunSettings, frozen=True, kw_only=True):
         validate_range("the number of modules", self.module_count, 1, MAX_MODULE_COUNT)
         validate_range("seed", self.seed, 0, 2**64 - 1)
         validate_range("hit_rate", self.hit_rate, 0, 1)
+
+    def to_json_parameters(self) -> dict[str, str]:
+        """Return values for `rx_jsonpara`, from which a processor can restore these settings."""
+        return {key: msgspec.json.encode(value).decode() for key, value in msgspec.to_builtins(self).items()}
+
+    @classmethod
+    def from_json_parameters(cls, parameters: Any) -> Self:
+        if not isinstance(parameters, dict) or "simulated_seed" not in parameters:
+            raise InvalidRequestError("the run was not sent by `wedgeline simulate --sls`, so its crystals are not known")
+        return msgspec.convert(parameters, cls, strict=False)
 
     @property
     def grid_shape(self) -> tuple[int, int]:
