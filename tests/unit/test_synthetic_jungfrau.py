@@ -11,7 +11,10 @@ import pytest
 import zmq
 
 from wedgeline.errors import UnavailableError
-from wedgeline.synthetic.jungfrau import PHOTON_ENERGY, JungfrauModel, JungfrauSettings
+from wedgeline.jungfrau.geometry import parse_crystfel_geometry
+from wedgeline.synthetic.indexer import measure_crystal
+from wedgeline.synthetic.jungfrau import IS_DOUBLE_SIZE, PHOTON_ENERGY, JungfrauModel, JungfrauSettings
+from wedgeline.synthetic.jungfrau_indexer import integrate_reflections
 from wedgeline.synthetic.sls_stream import END_HEADER, Acquisition, SlsPort, SlsPublisher
 
 ANY_PORT = "tcp://127.0.0.1:*"
@@ -118,3 +121,25 @@ def test_publishing_without_a_subscriber_times_out(model):
         SlsPublisher(model, [ANY_PORT] * 2, timeout=0.1) as p,
     ):
         p.publish(Acquisition(1, "dark-g0"))
+
+
+def test_the_geometry_file_places_each_spot_where_the_model_draws_it(model, tmp_path):
+    geometry = parse_crystfel_geometry(model.write_geometry_file(tmp_path).read_text())
+    assert geometry.distance == pytest.approx(model.plane.distance * geometry.pixel_size)
+    for chip in geometry.modules:
+        # This is the center of the chip's pixel (1, 1), which has the single size.
+        x, y, _ = np.divide(chip.corner, geometry.pixel_size) + 1.5 * np.add(chip.fast_axis, chip.slow_axis)
+        row, column = np.floor(np.array(model.plane.shape) / 2 - (y, x)).astype(int)[:, None]
+        module_index, first_row, first_column = chip.data_origin
+        assert model.locate_pixels(module_index, row, column)[1] == [(first_row + 1) * 1024 + first_column + 1]
+
+
+def test_integration_recovers_the_intensities_of_a_crystal(model):
+    frame_number = next(filter(model.settings.is_hit, range(1, 100)))
+    photons = np.stack([model.compute_photons(index, frame_number) for index in range(2)])
+    expected = measure_crystal(frame_number, model.settings.seed)
+    crystal = integrate_reflections(model, expected, np.where(IS_DOUBLE_SIZE, np.nan, photons))
+    is_integrated = np.isin(expected.positions[:, 0], crystal.positions[:, 0])
+    assert 0.8 < is_integrated.mean() < 1
+    assert np.corrcoef(crystal.intensities, expected.intensities[is_integrated])[0, 1] > 0.99
+    assert crystal.intensities.sum() == pytest.approx(expected.intensities[is_integrated].sum(), rel=0.02)

@@ -9,9 +9,8 @@ from cyclopts import Parameter
 from wedgeline.cli.common import EXIT_GAPS, print_json
 from wedgeline.cli.progress import show_progress
 from wedgeline.errors import InvalidRequestError
-from wedgeline.jungfrau.conversion import PHOTON_ENERGY_KEY
 from wedgeline.protocol.placement import Partition
-from wedgeline.synthetic.jungfrau import PHOTON_ENERGY, AcquisitionKind, JungfrauModel, JungfrauSettings
+from wedgeline.synthetic.settings import AcquisitionKind
 from wedgeline.units import format_duration, format_size
 
 _MULTIPLE_VALUES = Parameter(consume_multiple=True, negative=())
@@ -63,7 +62,10 @@ def publish_sls_streams(
     share: Partition,
     json: bool,
 ) -> int:
-    from wedgeline.synthetic import sls_stream  # Needs the gateway extra.
+    # These imports are slow, and need the gateway extra.
+    from wedgeline.jungfrau.conversion import PHOTON_ENERGY_KEY
+    from wedgeline.synthetic import sls_stream
+    from wedgeline.synthetic.jungfrau import PHOTON_ENERGY, JungfrauModel, JungfrauSettings
 
     module_count, remainder = divmod(len(options.sls), options.interfaces)
     if remainder:
@@ -95,6 +97,7 @@ def publish_sls_streams(
     if options.detector_files is not None:
         options.detector_files.mkdir(parents=True, exist_ok=True)
         model.write_gain_files(options.detector_files)
+        model.write_geometry_file(options.detector_files)
     high_water_mark = sls_stream.HIGH_WATER_MARK if rate else sls_stream.BLOCKING_HIGH_WATER_MARK
     reports: list[sls_stream.PublicationReport] = []
     with sls_stream.SlsPublisher(model, options.sls, port_indexes, high_water_mark=high_water_mark) as publisher:

@@ -18,16 +18,20 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from wedgeline.errors import InvalidRequestError
-from wedgeline.jungfrau.detector import ADC_BIT_COUNT, CHIP_SIZE, GAIN_CODES, MAX_ADC_VALUE, MODULE_SHAPE
+from wedgeline.formats.crystfel_geometry import format_geometry
+from wedgeline.formats.image_format import ImageFormat
+from wedgeline.formats.nxmx import Channel
+from wedgeline.formats.stream_v2 import parse_start
+from wedgeline.jungfrau.conversion import COUNT_DTYPE
+from wedgeline.jungfrau.detector import ADC_BIT_COUNT, CHIP_SIZE, GAIN_CODES, MAX_ADC_VALUE, MODULE_SHAPE, PIXEL_SIZE
+from wedgeline.jungfrau.geometry import MODULE_GAPS, create_geometry
 from wedgeline.protocol.limits import validate_range
 from wedgeline.synthetic.crystals import WAVELENGTH, is_laser_on
 from wedgeline.synthetic.diffraction import DiffractionModel
 
-AcquisitionKind: TypeAlias = Literal["beam", "dark-g0", "dark-g1", "dark-g2", "pedestal"]
 GainStage: TypeAlias = Literal[0, 1, 2]
 
 SPREAD_MODULE_SHAPE = (514, 1030)  # This is the size of a module in single pixels.
-MODULE_GAPS = (36, 8)  # Pixels between rows of modules, and between columns.
 MAX_MODULE_COUNT = 64
 PHOTON_ENERGY = 12.39842 / WAVELENGTH  # keV.
 # Each of the following has one entry for each of the gain stages G0, G1 and G2.
@@ -63,7 +67,9 @@ class JungfrauSettings(msgspec.Struct, frozen=True, kw_only=True, rename="simula
     @classmethod
     def from_json_parameters(cls, parameters: Any) -> Self:
         if not isinstance(parameters, dict) or "simulated_seed" not in parameters:
-            raise InvalidRequestError("the run was not sent by `wedgeline simulate --sls`, so its crystals are not known")
+            raise InvalidRequestError(
+                "the run was not sent by `wedgeline simulate --sls`, so its crystals are not known"
+            )
         return msgspec.convert(parameters, cls, strict=False)
 
     @property
@@ -153,6 +159,15 @@ class JungfrauModel:
             self.get_calibration(index).gains.astype("<f8").tofile(path)
         return paths
 
+    def write_geometry_file(self, directory: Path) -> Path:
+        """Write the detector's geometry in CrystFEL's format, and return the path."""
+        shape, distance = (self.settings.module_count, *MODULE_SHAPE), self.plane.distance * PIXEL_SIZE
+        geometry = create_geometry(*self.settings.grid_shape, wavelength=WAVELENGTH, distance=distance)
+        start = parse_start(ImageFormat(shape, COUNT_DTYPE, geometry=geometry).encode_start())
+        path = directory / "detector.geom"
+        path.write_text(format_geometry(Channel(start.channels[0], shape, COUNT_DTYPE.str, "bslz4"), start))
+        return path
+
     def _compute_calibration(self, module_index: int) -> ModuleCalibration:
         generator = np.random.default_rng([self.settings.seed, 5, module_index])
         # The deviations are clipped, so that no ADC value of a dark image is out of range.
@@ -215,3 +230,4 @@ def _list_pixel_indexes() -> NDArray[np.intp]:
 
 
 _PIXEL_INDEXES = _list_pixel_indexes()
+IS_DOUBLE_SIZE = np.outer(np.bincount(_PIXEL_INDEXES[: SPREAD_MODULE_SHAPE[0]]), np.bincount(_PIXEL_INDEXES)) > 1

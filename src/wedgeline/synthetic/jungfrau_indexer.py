@@ -14,10 +14,11 @@ from numpy.typing import NDArray
 from wedgeline.client.lease import Frame
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.synthetic import indexer
+from wedgeline.synthetic.diffraction import SPOT_RADIUS
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 from wedgeline.worker.wedge import Wedge
 
-BOX_RADIUS = 3  # Pixels. The outermost pixels of the box measure the background, and the others the spot.
+BOX_RADIUS = SPOT_RADIUS + 1  # The outermost pixels of the box measure the background, and the others the spot.
 _BOX_STEPS = np.indices((2 * BOX_RADIUS + 1,) * 2).reshape(2, -1) - BOX_RADIUS
 _IS_BACKGROUND = abs(_BOX_STEPS).max(axis=0) == BOX_RADIUS
 

@@ -1,11 +1,14 @@
 """Settings that a synthetic run keeps in its metadata, so that any process can recompute its frames and results."""
 
 from collections.abc import Mapping
-from typing import Any, ClassVar, Self
+from typing import Any, ClassVar, Literal, Self, TypeAlias
 
 import msgspec
 
 from wedgeline.errors import InvalidRequestError
+
+# What a synthetic JUNGFRAU measures.
+AcquisitionKind: TypeAlias = Literal["beam", "dark-g0", "dark-g1", "dark-g2", "pedestal"]
 
 
 class RunSettings(msgspec.Struct, frozen=True):

@@ -21,7 +21,8 @@ from wedgeline.jungfrau.detector import MODULE_SHAPE, PADDING_VALUE
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.synthetic.crystals import is_laser_on
 from wedgeline.synthetic.images import FIRST_PULSE_ID
-from wedgeline.synthetic.jungfrau import BLANK_COUNT, AcquisitionKind, GainStage, JungfrauModel
+from wedgeline.synthetic.jungfrau import BLANK_COUNT, GainStage, JungfrauModel
+from wedgeline.synthetic.settings import AcquisitionKind
 from wedgeline.synthetic.sockets import bind_socket, zmq
 
 ROWS_PER_PACKET = 4
