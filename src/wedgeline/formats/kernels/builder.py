@@ -204,6 +204,16 @@ class FunctionBuilder:
     def store(self, address: Value, value: Value) -> None:
         self._builder.store(value.read(), self._create_pointer(address, value.type), align=1)
 
+    def gather(self, address: Value, indexes: Value, element_type: ir.Type) -> Value:
+        """Return the vector of the elements at the signed `indexes` of the array at `address`."""
+        count, array = indexes.type.count, self._create_pointer(address, element_type)
+        pointers = self._builder.gep(array, [indexes.read()], source_etype=element_type)
+        pointers.type = ir.VectorType(array.type, count)  # llvmlite infers a scalar.
+        vector_type, mask = ir.VectorType(element_type, count), _create_constant(ir.VectorType(I1, count), 1)
+        name = f"llvm.masked.gather.{_get_intrinsic_suffix(vector_type)}.v{count}p0"
+        arguments = pointers, I32(1), mask, _create_constant(vector_type, 0)
+        return Value(self._builder, self._call_intrinsic(name, vector_type, *arguments))
+
     def load_byte(self, address: Value) -> Value:
         return self.load(address, I8).extend()
 
