@@ -14,6 +14,7 @@ from wedgeline.cli.common import DEFAULT_TIMEOUT, LOOPBACK_HOST, SIZE, ClusterFi
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_LEASE_DURATION, connect
 from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.formats.peakfinder_parameters import PEAKFINDER
 from wedgeline.observability import flush_log
 from wedgeline.synthetic.integration import SYNTHETIC_PROCESSOR
 from wedgeline.units import format_duration, format_size
@@ -61,7 +62,8 @@ def run_worker(
     Parameters
     ----------
     processor
-        `synthetic` or `package.module:function`; with --command, any label. The worker serves the runs that name it.
+        `peakfinder`, `synthetic` or `package.module:function`; with --command, any label. The worker serves the runs
+        that name it.
     slots
         The number of wedges to process at once, each in its own process.
     processor_version
@@ -161,12 +163,13 @@ def _select_processor(
         if dependencies:
             raise InvalidRequestError("--dependency does not apply to the synthetic processor")
         return messages.FunctionProcessor("wedgeline.synthetic.integration:integrate_wedge", fingerprint=name)
-    if not FUNCTION_PATTERN.fullmatch(name):
+    target = "wedgeline.peakfinder.processor:find_hits" if name == PEAKFINDER else name
+    if not FUNCTION_PATTERN.fullmatch(target):
         raise InvalidRequestError(
-            f"--processor is {name!r}, expected synthetic or package.module:function; "
+            f"--processor is {name!r}, expected peakfinder, synthetic or package.module:function; "
             "any other name is a label and needs --command"
         )
-    return messages.FunctionProcessor(name, version, traces_signals=traces_signals, dependencies=dependencies)
+    return messages.FunctionProcessor(target, version, traces_signals=traces_signals, dependencies=dependencies)
 
 
 def _print_trial(settings: WorkerSettings, cluster_file: Path | None, target: str) -> None:

@@ -14,6 +14,7 @@ import msgspec
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError, UnavailableError
+from wedgeline.formats.peakfinder_parameters import PEAKFINDER, parse_peakfinder_parameters
 from wedgeline.formats.run_descriptor import RunDescriptor, encode_descriptor
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.codec import convert_number, encode_value
@@ -69,6 +70,14 @@ def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
     return metadata_json
 
 
+def encode_run_metadata(processor: str | None, metadata: Mapping[str, Any]) -> bytes:
+    """Raise `InvalidRequestError` unless `metadata` is JSON data with which a built-in `processor` can work."""
+    metadata_json = _encode_metadata(metadata)
+    if processor == PEAKFINDER:
+        parse_peakfinder_parameters(msgspec.json.decode(metadata_json))
+    return metadata_json
+
+
 def build_run_request(
     name: str,
     processor: str | None,
@@ -83,7 +92,7 @@ def build_run_request(
     validate_group_key(group_by)
     if not isinstance(on_gap, str) or on_gap not in get_args(control.GapPolicy):
         raise InvalidRequestError(f"on_gap is {on_gap!r:.200}, expected 'wait' or 'exclude'")
-    metadata_json = _encode_metadata(metadata)
+    metadata_json = encode_run_metadata(processor, metadata)
     return control.CreateRun(
         0, name, processor, wedge_size, metadata_json, {}, expected_frame_count, on_gap=on_gap, group_by=group_by
     )
@@ -99,7 +108,8 @@ def build_stage_requests(
     for stage in stages:
         name = control.format_stage_run_name(parent.name, stage.name)
         validate_name("the run name of a stage", name)
-        metadata_json = _encode_metadata(merge_metadata(msgspec.json.decode(parent.metadata_json), stage.metadata))
+        metadata = merge_metadata(msgspec.json.decode(parent.metadata_json), stage.metadata)
+        metadata_json = encode_run_metadata(stage.processor, metadata)
         request = msgspec.structs.replace(parent, name=name, processor=stage.processor, metadata_json=metadata_json)
         views = _validate_attachments({**attachments, **(stage.attachments or {})})
         requests.append(StageRequest(stage.name, request, views))

@@ -1,0 +1,57 @@
+"""The kernel that converts a row of pixels to floats. It is the only part of the search that depends on the dtype."""
+
+import math
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+
+from wedgeline.formats.kernels.builder import F32, F64, I1, FunctionBuilder, Value
+
+LANE_COUNT = 16  # The same on every CPU, because the order of additions determines their result.
+FLOATS = ir.VectorType(F32, LANE_COUNT)
+FLOAT_SIZE = 4
+MAX_MAGNITUDE = 1e15  # Larger values are clipped, so that a sum of their squares is finite.
+PREFETCH_DISTANCE = 2048  # Bytes.
+
+
+def convert_row(
+    code: FunctionBuilder, dtype: np.dtype[Any], pixels: Value, width: Value, mask: Value, limits: Value, output: Value
+) -> Value:
+    """Write `width` pixels to `output` as 32-bit floats, with NaN for each invalid one. Return 0.
+
+    A pixel is valid if its bit in `mask` is set and it lies between the two values of `dtype` at `limits`. `mask` and
+    `output` are padded to a multiple of `LANE_COUNT` pixels, and the padding of `mask` is zero.
+    """
+    bit_count = 8 * dtype.itemsize
+    element_type = {32: F32, 64: F64}[bit_count] if dtype.kind == "f" else ir.IntType(bit_count)
+    vector_type = ir.VectorType(element_type, LANE_COUNT)
+
+    def get_sort_key(values: Value) -> Value:
+        """The builder compares integers as signed."""
+        return values ^ -(1 << bit_count - 1) if dtype.kind == "u" else values
+
+    lowest, highest = (
+        get_sort_key(code.load(limits + offset, element_type).broadcast(vector_type)) for offset in (0, dtype.itemsize)
+    )
+
+    def convert_vector(source: Value, column: Value) -> None:
+        values = code.load(source, vector_type)
+        key, is_unmasked = get_sort_key(values), code.load(mask + (column >> 3), ir.VectorType(I1, LANE_COUNT))
+        floats = values.convert(FLOATS, is_signed=dtype.kind != "u")
+        if dtype.kind == "f" or dtype.itemsize == 8:
+            floats = code.select_maximum(code.select_minimum(floats, MAX_MAGNITUDE), -MAX_MAGNITUDE)
+        is_valid = is_unmasked & (key >= lowest) & (key <= highest)
+        code.store(output + column * FLOAT_SIZE, code.select(is_valid, floats, math.nan))
+
+    vector_width = width & -LANE_COUNT
+    with code.loop_range(0, vector_width, LANE_COUNT) as column:
+        source = pixels + column * dtype.itemsize
+        code.prefetch(source + PREFETCH_DISTANCE)
+        convert_vector(source, column)
+    with code.branch_if(vector_width < width):  # A whole vector would end after the row, and maybe after the image.
+        remainder = code.allocate_on_stack(LANE_COUNT * dtype.itemsize)
+        code.store(remainder, code.create_constant(0, vector_type))
+        code.copy_memory(remainder, pixels + vector_width * dtype.itemsize, (width - vector_width) * dtype.itemsize)
+        convert_vector(remainder, vector_width)
+    return code.create_constant(0)

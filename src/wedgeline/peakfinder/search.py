@@ -1,0 +1,118 @@
+"""Finds the peaks of images. This module owns every buffer that the kernels access."""
+
+import ctypes
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from wedgeline.formats.kernels import compiler
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE
+from wedgeline.formats.peakfinder_parameters import MAX_PEAK_COUNT, PeakfinderParameters
+from wedgeline.formats.pixels import DTYPES
+from wedgeline.peakfinder import row_kernel, search_kernel
+
+MAX_COLUMN_COUNT = 1 << 16  # The ring buffer then has 17 MB.
+
+
+class SearchResult(NamedTuple):
+    peaks: NDArray[np.int32]  # The panel, the row and the column of each peak. There are at most `MAX_PEAK_COUNT`.
+    searched_pixel_count: int  # The valid pixels that were measured. It is too low if `peaks` has reached its limit.
+
+
+def _get_kernel_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    """Not every CPU can convert 16-bit floats, so NumPy does."""
+    return np.dtype("f4") if dtype == "f2" else dtype
+
+
+def compile_kernels() -> None:
+    """Compile the search for every dtype now. Otherwise the first `PeakSearch` for a dtype does."""
+    compiler.load_kernel(search_kernel.search_panel)
+    for dtype in DTYPES.values():
+        compiler.load_kernel(row_kernel.convert_row, _get_kernel_dtype(dtype))
+
+
+def _convert_limits(lowest: float, highest: float, dtype: np.dtype[Any]) -> NDArray[Any]:
+    type_limits = np.finfo(dtype) if dtype.kind == "f" else np.iinfo(dtype)
+    convert = float if dtype.kind == "f" else int  # A comparison with a NumPy float would first round to its type.
+    lowest, highest = max(lowest, convert(type_limits.min)), min(highest, convert(type_limits.max))
+    return np.array([lowest, highest] if lowest <= highest else [1, 0], dtype)
+
+
+def _pack_mask(pixel_mask: NDArray[Any] | None, width: int) -> NDArray[np.uint8]:
+    """Return a set bit for each unmasked pixel, in rows of whole vectors. Without a mask, one row serves for all."""
+    is_unmasked = np.ones((1, width), bool) if pixel_mask is None else pixel_mask.reshape(-1, width) == 0
+    bits = np.packbits(is_unmasked, axis=1, bitorder="little")
+    return np.ascontiguousarray(np.pad(bits, ((0, 0), (0, -bits.shape[1] % (row_kernel.LANE_COUNT // 8)))))
+
+
+def _create_ring_buffer(stride: int) -> NDArray[np.float32]:
+    size = search_kernel.PADDING + search_kernel.BUFFER_ROW_COUNT * stride
+    memory = np.full(size + CACHE_LINE_SIZE, math.nan, np.float32)
+    return memory[-memory.ctypes.data % CACHE_LINE_SIZE // memory.itemsize :][:size]
+
+
+class PeakSearch:
+    """Searches images of one shape and dtype, one at a time. Each image of a stack is a panel of its own.
+
+    A pixel is valid if it lies within `valid_range`, which includes both limits, and `pixel_mask` is 0 there.
+    """
+
+    def __init__(
+        self,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+        parameters: PeakfinderParameters,
+        valid_range: tuple[float, float] = (-math.inf, math.inf),
+        pixel_mask: NDArray[Any] | None = None,
+    ) -> None:
+        if len(shape) not in (2, 3) or min(shape) < 1 or shape[-1] > MAX_COLUMN_COUNT:
+            raise ValueError(f"shape is {shape}, expected 2 or 3 positive sizes and at most {MAX_COLUMN_COUNT} columns")
+        if dtype not in DTYPES.values():
+            raise ValueError(f"dtype is {dtype}, expected a little-endian integer or float")
+        if pixel_mask is not None and pixel_mask.shape != shape:
+            raise ValueError(f"pixel_mask has the shape {pixel_mask.shape}, expected {shape}")
+        self._shape, self._dtype, self._kernel_dtype = shape, dtype, _get_kernel_dtype(dtype)
+        self._search_panel = compiler.load_kernel(search_kernel.search_panel)
+        convert_row: Any = compiler.load_kernel(row_kernel.convert_row, self._kernel_dtype)
+        self._mask = _pack_mask(pixel_mask, shape[-1])
+        self._mask_row_size = 0 if pixel_mask is None else self._mask.shape[1]
+        self.unmasked_pixel_count = math.prod(shape) - (0 if pixel_mask is None else int(np.count_nonzero(pixel_mask)))
+        stride = search_kernel.get_buffer_stride(shape[-1])
+        row_steps, column_steps = search_kernel.compute_line_steps()
+        self._arrays = (
+            _convert_limits(*valid_range, self._kernel_dtype),
+            _create_ring_buffer(stride),
+            np.ascontiguousarray(row_steps * stride + column_steps, np.int32),
+            np.array([parameters.min_snr, parameters.gain, parameters.min_pixel_count], np.float32),
+        )
+        self._addresses = ctypes.cast(convert_row, ctypes.c_void_p).value, *(a.ctypes.data for a in self._arrays)
+
+    def search_image(self, image: NDArray[Any]) -> SearchResult:
+        if (image.shape, image.dtype) != (self._shape, self._dtype):
+            raise ValueError(f"image is {image.dtype} {image.shape}, expected {self._dtype} {self._shape}")
+        image = np.ascontiguousarray(image, self._kernel_dtype)
+        height, width = self._shape[-2:]
+        row_size, mask_row_size = width * image.itemsize, self._mask_row_size
+        positions, pair_count = np.empty((MAX_PEAK_COUNT, 2), np.int32), ctypes.c_int64()
+        image_address, mask_address, output_address = (array.ctypes.data for array in (image, self._mask, positions))
+        peak_counts, peak_count = [], 0
+        for first_row in range(0, image.size // width, height):
+            panel_peak_count = self._search_panel(
+                image_address + first_row * row_size,
+                height,
+                width,
+                row_size,
+                mask_address + first_row * mask_row_size,
+                mask_row_size,
+                *self._addresses,
+                output_address + peak_count * search_kernel.PEAK_SIZE,
+                MAX_PEAK_COUNT - peak_count,
+                ctypes.addressof(pair_count),
+            )
+            peak_counts.append(panel_peak_count)
+            if (peak_count := peak_count + panel_peak_count) == MAX_PEAK_COUNT:
+                break
+        panels = np.repeat(np.arange(len(peak_counts), dtype=np.int32), peak_counts)
+        return SearchResult(np.column_stack([panels, positions[:peak_count]]), 2 * pair_count.value)
