@@ -3,6 +3,9 @@
 import os
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
+
+import msgspec
 
 from wedgeline.client.attachment_file import read_attachment_file
 from wedgeline.client.stage import Stage
@@ -19,6 +22,19 @@ def parse_assignments(option: str, expected: str, assignments: Sequence[str]) ->
             raise InvalidRequestError(f"{option} names {name!r:.200} twice; give it once")
         values[name] = value
     return values
+
+
+def _parse_metadata_value(text: str) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except (msgspec.DecodeError, UnicodeEncodeError):
+        return text
+
+
+def parse_metadata(assignments: Sequence[str]) -> dict[str, Any]:
+    """Each value is JSON, or else text."""
+    texts = parse_assignments("--metadata", "KEY=VALUE", assignments)
+    return {key: _parse_metadata_value(text) for key, text in texts.items()}
 
 
 def parse_stages(assignments: Sequence[str]) -> list[Stage]:

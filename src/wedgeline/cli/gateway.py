@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from wedgeline.cli.assignments import parse_attachment_paths, parse_stages
+from wedgeline.cli.assignments import parse_attachment_paths, parse_metadata, parse_stages
 from wedgeline.cli.common import EXIT_GAPS, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort, Size
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
 from wedgeline.config import Credential, Role, load_config
@@ -68,6 +68,7 @@ def run_gateway(
     name: str = defaults.DEFAULT_NAME_TEMPLATE,
     wedge_size: int = DEFAULT_WEDGE_SIZE,
     attach: Sequence[str] = (),
+    metadata: Sequence[str] = (),
     exclude_gaps: bool = False,
     stage: Sequence[str] = (),
     group_by: str | None = None,
@@ -95,6 +96,8 @@ def run_gateway(
         Frames in a wedge.
     attach
         NAME=FILE: an attachment for every run, read when its series starts. Repeatable.
+    metadata
+        KEY=VALUE: a metadata entry for every run, such as `peakfinder`. VALUE is JSON, or else text. Repeatable.
     exclude_gaps
         Process wedges without the images that were dropped or skipped, while the series runs.
     group_by
@@ -123,6 +126,7 @@ def run_gateway(
         name_template=name,
         wedge_size=wedge_size,
         attachment_paths=parse_attachment_paths(attach),
+        metadata=parse_metadata(metadata),
         on_gap="exclude" if exclude_gaps else "wait",
         group_by=group_by,
         stages=tuple(parse_stages(stage)),

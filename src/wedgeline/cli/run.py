@@ -5,12 +5,11 @@ import warnings
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
-import msgspec
 from cyclopts import App, Parameter
 
-from wedgeline.cli.assignments import parse_assignments, read_attachments
+from wedgeline.cli.assignments import parse_metadata, read_attachments
 from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile, JsonFlag, RunName, Timeout, print_json
 from wedgeline.cli.frame_numbers import parse_frame_numbers
 from wedgeline.cli.status import GAP_LIMIT, get_exit_status
@@ -206,13 +205,6 @@ def resume_run(run: RunName, *, timeout: Timeout = DEFAULT_TIMEOUT, cluster: Clu
     print(f"run {run} is resumed")
 
 
-def _parse_metadata_value(text: str) -> Any:
-    try:
-        return msgspec.json.decode(text)
-    except (msgspec.DecodeError, UnicodeEncodeError):
-        return text
-
-
 def _parse_beam_center(text: str) -> tuple[float, float]:
     try:
         column, row = map(float, text.split(","))
@@ -276,8 +268,7 @@ def reprocess_run(
 
     corrections = distance, None if beam_center is None else _parse_beam_center(beam_center), wavelength
     attachments = read_attachments(attach)
-    texts = parse_assignments("--metadata", "KEY=VALUE", metadata)
-    overrides = {key: _parse_metadata_value(text) for key, text in texts.items()}
+    overrides = parse_metadata(metadata)
     with Client(load_config(cluster)) as client, warnings.catch_warnings(record=True) as issued_warnings:
         source = client.get_run(run, timeout)
         if corrections != (None, None, None):

@@ -85,7 +85,7 @@ class RunCreator:
     def _create_run(self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any]) -> Run:
         series, settings = self._series, self._settings
         metadata = {"source": SOURCE, **series.key._asdict(), "origin_id": secrets.token_hex(8), "first_image_id": 0}
-        metadata |= {"endpoints": list(settings.endpoints), **_describe_start(start), **extra}
+        metadata |= {"endpoints": list(settings.endpoints), **settings.metadata, **_describe_start(start), **extra}
         earlier_endpoints = self._index.earlier_joined_endpoints if series.lacks_earlier_endpoints else None
         if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):
             metadata[JOINED_ENDPOINTS_KEY] = sorted(joined_endpoints)

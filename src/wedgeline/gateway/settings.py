@@ -7,8 +7,10 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE
+from wedgeline.client.creation import encode_run_metadata
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, StartMessage
@@ -27,6 +29,13 @@ MAX_ENDPOINT_COUNT = 64
 MAX_STAGE_NAME_LENGTH = 32
 MAX_BASE_NAME_LENGTH = limits.MAX_NAME_LENGTH - 24  # The rest is for the suffixes that make a name unique.
 NAME_FIELDS = ("date", "time", "series_id", "series_unique_id", "detector", "user_data")
+MAX_OPTION_METADATA_SIZE = limits.MAX_METADATA_SIZE // 8  # The rest is for `user_data` and the gateway's own keys.
+# The gateway records these facts in a run's metadata, and a restarted gateway relies on them.
+RESERVED_METADATA_KEYS = {
+    *("source", "endpoints", "joined_endpoints", "origin_id", "first_image_id", "series_id", "series_unique_id"),
+    *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
+    *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by"),
+}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,6 +45,7 @@ class GatewaySettings:
     name_template: str = DEFAULT_NAME_TEMPLATE
     wedge_size: int = DEFAULT_WEDGE_SIZE
     attachment_paths: Mapping[str, Path] = field(default_factory=dict)
+    metadata: Mapping[str, Any] = field(default_factory=dict)  # Every run gets these entries.
     on_gap: GapPolicy = "wait"
     group_by: str | None = None
     stages: Sequence[Stage] = ()
@@ -57,6 +67,11 @@ class GatewaySettings:
             validate_name("attachment name", name)
         if START_ATTACHMENT in self.attachment_paths:
             raise InvalidRequestError(f"the attachment name {START_ATTACHMENT} is reserved; choose another")
+        if reserved_keys := RESERVED_METADATA_KEYS.intersection(self.metadata):
+            raise InvalidRequestError(f"the metadata key {min(reserved_keys)} is reserved; choose another")
+        for processor in (self.processor, *(stage.processor for stage in self.stages)):
+            size = len(encode_run_metadata(processor, self.metadata))
+            validate_range("the size of metadata", size, 0, MAX_OPTION_METADATA_SIZE)
         validate_group_key(self.group_by)
         _validate_template(self.name_template)
         limits.validate_stage_names([stage.name for stage in self.stages], self.processor)
