@@ -119,9 +119,7 @@ def test_results_stay_readable_when_their_replacement_is_interrupted(client, tmp
 
 def test_verification_needs_no_transparent_huge_pages(tmp_path, monkeypatch):
     monkeypatch.setattr(mmap, "MADV_HUGEPAGE", -1)  # The kernel answers EINVAL, as one without them does.
-    disk_reader._get_aligned_buffer.cache_clear()
-    path, buffer = tmp_path / "file", bytearray(disk_reader.MIN_DIRECT_SIZE)
-    path.write_bytes(b"x" * len(buffer))
+    monkeypatch.setattr(disk_reader, "_idle_buffers", [])
+    (path := tmp_path / "file").write_bytes(b"x" * 100_000)
     with disk_reader.DiskReader(path) as reader:
-        reader.readinto(buffer)
-    assert buffer == path.read_bytes()
+        assert reader.read_ranges([range(100_000)]) == [path.read_bytes()]

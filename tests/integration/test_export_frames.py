@@ -273,13 +273,14 @@ def test_files_of_another_program_are_not_replaced(client, export, tmp_path):
 
 
 def test_file_that_reads_back_wrong_is_not_published(client, tmp_path, monkeypatch):
-    def write_corrupt_file(path, *arguments):
-        contents = write_wedge_file(path, *arguments)
+    @contextlib.contextmanager
+    def create_corrupt_file(path):
+        with create_synced_file(path) as file:
+            yield file
         path.write_bytes(path.read_bytes().replace(b"frame 2", b"frame ?"))
-        return contents
 
-    write_wedge_file = wedge_store.write_wedge_file
-    monkeypatch.setattr(wedge_store, "write_wedge_file", write_corrupt_file)
+    create_synced_file = wedge_store.create_synced_file
+    monkeypatch.setattr(wedge_store, "create_synced_file", create_corrupt_file)
     run = create_run(client, get_payload=lambda number: b"frame %d" % number)
     with pytest.raises(StorageError, match="frames 2 of"):
         next(create_slot(client, run, tmp_path).iter_outcomes())

@@ -25,12 +25,14 @@ from wedgeline.formats.wedge_comparison import find_difference
 from wedgeline.formats.wedge_file import (
     CORRUPTION_ERRORS,
     WedgeContents,
+    encode_contents,
     iter_intact_views,
     read_contents,
+    read_stored_contents,
     write_wedge_file,
 )
 from wedgeline.protocol.records import Row
-from wedgeline.storage.disk_reader import DiskReader, limit_page_cache
+from wedgeline.storage.disk_reader import DiskReader
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +55,7 @@ def take_draft(
             with DiskReader(temporary_path) as reader:
                 if verify_checksum(temporary_path) is not ChecksumState.VALID:
                     raise ValueError("it has no valid checksum")
-                views = limit_page_cache(iter_intact_views(reader), reader.fileno())
+                views = iter_intact_views(temporary_path, read_ranges=reader.read_ranges)
                 # A worker does not know where the run ends, so its last wedge has the full length.
                 if (draft := read_contents(temporary_path)) and draft.frame_count == store.wedge_size:
                     frame_numbers = store.get_frame_numbers(wedge_index)
@@ -64,6 +66,9 @@ def take_draft(
             problem = (
                 find_difference(temporary_path, outline) if contents.rows == expected_rows else "its frames differ"
             )
+            stored_contents = read_stored_contents(temporary_path)
+            if not (stored_contents and encode_contents(stored_contents) == encode_contents(contents)):
+                problem = problem or "its frame map describes other contents"
         except (*CORRUPTION_ERRORS, WedgelineError) as error:
             problem = str(error)
         if problem is None:

@@ -33,7 +33,7 @@ from wedgeline.archive.write_once import (
     remove_unpublished_files,
     write_staged_file,
 )
-from wedgeline.client.export_audit import read_attachment, read_intact_rows
+from wedgeline.client.export_audit import read_attachment, read_back_file
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
 from wedgeline.formats.export_layout import (
     BATCH_SUFFIX,
@@ -457,7 +457,7 @@ def _find_corrupt_frames(summaries: Iterable[WedgeSummary], lost_frames: BitMap)
     corrupt_frames = BitMap()
     for summary in summaries:
         if frames := summary.frames & lost_frames:
-            frames -= get_frame_numbers(read_intact_rows(summary.path))
+            frames -= get_frame_numbers(read_back_file(summary.path)[0])
             if not frames:
                 break
             corrupt_frames |= frames

@@ -53,13 +53,14 @@ from wedgeline.formats.wedge_file import (
     WedgeContents,
     iter_intact_views,
     read_contents,
+    read_stored_contents,
     write_wedge_file,
 )
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Row, compute_checksum, format_numbers
-from wedgeline.storage.disk_reader import limit_page_cache
+from wedgeline.storage.disk_writer import create_synced_file
 from wedgeline.storage.fenced_file import Staging, has_writer, name_path_in_errors, update_file
-from wedgeline.storage.files import open_descriptor, sync_directory, sync_file
+from wedgeline.storage.files import sync_directory
 
 logger = logging.getLogger(__name__)
 
@@ -258,12 +259,8 @@ class WedgeStore:
         """Write the staged file `path`, and read it back from the disk."""
         stop = max(frame_numbers.stop, max(old.frames | old.stub_frames, default=0) + 1)
         name, frame_numbers = self.layout.data_name or self.layout.run_name, range(frame_numbers.start, stop)
-        path.touch()
-        # Linux reports a writeback error to the descriptors that were open at the time.
-        with open_descriptor(path, os.O_RDONLY) as descriptor:
-            paced_frames = limit_page_cache(frames, descriptor)
-            contents = write_wedge_file(path, name, frame_numbers, paced_frames, self.record_start, self.origin, stubs)
-            sync_file(descriptor)
+        with create_synced_file(path) as output_file:
+            contents = write_wedge_file(output_file, name, frame_numbers, frames, self.record_start, self.origin, stubs)
         file = RecordFile.read(path)
         expected_rows = old.rows.union(contents.rows)
         if file.contents is None or not file.holds_records(expected_rows, stubs):
@@ -414,7 +411,7 @@ class WedgeStore:
         summary = None
         if len(versions) == 1:
             (path,) = versions
-            self._validate_origin(wedge_index, path, contents := read_contents(path))
+            self._validate_origin(wedge_index, path, contents := read_stored_contents(path))
             if self._list_versions(wedge_index) != versions:
                 return self._read_summary(wedge_index, frame_numbers, history)
             is_named_safely = path.parent != self.layout.path or not history.has_link(frame_numbers)

@@ -8,10 +8,10 @@ from pyroaring import BitMap
 
 from wedgeline.archive.write_once import FileVersion, get_file_version
 from wedgeline.client.archive_reader import restore_lost_rows
-from wedgeline.client.export_audit import read_intact_rows
+from wedgeline.client.export_audit import read_back_file
 from wedgeline.formats.frame_metadata import MetadataTable
 from wedgeline.formats.nxmx import Channel
-from wedgeline.formats.wedge_file import FrameStub, WedgeContents, read_contents, read_stubs
+from wedgeline.formats.wedge_file import FrameStub, WedgeContents, read_stubs
 from wedgeline.protocol.records import Row
 
 
@@ -63,7 +63,7 @@ class RecordFile:
     def read(cls, path: Path) -> "RecordFile":
         # The version is read first, so that a concurrent write makes it out of date.
         file_version = get_file_version(path)
-        rows, contents = read_intact_rows(path), read_contents(path)
+        rows, contents = read_back_file(path)
         stubs = list(contents.stubs.values()) if contents else read_stubs(path)
         return cls(path, file_version, frozenset(rows), stubs, contents)
 

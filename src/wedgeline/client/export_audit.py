@@ -38,7 +38,7 @@ from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ResultFile, get_version_directory, list_result_files
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
-from wedgeline.formats.wedge_file import iter_intact_views, read_contents
+from wedgeline.formats.wedge_file import WedgeContents, read_contents, verify_wedge_file
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import (
@@ -51,7 +51,7 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.protocol.status import RunStatus
-from wedgeline.storage.disk_reader import DiskReader, evict_file, limit_page_cache
+from wedgeline.storage.disk_reader import DiskReader, evict_file
 
 MAX_LISTED_PROBLEM_COUNT = 3
 
@@ -63,10 +63,10 @@ def create_host_path(path: Path) -> control.HostPath:
     return control.HostPath(socket.gethostname(), os.fsencode(path))
 
 
-def read_intact_rows(path: Path) -> set[Row]:
-    """Return the row of each frame that can be restored from a wedge file, read from the disk and not the cache."""
+def read_back_file(path: Path) -> tuple[set[Row], WedgeContents | None]:
+    """Return the row of each intact frame of a wedge file, and its contents, read from the disk and not the cache."""
     with DiskReader(path) as reader:
-        return {row for row, _ in limit_page_cache(iter_intact_views(reader), reader.fileno())}
+        return verify_wedge_file(path, reader.read_ranges)
 
 
 def read_attachment(path: Path, pointer: ObjectPointer) -> bytes | None:
@@ -85,8 +85,8 @@ def _read_rows_or_error(layout: ExportLayout, requires_start: bool, wedge_index:
             paths, rows = list_record_paths(layout, wedge_index), set[Row]()
             for path in paths:
                 with contextlib.suppress(FileNotFoundError):
-                    file_rows = read_intact_rows(path)
-                    if file_rows and (contents := read_contents(path)):
+                    file_rows, contents = read_back_file(path)
+                    if contents:
                         lacks_start = requires_start and contents.channels and contents.has_start_message is False
                         rows |= set() if lacks_start else file_rows
             if paths == list_record_paths(layout, wedge_index):  # Otherwise a writer has superseded one meanwhile.

@@ -40,6 +40,31 @@ class MetadataTable:
     omitted_keys: frozenset[str] = frozenset()  # They exceed a limit, so values of theirs are in the frames only.
 
 
+class EncodedTable(msgspec.Struct, frozen=True, array_like=True):
+    """A `MetadataTable` for MessagePack. It has what `read_metadata` returns, in the same order."""
+
+    columns: dict[str, tuple[str, bytes | list[str], bytes]]  # The data type, the values and `is_present`.
+    omitted_keys: list[str]
+
+    @classmethod
+    def create(cls, table: MetadataTable) -> "EncodedTable":
+        columns = {
+            key: (values.dtype.str, values.tolist() if values.dtype.hasobject else values.tobytes(), flags.tobytes())
+            for key, (values, flags) in sorted(table.columns.items())
+        }
+        return cls(columns, sorted(table.omitted_keys)[:MAX_COLUMN_COUNT])
+
+    def decode_table(self) -> MetadataTable:
+        columns = {
+            key: Column(
+                np.frombuffer(values, dtype) if isinstance(values, bytes) else np.array(values, object),
+                np.frombuffer(flags, np.uint8),
+            )
+            for key, (dtype, values, flags) in self.columns.items()
+        }
+        return MetadataTable(columns, frozenset(self.omitted_keys))
+
+
 class MetadataCollector:
     """Builds the table of one wedge file."""
 

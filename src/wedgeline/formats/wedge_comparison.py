@@ -6,12 +6,10 @@ from typing import Any
 
 import numpy as np
 
+from wedgeline.formats.frame_layout import BYTES_PATH
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.nxmx import get_channel_path
-from wedgeline.formats.wedge_file import (
-    BYTES_PATH,
-    FRAMES_PATH,
-)
+from wedgeline.formats.wedge_file import FRAMES_PATH
 
 CLOCK_PATHS = ("/entry/start_time", "/entry/end_time_estimated")  # Without `arm_date`, the writer's clock gives them.
 

@@ -14,19 +14,18 @@ compression is stored whole, and also recompressed into the image datasets. Imag
 
 The checksums of the frames cover their chunks and `BYTES_PATH`, and the trailer of `file_checksum` covers every other
 byte, except the unused end of the last chunk of `BYTES_PATH`. If the trailer does not match, frames and stubs are read
-through the file's `FrameMap`. If that is damaged too, HDF5 reads them.
+through the file's `FrameMap`. If that is damaged too, HDF5 locates them.
 This is safe, because the read touches no variable-length value: HDF5's global heap is its only
 structure without a checksum, and HDF5 can loop for ever on a corrupt one.
 """
 
 import contextlib
-import io
 import math
-import os
 from collections import Counter, deque
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple
 
@@ -38,31 +37,37 @@ from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.formats.compression import get_address, get_filter
 from wedgeline.formats.file_checksum import ChecksumState, append_checksum, verify_checksum
 from wedgeline.formats.file_version import is_present_format, require_present_format
-from wedgeline.formats.fletcher32 import FLETCHER32, ChunkWriter, compute_fletcher32
-from wedgeline.formats.frame_map import Extent, FrameMap, append_frame_map, read_frame_map
+from wedgeline.formats.fletcher32 import ChunkWriter
+from wedgeline.formats.frame_layout import FrameLayout, RemainderWriter
+from wedgeline.formats.frame_map import (
+    FrameMap,
+    MappedFrame,
+    RangeReader,
+    append_frame_map,
+    iter_intact_parts,
+    read_cached_ranges,
+    read_frame_map,
+)
 from wedgeline.formats.frame_metadata import (
+    EncodedTable,
     MetadataCollector,
     MetadataTable,
     read_metadata,
     write_metadata,
 )
-from wedgeline.formats.hdf5 import create_file, create_group, escape_name, h5py, write_field
+from wedgeline.formats.hdf5 import create_file, create_group, escape_name, h5py, read_field, write_field
 from wedgeline.formats.nxmx import Channel, get_array_types, get_channel_path, write_entry, write_times
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
-from wedgeline.protocol.limits import MAX_FRAME_SIZE
-from wedgeline.protocol.records import ROW_FIELDS, Payload, Row, compute_checksum, pack_rows
+from wedgeline.protocol.records import ROW_FIELDS, Row, compute_checksum, pack_rows
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
 FORMAT_VERSION = 2
 FRAMES_PATH = "/entry/frames"
-BYTES_PATH = f"{FRAMES_PATH}/bytes"
 STUBS_PATH = f"{FRAMES_PATH}/stubs"
 INDEX_DTYPE = np.dtype([*ROW_FIELDS, ("offset", "<u8"), ("is_image", "u1")])
 TIME_FIELDS = ("start_time", "stop_time", "real_time")
-BYTES_CHUNK_SIZE = 256 << 10
-APPEND_SIZE = 1 << 20  # Smaller parts are joined, because each h5py call costs about 0.1 ms.
 MAX_CHUNK_EXPANSION = 255  # HDF5's chunk index gives a chunk's size one byte more than the uncompressed size needs.
 # The channels of a file are the most common ones among its first frames, so that one odd image masks no other.
 MIN_SAMPLE_FRAME_COUNT = 3
@@ -70,8 +75,6 @@ MIN_SAMPLE_SIZE = 32 << 20
 MAX_SAMPLE_FRAME_COUNT = 1000
 # What h5py and the decoding of an index raise for a truncated or overwritten file.
 CORRUPTION_ERRORS = (OSError, RuntimeError, LookupError, ValueError, TypeError, MemoryError, msgspec.DecodeError)
-# Reads the chunk with the given index into the start of the array, and returns the size that it has in its frame.
-ChunkReader = Callable[[h5py.h5d.DatasetID, tuple[int, ...], "NDArray[np.uint8]"], int]
 
 
 class FileOrigin(NamedTuple):
@@ -144,35 +147,49 @@ class _ParsedFrame(NamedTuple):
     channels: list[Channel]  # The list is empty unless every channel can be decoded.
 
 
-class _ByteAppender:
-    def __init__(self, file: h5py.File, omits_payloads: bool) -> None:
-        self._omits_payloads = omits_payloads
-        self._dataset = file.create_dataset(
-            BYTES_PATH, (0,), "u1", maxshape=(None,), chunks=(BYTES_CHUNK_SIZE,), fill_time="never"
+class _EncodedContents(msgspec.Struct, frozen=True, array_like=True):
+    """`WedgeContents` as the `FrameMap` stores it, which has the stubs already."""
+
+    format_version: int
+    first_frame: int
+    frame_count: int
+    channels: list[Channel]
+    index: bytes
+    metadata: EncodedTable
+    origin: FileOrigin | None
+    has_start_message: bool
+
+
+def encode_contents(contents: WedgeContents) -> bytes:
+    """Return bytes that are equal for equal contents, stubs aside."""
+    return msgspec.msgpack.encode(
+        _EncodedContents(
+            FORMAT_VERSION,
+            contents.first_frame,
+            contents.frame_count,
+            contents.channels,
+            contents.index.tobytes(),
+            EncodedTable.create(contents.metadata),
+            contents.origin,
+            contents.has_start_message,
         )
-        self._buffer = bytearray()
-        self.size = 0
+    )
 
-    def append(self, part: Payload) -> None:
-        if len(part) >= APPEND_SIZE:
-            self.flush()
-            self.size += len(part)
-            self._write_tail(part)
-        else:
-            self.size += len(part)
-            self._buffer += part
-            if len(self._buffer) >= APPEND_SIZE:
-                self.flush()
 
-    def flush(self) -> None:
-        if self._buffer:
-            self._write_tail(self._buffer)
-            self._buffer = bytearray()
-
-    def _write_tail(self, data: Payload) -> None:
-        self._dataset.resize((self.size,))
-        if not self._omits_payloads:
-            self._dataset[self.size - len(data) :] = np.frombuffer(data, "u1")
+def _decode_contents(frame_map: FrameMap[Any]) -> WedgeContents:
+    encoded = msgspec.msgpack.decode(frame_map.encoded_contents, type=_EncodedContents)
+    if encoded.format_version != FORMAT_VERSION:
+        raise ValueError(f"the contents have format version {encoded.format_version}, expected {FORMAT_VERSION}")
+    return WedgeContents(
+        encoded.first_frame,
+        encoded.frame_count,
+        encoded.channels,
+        np.frombuffer(encoded.index, INDEX_DTYPE),
+        encoded.metadata.decode_table(),
+        encoded.origin,
+        _decode_stubs(frame_map.encoded_stubs),
+        encoded.has_start_message,
+    )
 
 
 def write_wedge_file(
@@ -194,7 +211,7 @@ def write_wedge_file(
     rows, frame_cuts, times = [], [], []
     collector = MetadataCollector(len(frame_numbers))
     with create_file(path) as file:
-        appender, writer = _ByteAppender(file, omits_payloads), None if omits_payloads else ChunkWriter()
+        remainders, writer = RemainderWriter(file, omits_payloads), None if omits_payloads else ChunkWriter()
         for frame in parsed_frames:
             number, payload, checksum, image, _ = frame
             image_index = number - frame_numbers.start
@@ -202,17 +219,17 @@ def write_wedge_file(
                 channels = channels or frame.channels
                 datasets = [_create_images(file, *entry, len(frame_numbers)) for entry in enumerate(channels)]
             cuts = _write_image(datasets, channels, image_index, frame, writer)
-            rows.append((number, len(payload), checksum, appender.size, cuts is not None))
+            rows.append((number, len(payload), checksum, remainders.size, cuts is not None))
             frame_cuts.append(cuts or [])
             times.append(_get_seconds(image))
             if image is not None:
                 collector.add_row(image_index, image.metadata)
             position = 0
             for cut in cuts or ():
-                appender.append(payload[position : cut.start])
+                remainders.append_part(payload[position : cut.start])
                 position = cut.stop
-            appender.append(payload[position:])
-        appender.flush()
+            remainders.append_part(payload[position:])
+        remainders.finish_dataset()
         index = np.array(rows, INDEX_DTYPE)
         stored_numbers = {row[0] for row in rows}
         kept_stubs = {stub.number: stub for stub in stubs if stub.number not in stored_numbers}
@@ -245,58 +262,25 @@ def write_wedge_file(
         if kept_stubs:
             file.create_dataset(STUBS_PATH, data=np.frombuffer(encoded_stubs, "u1"), fletcher32=True)
         write_field(group, "index", contents.index)
-        offset_table = np.array([[cut.start for cut in cuts] or [0] * len(channels) for cuts in frame_cuts], "<u4")
-        write_field(group, "chunk_offsets", offset_table)
+        cut_offsets = [[cut.start for cut in cuts] or [0] * len(channels) for cuts in frame_cuts]
+        write_field(group, "chunk_offsets", np.array(cut_offsets, "<u4"))
         if channels:
             write_times(file, start, frame_numbers, datetime.now(UTC))
             for name, seconds in zip(TIME_FIELDS, zip(*times, strict=True), strict=True):
                 write_field(group, name, seconds, "s")
         if omits_payloads:
             return contents
-        frame_map, payload_ranges = _map_frames(file, contents, frame_cuts, encoded_stubs)
-    _append_trailers(path, frame_map, payload_ranges)
+        layout = FrameLayout(file, len(channels))
+    mapped_frames = layout.map_frames(index, cut_offsets, frame_numbers.start)
+    image_indexes = [row[0] - frame_numbers.start for row, cuts in zip(rows, frame_cuts, strict=True) if cuts]
+    frame_map = FrameMap(mapped_frames, encoded_stubs, encode_contents(contents))
+    _append_trailers(path, frame_map, layout.list_payload_ranges(image_indexes))
     return contents
 
 
-def _list_chunk_ranges(dataset: h5py.Dataset) -> dict[int, range]:
-    """Return the byte range of each chunk in the file, by the chunk's start on the first axis."""
-    chunks: list[Any] = []
-    dataset.id.chunk_iter(chunks.append)
-    return {chunk.chunk_offset[0]: range(chunk.byte_offset, chunk.byte_offset + chunk.size) for chunk in chunks}
-
-
-def _list_extents(
-    frame_size: int, remainder_offset: int, chunks: list[tuple[range, range]], remainder_ranges: Mapping[int, range]
-) -> list[Extent]:
-    """Return where the parts of a frame are. `chunks` has the range of each chunk in the frame and in the file."""
-    extents, position = [], 0
-    for cut, chunk_range in [*chunks, (range(frame_size, frame_size), None)]:
-        while position < cut.start:
-            offset_in_chunk = remainder_offset % BYTES_CHUNK_SIZE
-            size = min(cut.start - position, BYTES_CHUNK_SIZE - offset_in_chunk)
-            extents.append((remainder_ranges[remainder_offset - offset_in_chunk].start + offset_in_chunk, size))
-            position, remainder_offset = position + size, remainder_offset + size
-        if chunk_range is not None:
-            extents.append((chunk_range.start, len(cut)))
-            position = cut.stop
-    return extents
-
-
-def _map_frames(
-    file: h5py.File, contents: WedgeContents, frame_cuts: list[list[range]], encoded_stubs: bytes
-) -> tuple[FrameMap, list[range]]:
-    """Return the map, and the byte ranges of the file that the checksums of the frames cover."""
-    remainder_ranges = _list_chunk_ranges(file[BYTES_PATH])
-    image_ranges = [_list_chunk_ranges(file[get_channel_path(index)]) for index in range(len(contents.channels))]
-    frames, payload_ranges = [], list(remainder_ranges.values())
-    for (number, size, checksum, remainder_offset, _), cuts in zip(contents.index.tolist(), frame_cuts, strict=True):
-        chunks = [(cut, ranges[number - contents.first_frame]) for cut, ranges in zip(cuts, image_ranges, strict=False)]
-        frames.append(((number, size, checksum), _list_extents(size, remainder_offset, chunks, remainder_ranges)))
-        payload_ranges += (chunk_range for _, chunk_range in chunks)
-    return FrameMap(frames, encoded_stubs), payload_ranges
-
-
-def _append_trailers(target: Path | BinaryIO, frame_map: FrameMap, payload_ranges: list[range]) -> None:
+def _append_trailers(
+    target: Path | BinaryIO, frame_map: FrameMap[list[MappedFrame]], payload_ranges: list[range]
+) -> None:
     try:
         with target.open("r+b") if isinstance(target, Path) else contextlib.nullcontext(target) as file:
             append_frame_map(file, frame_map)
@@ -317,15 +301,27 @@ def read_contents(path: Path) -> WedgeContents | None:
         return None
 
 
-def _read_map_if_damaged(path: Path) -> FrameMap | None:
-    return read_frame_map(path) if verify_checksum(path) is ChecksumState.INVALID else None
+def read_stored_contents(path: Path) -> WedgeContents | None:
+    """Like `read_contents`, but from the file's `FrameMap` if that has the contents, which takes a tenth of the time.
+
+    That suits the writer of a derived file. It does not show that HDF5 can read the file.
+    """
+    with contextlib.suppress(*CORRUPTION_ERRORS):
+        frame_map = read_frame_map(path, FrameMap[msgspec.Raw]) if is_present_format(path) else None
+        if frame_map and frame_map.encoded_contents and verify_checksum(path) is ChecksumState.VALID:
+            return _decode_contents(frame_map)
+    return read_contents(path)
+
+
+def _read_map_if_damaged(path: Path, state: ChecksumState) -> FrameMap[list[MappedFrame]] | None:
+    return read_frame_map(path, FrameMap[list[MappedFrame]]) if state is ChecksumState.INVALID else None
 
 
 def read_stubs(path: Path) -> list[FrameStub]:
     """Return the intact stubs, also of a file whose other metadata is damaged."""
     require_present_format(path)
     with contextlib.suppress(*CORRUPTION_ERRORS):
-        if frame_map := _read_map_if_damaged(path):
+        if frame_map := _read_map_if_damaged(path, verify_checksum(path)):
             return list(_decode_stubs(frame_map.encoded_stubs).values())
         if is_present_format(path):
             with open_wedge_file(path) as file:
@@ -343,65 +339,63 @@ def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
 
 
 def iter_intact_views(
-    source: Path | io.FileIO, frame_numbers: Container[int] | None = None, verifies_chunks: bool = True
+    path: Path,
+    frame_numbers: Container[int] | None = None,
+    verifies_chunks: bool = True,
+    read_ranges: RangeReader | None = None,
 ) -> Iterator[tuple[Row, memoryview]]:
-    """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame overwrites.
+    """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame can overwrite.
 
     Without `verifies_chunks`, the Fletcher-32 of the chunks is not computed. The frames are as certain, as each has
     its own checksum, but HDF5 may refuse an image. That suits a reader of frames, and never a verification of the file.
+    By default, the frames are read through the page cache.
     """
-
-    def read_chunk(dataset: h5py.h5d.DatasetID, chunk_index: tuple[int, ...], output: "NDArray[np.uint8]") -> int:
-        stored_chunk = dataset.read_direct_chunk(chunk_index, out=output)[1]
-        chunk, checksum = stored_chunk[: -FLETCHER32.size], stored_chunk[-FLETCHER32.size :]
-        if verifies_chunks and compute_fletcher32(chunk) != checksum:
-            raise ValueError(f"chunk {chunk_index} of {path} fails its Fletcher-32")
-        return len(chunk)
-
-    require_present_format(path := source if isinstance(source, Path) else Path(os.fsdecode(source.name)))
+    require_present_format(path)
     with contextlib.suppress(*CORRUPTION_ERRORS):
-        if frame_map := _read_map_if_damaged(path):
-            yield from frame_map.iter_frames(path, frame_numbers)
-        elif is_present_format(path):
-            with open_wedge_file(source) as file:
-                yield from iter_file_views(file, int(file[FRAMES_PATH].attrs["first_frame"]), frame_numbers, read_chunk)
+        located = _locate_frames(path, reads_contents=False)
+        frames = [frame for frame in located.frames if frame_numbers is None or frame[0][0] in frame_numbers]
+        with located.path.open("rb", buffering=0) as file:
+            read_ranges = read_ranges or partial(read_cached_ranges, file.fileno())
+            for row, parts in iter_intact_parts(frames, read_ranges, located.image_offsets if verifies_chunks else ()):
+                yield row, parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
 
 
-def _read_frame_index(file: h5py.File) -> tuple["NDArray[Any]", list[list[int]], list[h5py.Dataset]]:
-    """Return the index, the chunk offsets and the image datasets."""
-    chunk_offsets = file[FRAMES_PATH]["chunk_offsets"][()]
-    datasets = [file[get_channel_path(index)] for index in range(chunk_offsets.shape[-1])]
-    return file[FRAMES_PATH]["index"][()], chunk_offsets.tolist(), datasets
+def verify_wedge_file(path: Path, read_ranges: RangeReader) -> tuple[set[Row], WedgeContents | None]:
+    """Return the rows that `iter_intact_views` yields and what `read_contents` returns, without copying a frame."""
+    require_present_format(path)
+    with contextlib.suppress(*CORRUPTION_ERRORS):
+        _, frames, image_offsets, contents = _locate_frames(path, reads_contents=True)
+        return {row for row, _ in iter_intact_parts(frames, read_ranges, image_offsets)}, contents
+    return set(), None
 
 
-def iter_file_views(
-    file: h5py.File, first_frame: int, frame_numbers: Container[int] | None, read_chunk: ChunkReader
-) -> Iterator[tuple[Row, memoryview]]:
-    """Yield the frames of an open file that match their checksums, each as a view that the next one overwrites."""
-    index, chunk_offsets, datasets = _read_frame_index(file)
-    remainders, dataset_ids = file[BYTES_PATH], [dataset.id for dataset in datasets]
-    buffer = np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE) + FLETCHER32.size, "u1")
-    for (number, size, checksum, remainder_offset, _), offsets in zip(index.tolist(), chunk_offsets, strict=True):
-        if frame_numbers is not None and number not in frame_numbers:
-            continue
-        position, chunks = 0, zip(dataset_ids, offsets, strict=True) if any(offsets) else ()
-        try:
-            for dataset, offset in [*chunks, (None, size)]:
-                for start in range(position, offset, APPEND_SIZE):
-                    part_size = min(offset - start, APPEND_SIZE)
-                    buffer[start : start + part_size] = remainders[remainder_offset : remainder_offset + part_size]
-                    remainder_offset += part_size
-                if dataset is not None:
-                    chunk_index = (number - first_frame,) + (0,) * (dataset.rank - 1)
-                    position = offset + read_chunk(dataset, chunk_index, buffer[offset:])
-        except (*CORRUPTION_ERRORS, OverflowError):
-            continue
-        if compute_checksum(view := buffer[:size].data) == checksum:
-            yield (number, size, checksum), view
+class _LocatedFrames(NamedTuple):
+    path: Path  # The extents of `frames` refer to this file.
+    frames: list[MappedFrame]
+    image_offsets: Container[int] = ()
+    contents: WedgeContents | None = None  # The contents are None if they are damaged or were not requested.
 
 
-def open_wedge_file(source: Path | io.RawIOBase) -> h5py.File:
-    return h5py.File(source, "r", rdcc_nbytes=0, locking=False)
+def _locate_frames(path: Path, reads_contents: bool) -> _LocatedFrames:
+    state, contents = verify_checksum(path), None
+    if frame_map := _read_map_if_damaged(path, state):
+        return _LocatedFrames(path, frame_map.frames)
+    if not is_present_format(path):
+        return _LocatedFrames(path, [])
+    with open_wedge_file(path) as file:
+        if reads_contents and state is ChecksumState.VALID:
+            with contextlib.suppress(*CORRUPTION_ERRORS):
+                contents = _read_contents(file)
+        index = contents.index if contents else read_field(file, f"{FRAMES_PATH}/index", INDEX_DTYPE)
+        first_frame = contents.first_frame if contents else int(file[FRAMES_PATH].attrs["first_frame"])
+        cut_offsets = read_field(file, f"{FRAMES_PATH}/chunk_offsets", np.dtype("<u4"))
+        layout = FrameLayout(file, cut_offsets.shape[-1])
+    frames = layout.map_frames(index, cut_offsets.tolist(), first_frame)
+    return _LocatedFrames(layout.path, frames, layout.image_offsets, contents)
+
+
+def open_wedge_file(path: Path) -> h5py.File:
+    return h5py.File(path, "r", rdcc_nbytes=0, locking=False)
 
 
 def _read_contents(file: h5py.File) -> WedgeContents:
@@ -413,7 +407,7 @@ def _read_contents(file: h5py.File) -> WedgeContents:
         int(attributes["first_frame"]),
         int(attributes["frame_count"]),
         msgspec.json.decode(attributes["channels"], type=list[Channel]),
-        file[FRAMES_PATH]["index"][()],
+        read_field(file, f"{FRAMES_PATH}/index", INDEX_DTYPE),
         read_metadata(file),
         FileOrigin(attributes["registry_id"], int(attributes["frame_set_id"])) if has_origin else None,
         read_file_stubs(file),

@@ -11,27 +11,25 @@ from collections import deque
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import numpy as np
 
-from wedgeline.formats.file_checksum import MAGIC, ChecksumState, verify_checksum
+from wedgeline.formats.file_checksum import MAGIC, READ_SIZE, ChecksumState, verify_checksum
+from wedgeline.formats.frame_layout import BYTES_PATH
 from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.nxmx import get_channel_path
 from wedgeline.formats.wedge_file import (
     CORRUPTION_ERRORS,
     FRAMES_PATH,
     STUBS_PATH,
     FileOrigin,
     FrameStub,
-    iter_file_views,
     open_wedge_file,
     read_file_stubs,
 )
 from wedgeline.migration.hdf5_probe import run_probe
-from wedgeline.protocol.records import Row
-
-if TYPE_CHECKING:
-    from numpy.typing import NDArray
+from wedgeline.protocol.limits import MAX_FRAME_SIZE
+from wedgeline.protocol.records import Row, compute_checksum
 
 BEAM_PATH = "/entry/instrument/beam"
 
@@ -100,11 +98,34 @@ def iter_old_frames(
     """Yield each frame that matches its checksum. `read_old_index` must have returned an index for `path`."""
     try:
         with open_wedge_file(path) as file:
-            for row, view in iter_file_views(file, first_frame, frame_numbers, _read_chunk):
-                yield row, bytes(view)
+            yield from _iter_file_frames(file, first_frame, frame_numbers)
     except CORRUPTION_ERRORS:
         return
 
 
-def _read_chunk(dataset: h5py.h5d.DatasetID, chunk_index: tuple[int, ...], output: "NDArray[np.uint8]") -> int:
-    return len(dataset.read_direct_chunk(chunk_index, out=output)[1])
+def _iter_file_frames(
+    file: h5py.File, first_frame: int, frame_numbers: Container[int] | None
+) -> Iterator[tuple[Row, bytes]]:
+    """HDF5 looks up each chunk by itself, so damage to a chunk index without checksums costs only some frames."""
+    index, cuts = file[FRAMES_PATH]["index"][()], file[FRAMES_PATH]["chunk_offsets"][()]
+    dataset_ids = [file[get_channel_path(each)].id for each in range(cuts.shape[-1])]
+    remainders, buffer = file[BYTES_PATH], np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
+    for (number, size, checksum, remainder_offset, _), offsets in zip(
+        index.tolist(), cuts.tolist(), strict=True
+    ):
+        if frame_numbers is not None and number not in frame_numbers:
+            continue
+        position, chunks = 0, zip(dataset_ids, offsets, strict=True) if any(offsets) else ()
+        try:
+            for dataset, offset in [*chunks, (None, size)]:
+                for start in range(position, offset, READ_SIZE):
+                    part_size = min(offset - start, READ_SIZE)
+                    buffer[start : start + part_size] = remainders[remainder_offset : remainder_offset + part_size]
+                    remainder_offset += part_size
+                if dataset is not None:
+                    chunk_index = (number - first_frame,) + (0,) * (dataset.rank - 1)
+                    position = offset + len(dataset.read_direct_chunk(chunk_index, out=buffer[offset:])[1])
+        except (*CORRUPTION_ERRORS, OverflowError):
+            continue
+        if compute_checksum(payload := buffer[:size].tobytes()) == checksum:
+            yield (number, size, checksum), payload

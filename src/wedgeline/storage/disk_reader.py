@@ -1,33 +1,59 @@
-"""A read-only file object for h5py whose bytes come from the disk, not from pages that a writer left in the cache."""
+"""Reads whose bytes come from the disk, and not from pages that a writer left in the cache."""
 
 import contextlib
 import errno
-import functools
-import io
 import mmap
 import os
-from collections.abc import Iterable, Iterator, Sized
+from collections.abc import Iterable, Iterator, Sequence, Sized
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Self, TypeVar
 
 from wedgeline.errors import StorageError
 from wedgeline.storage.files import allocate_buffer, get_read_buffer_size, open_descriptor, read_range, sync_file
 
-MIN_DIRECT_SIZE = 1 << 20  # Smaller reads gain more from the kernel's readahead than from O_DIRECT.
-MAX_DIRECT_SIZE = 16 << 20
+BUFFER_SIZE = 16 << 20
 WRITEBACK_SIZE = 32 << 20
 
 _Frame = TypeVar("_Frame", bound=tuple[object, Sized])  # A key and a payload.
+_idle_buffers: list[memoryview] = []
 
 
-@functools.cache
-def _get_aligned_buffer() -> memoryview:
-    """One for each process. h5py's lock serializes its use."""
-    buffer = allocate_buffer(get_read_buffer_size(MAX_DIRECT_SIZE))
+def _allocate_huge_pages(size: int) -> memoryview:
+    buffer = allocate_buffer(size)
     assert isinstance(buffer.obj, mmap.mmap)
     with contextlib.suppress(OSError):  # A kernel without transparent huge pages refuses the advice.
         buffer.obj.madvise(mmap.MADV_HUGEPAGE)
     return buffer
+
+
+@contextlib.contextmanager
+def borrow_buffer() -> Iterator[memoryview]:
+    """Yield `BUFFER_SIZE` aligned bytes with arbitrary content. Buffers are reused, which saves their page faults."""
+    try:
+        buffer = _idle_buffers.pop()
+    except IndexError:
+        buffer = _allocate_huge_pages(BUFFER_SIZE)
+    try:
+        yield buffer
+    finally:
+        _idle_buffers.append(buffer)
+
+
+@contextlib.contextmanager
+def open_direct_descriptor(path: Path, flags: int) -> Iterator[int]:
+    try:
+        descriptor = os.open(path, flags | os.O_DIRECT)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        raise StorageError(
+            f"the file system of {path.parent} does not accept O_DIRECT, which verification needs; "
+            "export to another directory"
+        ) from None
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 def evict_file(path: Path) -> None:
@@ -48,36 +74,29 @@ def limit_page_cache(frames: Iterable[_Frame], descriptor: int) -> Iterator[_Fra
             size = 0
 
 
-class DiskReader(io.FileIO):
-    """Syncs the file and drops it from the page cache, then serves large reads with O_DIRECT."""
+class DiskReader:
+    """Syncs the file and drops it from the page cache, for any reader of it. Its own reads use O_DIRECT."""
 
     def __init__(self, path: Path) -> None:
         evict_file(path)
-        try:
-            self._direct_file = io.FileIO(os.open(path, os.O_RDONLY | os.O_DIRECT))
-        except OSError as error:
-            if error.errno != errno.EINVAL:
-                raise
-            raise StorageError(
-                f"the file system of {path.parent} does not accept O_DIRECT, which verification needs; "
-                "export to another directory"
-            ) from None
-        super().__init__(path)
+        with contextlib.ExitStack() as stack:
+            self._descriptor = stack.enter_context(open_direct_descriptor(path, os.O_RDONLY))
+            self._buffer = stack.enter_context(borrow_buffer())
+            self._stack = stack.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self._direct_file.close()
-        self.close()
+        self._stack.close()
 
-    def readinto(self, buffer: Any) -> int:
-        view, offset, size = memoryview(buffer).cast("B"), self.tell(), 0
-        if len(view) < MIN_DIRECT_SIZE:
-            return super().readinto(view) or 0
-        while size < len(view):
-            part_size = min(len(view) - size, MAX_DIRECT_SIZE)
-            part = read_range(self._direct_file.fileno(), offset + size, part_size, _get_aligned_buffer())
-            if not part:
-                break
-            view[size : size + len(part)] = part
-            size += len(part)
-        self.seek(offset + size)
-        return size
+    def read_ranges(self, ranges: Sequence[range]) -> list[memoryview]:
+        """Return a view of each byte range, which the next call overwrites. A view ends where the file does."""
+        sizes = [get_read_buffer_size(len(each)) for each in ranges]
+        if sum(sizes) > len(self._buffer):
+            self._buffer = _allocate_huge_pages(sum(sizes))
+        views, position = [], 0
+        for byte_range, size in zip(ranges, sizes, strict=True):
+            views.append(read_range(self._descriptor, byte_range.start, len(byte_range), self._buffer[position:]))
+            position += size
+        return views
