@@ -187,9 +187,10 @@ def measure_wedges(
                 wait_until(lambda: stream.run.get_status(0).is_exported)
             check_directory(archive / stream.run.name, stream)
             done_count, seconds, cpu_seconds, coordinator_seconds = np.subtract(samples[1], samples[0])
+            archiver_ms, coordinator_ms = np.array([cpu_seconds, coordinator_seconds]) / done_count * 1e3
             print(
                 f"{count} archivers of {slots} slots: {done_count / seconds:.0f} wedges/s; CPU ms for a wedge: "
-                f"archiver {cpu_seconds / done_count * 1e3:.1f}, coordinator {coordinator_seconds / done_count * 1e3:.2f}",
+                f"archiver {archiver_ms:.1f}, coordinator {coordinator_ms:.2f}",
                 flush=True,
             )
             wait_until(lambda: not client.get_status().archive.slot_count)
@@ -218,7 +219,7 @@ def measure_long_run(
         check_directory(archive / stream.run.name, stream)
         delete_seconds = run_command(cluster, "run", "delete", stream.run.name)
     print(
-        f"{wedge_count} wedges processed at {wedge_count / (drain_time - start_time):.0f} wedges/s, with a last backlog of "
+        f"{wedge_count} wedges processed at {wedge_count / (drain_time - start_time):.0f} wedges/s; last backlog "
         f"{backlog}; archived {archive_seconds:.1f} s after the last result; deleted in {delete_seconds:.1f} s"
     )
 
@@ -260,7 +261,7 @@ def measure_short_runs(
             run.delete()
     print(
         f"{run_count} runs of {frame_count} {images or 'opaque'} frames at {run_count / (drain_time - start_time):.1f} "
-        f"runs/s: {cpu_seconds / run_count * 1e3:.0f} CPU ms for a run; all archived {end_time - drain_time:.1f} s later"
+        f"runs/s: {cpu_seconds / run_count * 1e3:.0f} CPU ms a run; archived {end_time - drain_time:.1f} s later"
     )
 
 

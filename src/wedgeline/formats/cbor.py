@@ -96,6 +96,8 @@ class _Reader:
         if major_type in (BYTES, TEXT):
             content = self.view[self.offset : self.offset + argument]
             self.offset += argument
+            if len(content) < argument:  # Random bytes often start such a string, and decoding megabytes of it is slow.
+                raise IndexError
             return content if major_type == BYTES else str(content, "utf-8", "replace")
         if major_type == TAG:
             return Tag(argument, self.read_item(depth + 1))

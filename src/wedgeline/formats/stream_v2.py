@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 import msgspec
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
-from wedgeline.formats.cbor import MAX_DEPTH, Tag, convert_to_builtins, decode_cbor
+from wedgeline.formats.cbor import MAP, MAX_DEPTH, TAG, Tag, convert_to_builtins, decode_cbor
 from wedgeline.formats.geometry import Finite, Module, Positive, Unsigned, Vector, resolve_modules
 from wedgeline.formats.pixels import PixelData, is_unsigned, parse_pixel_data, parse_typed_array
 from wedgeline.protocol.records import START_ATTACHMENT as START_ATTACHMENT
@@ -230,7 +230,8 @@ def _parse_start_fields(series: SeriesKey, fields: dict[str, Any]) -> StartMessa
 
 
 def parse_message(payload: Payload) -> StartMessage | ImageMessage | EndMessage:
-    fields = decode_cbor(memoryview(payload).cast("B"), "user_data")
+    view = memoryview(payload).cast("B")
+    fields = decode_cbor(view, "user_data") if not view or view[0] >> 5 in (MAP, TAG) else None
     if isinstance(fields, Tag) and fields.number == SELF_DESCRIBED_TAG:
         fields = fields.value
     if not isinstance(fields, dict):

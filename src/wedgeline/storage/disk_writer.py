@@ -5,6 +5,7 @@ Whatever precedes the tail is read and written through the page cache. HDF5 does
 """
 
 import contextlib
+import errno
 import io
 import os
 from collections.abc import Iterator
@@ -94,10 +95,13 @@ class _DiskWriter(io.RawIOBase):
     def write_tail(self) -> None:
         """No write may follow, unless the tail is full."""
         aligned_size = self._tail_size - self._tail_size % ALIGNMENT
-        for descriptor, start, stop in (
-            (self._direct_descriptor, 0, aligned_size),
-            (self._descriptor, aligned_size, self._tail_size),
-        ):
-            if start < stop:
-                write_all(descriptor, [self._tail[start:stop]], self._tail_offset + start)
+        try:
+            if aligned_size:
+                write_all(self._direct_descriptor, [self._tail[:aligned_size]], self._tail_offset)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            aligned_size = 0  # A limit on the file's size has cut the write to an unaligned size. The next names it.
+        if aligned_size < self._tail_size:
+            write_all(self._descriptor, [self._tail[aligned_size : self._tail_size]], self._tail_offset + aligned_size)
         self._tail_offset, self._tail_size = self._tail_offset + self._tail_size, 0
