@@ -150,9 +150,9 @@ def measure_bytes(
             gigabytes, 1
         )
     print(
-        f"{images or 'opaque'} frames of {gigabytes / frame_count * 1e3:.3f} MB, core-s/GB: fetch "
-        f"{fetch_seconds / gigabytes:.2f}, floor {floor_seconds / gigabytes:.2f}, archiver {cpu_seconds / gigabytes:.2f}, "
-        f"which is {cpu_seconds / fetch_seconds:.2f} times the fetch"
+        f"{images or 'opaque'} frames of {gigabytes / frame_count * 1e3:.3f} MB, core-s/GB: "
+        f"fetch {fetch_seconds / gigabytes:.2f}, floor {floor_seconds / gigabytes:.2f}, "
+        f"archiver {cpu_seconds / gigabytes:.2f}, which is {cpu_seconds / fetch_seconds:.2f} times the fetch"
     )
 
 
