@@ -110,9 +110,7 @@ def _iter_file_frames(
     index, cuts = file[FRAMES_PATH]["index"][()], file[FRAMES_PATH]["chunk_offsets"][()]
     dataset_ids = [file[get_channel_path(each)].id for each in range(cuts.shape[-1])]
     remainders, buffer = file[BYTES_PATH], np.empty(min(index["size"].max(initial=0), MAX_FRAME_SIZE), "u1")
-    for (number, size, checksum, remainder_offset, _), offsets in zip(
-        index.tolist(), cuts.tolist(), strict=True
-    ):
+    for (number, size, checksum, remainder_offset, _), offsets in zip(index.tolist(), cuts.tolist(), strict=True):
         if frame_numbers is not None and number not in frame_numbers:
             continue
         position, chunks = 0, zip(dataset_ids, offsets, strict=True) if any(offsets) else ()
