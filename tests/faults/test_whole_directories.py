@@ -29,11 +29,13 @@ start_archiver = test_archive.start_archiver
 
 
 def release_run(client, run):
+    """Leave no filler run in the cluster, because the next archiver would write one that is not archived yet."""
     wait_until(lambda: client.get_status().archive)
-    filler = client.create_run("filler", None, WEDGE_SIZE)
-    send_frames(filler, range(60))
+    send_frames(client.create_run("filler", None, WEDGE_SIZE), range(60))
     wait_for_release(client, run)
-    filler.delete(force=True)
+    for filler in client.list_runs():
+        if filler.name.startswith("filler"):
+            filler.delete(force=True)
     wait_until_archived(run)
 
 
