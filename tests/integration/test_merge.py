@@ -1,4 +1,5 @@
 import json
+import math
 import uuid
 from unittest.mock import Mock
 
@@ -42,7 +43,10 @@ def commit_crystals(lease, seed):
     lease.commit(encode_stream(create_random_crystals(range(first_frame, first_frame + WEDGE_SIZE), seed)))
 
 
-def test_following_merge_grows_and_ends_with_the_figures_of_a_new_merge(client, create_run, merge, tmp_path):
+def test_following_merge_grows_and_ends_with_the_figures_of_a_new_merge(
+    client, create_run, merge, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", math.inf)  # A slow poll yields twice.
     (first_run, first_leases), (second_run, second_leases) = create_run(2), create_run(2)
     reports = follow_runs(client, [first_run.name, second_run.name], Merger("P43212"))
     assert next(reports).total.crystal_count == 0
