@@ -69,9 +69,12 @@ def default_registry_timeout(monkeypatch):
     monkeypatch.setattr(Sender, "_call_timeout", property(lambda _: DEFAULT_TIMEOUT, lambda *_: None), raising=False)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
-    """A cluster for tests that inject no fault. They must use unique run and processor names."""
+    """A cluster for tests that inject no fault. They must use unique run and processor names.
+
+    It ends with the module, because an idle cluster takes half a core, and each test process would keep one.
+    """
     with run_cluster(tmp_path_factory.mktemp("shared-cluster")) as cluster:
         yield cluster
 

@@ -135,6 +135,21 @@ VM G was contended: in each run its virtual CPUs waited for 0.2 to 1.0 cores of 
 - The probe with workers gave 962, 953 and 1,049 frames/s. The trials of frames and images with workers that were to follow it failed to start, because of an error in their script, which had not been run beforehand.
   So the figures of VM D remain a single run.
 
+## Repeated on a3707d1
+
+Three runs on a further VM did not reproduce the single run of VM D. Only their ranges were kept.
+
+| Trial | VM D, one run | Three runs |
+|---|---|---|
+| 800 incompressible frames/s with workers | 803 held | Carried, but the backlog test failed in each |
+| 1,100 images/s for 10 s | Held | Held in each, at 1.7 to 1.8 core-s/GB |
+| The highest rate of images | 1,241 held | Offered 1,400, it carried 1,009 to 1,115 |
+| The worst acknowledgment on tmpfs, alternating with 0.4.0 | | 25 to 29 ms at a kill and 143 to 155 ms at a hang, as in 0.4.0 |
+
+On a shared VM's disk, a hang twice took 0.30 s; 0.4.0 was not run beside it. Publishing VM D's single run as the figure was a mistake.
+
+The encoder's workspace moved from the stack to the heap before these runs. Three noisy alternating runs gave 1.21 to 1.64 ms an image before, and 1.25 to 1.46 ms after.
+
 ## The sender that kept 3.4 GB of shared memory
 
 A client's loop ends 2 s after its last sender, and drops its pool. But the stopped helper's table of memories still referred to every arena, and the loop, its streams and its
