@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from examples import hit_finder, jungfrau
+from examples import hit_finder
 from tests.support import streams
 from wedgeline import Frame, ImageFormat, InvalidRequestError
 from wedgeline.formats.crystfel import parse_stream
@@ -162,17 +162,11 @@ def test_stream_declares_its_frames_only_for_its_own_hit_flags(tmp_path, script,
     assert wedge.processed_frames.get_marked_frames() == processed_frames
 
 
-def test_jungfrau_transform_gives_photons_and_keeps_invalid_pixels_and_metadata(tmp_path):
-    dark_values = [base + noise for base in (1000, 0x4000 + 9000, 0xC000 + 8000) for noise in (-1, 1)]
-    dark_images = [np.full_like(IMAGE, value) for value in dark_values]
-    pedestals = jungfrau.compute_pedestals(
-        Frame(0, ImageEncoder(FORMAT).encode_image(0, image)) for image in dark_images
-    )
-    np.save(tmp_path / "pedestals.npy", pedestals)
-    np.save(tmp_path / "gains.npy", np.array([40, -1, -0.1])[:, None, None] * np.ones(IMAGE.shape))
-    attachments = {path.name: path.read_bytes() for path in tmp_path.glob("*.npy")}
-    process_wedge = create_command_processor("cat {input_file}", None, tmp_path, jungfrau.convert_to_photons)
-    result = process_wedge(create_wedge(attachments=attachments, metadata={"photon_energy_kev": 12}))
+def test_transform_keeps_invalid_pixels_and_metadata(tmp_path):
+    def transform(frame, wedge):
+        return np.array([[1, 20, 100, np.nan, 5, 5]])
+
+    result = create_command_processor("cat {input_file}", None, tmp_path, transform)(create_wedge())
     with h5py.File(io.BytesIO(result)) as file:
         image = file["/entry/data/data"][3]
         is_valid = hit_finder.find_valid_pixels(image, file["/entry/instrument/detector"])
@@ -206,18 +200,6 @@ def test_transform_keeps_any_user_data_of_a_detector(tmp_path, user_data):
     message = cbor2.loads(ImageEncoder(FORMAT).encode_image(0, IMAGE))
     frame = Frame(0, cbor2.dumps(message | {"user_data": user_data}))
     assert read_metadata_table(lambda frame, _: frame.to_array()) == read_metadata_table(None)
-
-
-def test_jungfrau_padding_and_saturation_are_neither_dark_samples_nor_photons():
-    image = np.array([[0xC000 + 8000, 0xC000, 0xFFFF, 0xC001, 0, 0]], "uint16")
-    frames = [Frame(0, ImageEncoder(FORMAT).encode_image(0, array)) for array in (image, np.full_like(image, 0xC064))]
-    assert jungfrau.compute_pedestals(frames)[2, 0, :4].tolist() == [4050, 100, 100, 50.5]
-    np.save(buffer := io.BytesIO(), np.ones((3, *image.shape)))
-    attachments = dict.fromkeys(["pedestals.npy", "gains.npy"], buffer.getvalue())
-    photons = jungfrau.convert_to_photons(
-        frames[0], create_wedge(attachments=attachments, metadata={"photon_energy_kev": 1})
-    )
-    np.testing.assert_array_equal(photons[0, :4], [7999, np.nan, np.nan, 0])
 
 
 @pytest.mark.parametrize(

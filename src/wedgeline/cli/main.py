@@ -23,6 +23,7 @@ COMMANDS = {
     "worker": ("worker:run_worker", "Claim wedges and process them."),
     "simulate": ("simulate:simulate_detector", "Stream synthetic frames at a fixed rate."),
     "gateway": ("gateway:run_gateway", "Store a DECTRIS Stream V2 stream, one run per series."),
+    "calibrate": ("calibrate:app", "Make a detector's calibration from stored dark runs."),
     "status": ("status:show_status", "Show the state of the cluster or of one run."),
     "gaps": ("status:show_gaps", "List the missing frames of a run."),
     "failures": ("status:show_failures", "List the failing wedges of a run."),

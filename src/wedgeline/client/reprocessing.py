@@ -2,16 +2,17 @@
 
 import warnings
 from collections.abc import Collection, Iterable, Mapping
+from typing import Any
 
 from pyroaring import BitMap
 
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.stage import Stage
-from wedgeline.errors import PreconditionError
+from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, decode_bitmap
 from wedgeline.protocol.status import RunStatus
 
 GEOMETRY_KEY_PARTS = ("distance", "clen", "wavelength", "beamcenter", "beamcentre", "pixelsize")
@@ -58,6 +59,32 @@ def describe_stage(
         },
         metadata={key: value for key, value in stage.metadata.items() if key not in replaced_keys},
     )
+
+
+def validate_calibration(
+    source: RunReader, metadata: Mapping[str, Any], attachments: Mapping[str, Payload], has_new_file: bool
+) -> None:
+    """Refuse a JUNGFRAU calibration that no worker could apply, or that would have no effect.
+
+    `metadata` has the overrides, and `attachments` has all those of the new run.
+    """
+    from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_start
+    from wedgeline.jungfrau.calibration import decode_calibration  # Imports NumPy, as do the next lines.
+    from wedgeline.jungfrau.conversion import PHOTON_ENERGY_KEY, RAW_DTYPE
+    from wedgeline.jungfrau.stored_run import get_module_ids, get_run_photon_energy
+
+    if not (has_new_file or PHOTON_ENERGY_KEY in metadata):
+        return
+    if (image_format := source.image_format) is None or image_format.dtype != RAW_DTYPE:
+        raise InvalidRequestError(
+            f"run {source.name} has no raw JUNGFRAU values, "
+            f"so a new {CALIBRATION_ATTACHMENT} or {PHOTON_ENERGY_KEY} cannot change its frames"
+        )
+    start = parse_start(attachments[START_ATTACHMENT])
+    get_run_photon_energy({**source.metadata, **metadata}, start)
+    if has_new_file:
+        calibration = decode_calibration(attachments[CALIBRATION_ATTACHMENT], f"attachment {CALIBRATION_ATTACHMENT}")
+        calibration.validate_detector(image_format.shape, get_module_ids(start))
 
 
 def warn_about_geometry_keys(metadata: Mapping[str, object]) -> None:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from wedgeline.client.creation import build_run_request, build_stage_requests, merge_metadata, register_run
-from wedgeline.client.reprocessing import describe_stage, find_non_hits, warn_about_geometry_keys
+from wedgeline.client.reprocessing import describe_stage, find_non_hits, validate_calibration, warn_about_geometry_keys
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.validation import encode_frame_numbers
 from wedgeline.errors import (
@@ -21,6 +21,7 @@ from wedgeline.protocol import control, limits
 from wedgeline.protocol.limits import validate_optional_mappings, validate_range, validate_type
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import (
+    CALIBRATION_ATTACHMENT,
     Payload,
     decode_bitmap,
 )
@@ -172,6 +173,8 @@ class Run(RunReader):
         attachments = {**inherited, **(attachments or {})}
         if geometry is not None:
             attachments[START_ATTACHMENT] = replace_geometry(attachments.get(START_ATTACHMENT), geometry)
+        if CALIBRATION_ATTACHMENT in attachments:
+            validate_calibration(self, metadata or {}, attachments, CALIBRATION_ATTACHMENT in replaced_attachments)
         if START_ATTACHMENT in attachments and attachments[START_ATTACHMENT] == inherited.get(START_ATTACHMENT):
             warn_about_geometry_keys(metadata or {})
         if START_ATTACHMENT in attachments and name == self.info.file_run_name != self.name:

@@ -16,6 +16,7 @@ from wedgeline.formats.compression import Compression
 from wedgeline.formats.continuation import advance_start, get_first_image_id
 from wedgeline.formats.hdf5 import create_file, create_group, escape_name, h5py, replace_nul, write_field
 from wedgeline.formats.nxmx_detector import write_calibration, write_detector
+from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING, has_raw_pixels
 from wedgeline.formats.stream_v2 import ARRAY_FIELDS, START_ATTACHMENT, StartMessage, parse_cached_start
 
 DATA_PATH = "/entry/data/data"
@@ -81,12 +82,18 @@ def list_missing_fields(start: StartMessage | None) -> list[str]:
 def write_entry(
     file: h5py.File, run_name: str, channels: list[Channel], start: StartMessage | None, is_master: bool = False
 ) -> None:
-    """Describe the image datasets, which exist at `get_channel_path`. A file without images is not marked as NXmx."""
+    """Describe the image datasets, which exist at `get_channel_path`.
+
+    A file without images is not marked as NXmx. Nor is one with raw values, which a reader would take for photons.
+    """
     entry = create_group(file, "entry", "NXentry")
     write_field(entry, "title", run_name)
     if not channels:
         return
-    write_field(entry, "definition", "NXmx")
+    if has_raw_pixels(start):
+        write_field(entry, ENCODING_FIELD, RAW_JUNGFRAU_ENCODING)
+    else:
+        write_field(entry, "definition", "NXmx")
     entry.attrs["default"] = "data"
     create_group(entry, "data", "NXdata").attrs["signal"] = "data"
     if len(channels) > 1:

@@ -8,7 +8,7 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import convert_to_builtins
 from wedgeline.formats.geometry_checks import DETECTOR_AXIS_NAMES, list_geometry_problems
 from wedgeline.formats.nxmx import Channel, list_missing_fields
-from wedgeline.formats.pixel_validity import load_pixel_mask
+from wedgeline.formats.pixel_validity import has_raw_pixels, load_pixel_mask
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage
 
 DIALS_SENSOR_MATERIALS = ("Si", "Silicon", "CdTe", "GaAs")
@@ -19,6 +19,8 @@ def list_warnings(channels: list[Channel], start: StartMessage | None) -> list[s
     """Return one sentence for each problem. `list_missing_fields` names the required fields that have no value."""
     if not channels:
         return []
+    if has_raw_pixels(start):
+        return ["the images are raw JUNGFRAU values instead of photon counts, so the files are not marked as NXmx"]
     warnings = []
     if (dtype := np.dtype(channels[0].dtype)).kind in "iu" and dtype.itemsize == 8:
         warnings.append(f"the images have the type {dtype}, which DIALS cannot read")

@@ -8,7 +8,7 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import IntFlag
-from typing import Any
+from typing import Any, NamedTuple
 
 import cbor2
 import msgspec
@@ -34,8 +34,34 @@ class MaskBit(IntFlag):
 
     DEAD = 1 << 1  # A gain stage has no pedestal or no gain.
     NOISY = 1 << 4
-    USER = 1 << 8  # A gain file masks the pixel.
+    USER = 1 << 8  # A gain file or `--mask-module` masks the pixel.
     DOUBLE_SIZE = 1 << 9
+
+
+class CalibrationScope(NamedTuple):
+    """The detector and the settings to which a calibration applies."""
+
+    shape: tuple[int, ...]
+    readout_mode: ReadoutMode
+    module_ids: tuple[int | None, ...]
+
+    def validate_detector(self, shape: tuple[int, ...], module_ids: Sequence[int | None] = ()) -> None:
+        """Raise `InvalidRequestError` if this is the calibration of another detector. An id of None is unknown."""
+        if tuple(shape) != self.shape:
+            raise InvalidRequestError(f"the calibration has the shape {self.shape}, but the images have {tuple(shape)}")
+        for index, (expected_id, module_id) in enumerate(zip(self.module_ids, module_ids, strict=False)):
+            if None not in (expected_id, module_id) and expected_id != module_id:
+                raise InvalidRequestError(
+                    f"module {index} has modId {module_id}, but the calibration is for modId {expected_id}"
+                )
+
+    def validate_readout_mode(self, daq_info: int) -> None:
+        """Raise `InvalidRequestError` unless this calibration applies to a frame whose `detSpec3` is `daq_info`."""
+        if (readout_mode := ReadoutMode.from_daq_info(daq_info)) != self.readout_mode:
+            raise InvalidRequestError(
+                f"the frame was taken with {readout_mode.describe()}, "
+                f"but the calibration is for {self.readout_mode.describe()}"
+            )
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,23 +104,15 @@ class Calibration:
         )
         return Calibration(pedestals, gains, noise, pixel_mask[0], self.readout_mode)
 
+    @property
+    def scope(self) -> CalibrationScope:
+        return CalibrationScope(self.shape, self.readout_mode, self.module_ids)
+
     def validate_detector(self, shape: tuple[int, ...], module_ids: Sequence[int | None] = ()) -> None:
-        """Raise `InvalidRequestError` if this is the calibration of another detector. An id of None is unknown."""
-        if tuple(shape) != self.shape:
-            raise InvalidRequestError(f"the calibration has the shape {self.shape}, but the images have {tuple(shape)}")
-        for index, (expected_id, module_id) in enumerate(zip(self.module_ids, module_ids, strict=False)):
-            if None not in (expected_id, module_id) and expected_id != module_id:
-                raise InvalidRequestError(
-                    f"module {index} has modId {module_id}, but the calibration is for modId {expected_id}"
-                )
+        self.scope.validate_detector(shape, module_ids)
 
     def validate_readout_mode(self, daq_info: int) -> None:
-        """Raise `InvalidRequestError` unless this calibration applies to a frame whose `detSpec3` is `daq_info`."""
-        if (readout_mode := ReadoutMode.from_daq_info(daq_info)) != self.readout_mode:
-            raise InvalidRequestError(
-                f"the frame was taken with {readout_mode.describe()}, "
-                f"but the calibration is for {self.readout_mode.describe()}"
-            )
+        self.scope.validate_readout_mode(daq_info)
 
 
 class _FileContent(msgspec.Struct):

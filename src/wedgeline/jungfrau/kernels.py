@@ -1,4 +1,4 @@
-"""The kernels that convert raw values to photon counts. `jungfrau.conversion` states the result.
+"""The kernels that sum dark frames, and that convert raw values to photon counts as `jungfrau.conversion` states.
 
 A kernel handles `GROUP_LENGTH` pixels at once. Each gain stage has a *table*, which holds for each group its pedestals
 and then its gains in ADU per photon, as `F32`. The three tables follow each other. Those of G1 and G2 are read only for
@@ -7,7 +7,7 @@ a group that has a pixel outside G0, so a pixel usually costs 10 bytes of memory
 
 from llvmlite import ir
 
-from wedgeline.formats.kernels.builder import F32, I16, I32, FunctionBuilder, Value
+from wedgeline.formats.kernels.builder import F32, I16, I32, I64, FunctionBuilder, Value
 from wedgeline.formats.kernels.chunks import encode_block, get_workspace_size
 from wedgeline.jungfrau.detector import (
     ADC_BIT_COUNT,
@@ -22,7 +22,8 @@ from wedgeline.jungfrau.detector import (
 GROUP_LENGTH = 32
 PIXEL_SIZE = 2  # Bytes of a raw value, and of a count.
 TABLE_SCALE = 4  # A table has this many bytes for each byte of raw values.
-_PIXELS, _INTEGERS, _FLOATS = (ir.VectorType(element_type, GROUP_LENGTH) for element_type in (I16, I32, F32))
+SUM_COUNT = 3
+_PIXELS, _INTEGERS, _SUMS, _FLOATS = (ir.VectorType(element, GROUP_LENGTH) for element in (I16, I32, I64, F32))
 # The last bit of a float of this size has the value 1. So adding it rounds, and leaves the integer in the low bits.
 _ROUNDING_OFFSET = 3 << 22
 
@@ -54,6 +55,26 @@ def encode_counts(
         encode_block(code, PIXEL_SIZE, counts, current_size, target, counts + block_size, prefetch_input)
     code.free_memory(counts)
     return target - output
+
+
+def add_samples(code: FunctionBuilder, raw: Value, sums: Value, size: Value) -> Value:
+    """Add `size` bytes of raw values, which are whole groups, to the `I64` array `sums`.
+
+    Its axes are the gain stage, the group, the power of the ADC value from 0 to 2, and the pixel.
+    """
+    sum_size = 8 * GROUP_LENGTH
+    sums_scale = SUM_COUNT * sum_size // (GROUP_LENGTH * PIXEL_SIZE)
+    with code.loop_range(0, size, GROUP_LENGTH * PIXEL_SIZE) as offset:
+        values = code.load(raw + offset, _PIXELS)
+        for stage, gain_code in enumerate(GAIN_CODES):
+            is_sample = (values >> ADC_BIT_COUNT == gain_code) & (values != SATURATED_VALUES[stage])
+            is_sample &= values != PADDING_VALUE
+            with code.branch_if(is_sample.pack_bits() != 0):
+                adc_values = code.select(is_sample, values & MAX_ADC_VALUE, 0).extend(_INTEGERS)
+                for power, terms in enumerate([is_sample, adc_values, adc_values * adc_values]):
+                    address = sums + (size * stage + offset) * sums_scale + power * sum_size
+                    code.store(address, code.load(address, _SUMS) + terms.extend(_SUMS))
+    return size
 
 
 def _convert_groups(

@@ -28,6 +28,7 @@ from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.control import ArchivedObjects, Grant
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, MAX_TEXT_LENGTH, validate_range
 from wedgeline.protocol.payloads import get_byte_view
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import Connection
@@ -191,6 +192,10 @@ class JobRunner:
             attachments=_CheckedAttachments(attachments, read_errors),
         )
         try:
+            if calibration := job.run.attachments.get(CALIBRATION_ATTACHMENT):
+                from wedgeline.worker.raw_conversion import convert_wedge  # Imports NumPy, h5py and LLVM.
+
+                wedge = convert_wedge(wedge, (calibration.size, calibration.checksum))
             result = self._processor(wedge)
         finally:
             self._archive.finish_job(job)

@@ -21,7 +21,7 @@ from wedgeline.formats.dials import InvalidDialsOutputError, format_image_select
 from wedgeline.formats.export_layout import get_wedge_file_name
 from wedgeline.formats.geometry_checks import validate_geometry
 from wedgeline.formats.nxmx import load_start_message
-from wedgeline.formats.pixel_validity import require_pixel_mask
+from wedgeline.formats.pixel_validity import require_photon_counts, require_pixel_mask
 from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_numbers
@@ -198,6 +198,7 @@ def _write_input(
     """Write the wedge file and its list file, and return the values of `PLACEHOLDER_NAMES`."""
     directory, start = input_path.parent, load_start_message(wedge.attachments, wedge.metadata)
     if transform is None:
+        require_photon_counts(start)
         source = wedge.iter_frames()
     else:
         source, start = iter_transformed_frames(transform, wedge), describe_transformed_images(start)

@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 from wedgeline.client.lease import Frame
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
+from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.pixel_validity import ENCODING_FIELD, find_valid_pixels, has_raw_pixels
 from wedgeline.formats.stream_v2 import StartMessage, parse_image
 from wedgeline.formats.wedge_file import get_image_times
 from wedgeline.worker.wedge import Wedge
@@ -20,10 +22,10 @@ Transform = Callable[[Frame, Wedge], NDArray[Any]]
 
 @functools.lru_cache(maxsize=2)
 def describe_transformed_images(start: StartMessage | None) -> StartMessage:
-    """The geometry and the pixel mask still apply. The valid range of the original values does not."""
-    return msgspec.structs.replace(
-        start or StartMessage.create_empty(), saturation_value=None, underload_value=None, error_value=None
-    )
+    """The geometry and the pixel mask still apply. The encoding and the valid range of the original values do not."""
+    start = start or StartMessage.create_empty()
+    fields = {name: value for name, value in start.fields.items() if name != ENCODING_FIELD}
+    return msgspec.structs.replace(start, fields=fields, saturation_value=None, underload_value=None, error_value=None)
 
 
 def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Frame]:
@@ -31,9 +33,10 @@ def iter_transformed_frames(transform: Transform, wedge: Wedge) -> Iterator[Fram
 
     Every channel counts, because the worker cannot know which of them a function has read.
     """
-    encoder = None
+    encoder, start = None, load_start_message(wedge.attachments)
     for frame in wedge.iter_frames():
-        is_valid = wedge.find_valid_pixels(frame.to_array())
+        source = frame.to_array()
+        is_valid = find_valid_pixels(source, start) if has_raw_pixels(start) else wedge.find_valid_pixels(source)
         message = parse_image(frame.payload)
         for channel in set(message.channels) - {message.default_channel}:
             if (pixels := frame.to_array(channel)).shape == is_valid.shape:

@@ -74,12 +74,14 @@ class Wedge:
     def find_valid_pixels(self, image: "NDArray[Any]", channel: str | None = None) -> "NDArray[Any]":
         """Return booleans that are false where the run's pixel mask, or the value in `image`, marks a pixel invalid.
 
-        The default `channel` is that of `Frame.to_array`.
+        The default `channel` is that of `Frame.to_array`. Raises `InvalidRequestError` for raw JUNGFRAU values.
         """
         from wedgeline.formats.nxmx import load_start_message  # Imports NumPy, which opaque frames do not need.
-        from wedgeline.formats.pixel_validity import find_valid_pixels
+        from wedgeline.formats.pixel_validity import find_valid_pixels, require_photon_counts
 
         start = load_start_message(self.attachments)
+        if image.dtype == "uint16":  # Another type shows that the caller has converted raw values.
+            require_photon_counts(start)
         if channel is None and start and start.pixel_mask and len({*start.channels, *start.pixel_mask}) > 1:
             channel = self._default_channel
         return find_valid_pixels(image, start, channel)
