@@ -5,22 +5,25 @@ import signal
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
+from pathlib import Path
+from typing import Any, Literal
 
 from wedgeline.cli.assignments import parse_attachment_paths, parse_metadata, parse_stages
 from wedgeline.cli.common import EXIT_GAPS, LOOPBACK_HOST, ClusterFile, Duration, MetricsHost, MetricsPort, Size
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
-from wedgeline.config import Credential, Role, load_config
+from wedgeline.config import Role, load_config
 from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from wedgeline.gateway import settings as defaults
 from wedgeline.gateway.processes import (
-    LeaderAddress,
+    ProcessSupervisor,
     ReaderSupervisor,
     connect_to_leader,
     parse_leader_address,
     start_listener,
 )
-from wedgeline.gateway.service import POLL_INTERVAL
+from wedgeline.gateway.service import POLL_INTERVAL, GatewayService
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.sls.service import SlsGateway, SlsSettings, create_supervisors
 from wedgeline.gateway.stream_service import Gateway
 from wedgeline.observability import configure_logging, start_metrics_server
 
@@ -43,9 +46,7 @@ def _install_signal_handlers(stop: Callable[[], None], abort: Callable[[], None]
     signal.signal(signal.SIGINT, handle_interrupt)
 
 
-def _join_gateway(endpoints: list[str], address: LeaderAddress, credential: Credential, timeout: float) -> None:
-    open_link = partial(connect_to_leader, address, credential)
-    supervisors = [ReaderSupervisor(endpoint, credential, open_link) for endpoint in endpoints]
+def _join_gateway(supervisors: Sequence[ProcessSupervisor], timeout: float) -> None:
     deadlines: list[float] = []
     _install_signal_handlers(lambda: deadlines.append(time.monotonic() + timeout), lambda: deadlines.append(0))
     for supervisor in supervisors:
@@ -64,7 +65,11 @@ def run_gateway(
     endpoints: list[str],
     /,
     *,
+    protocol: Literal["stream-v2", "sls"] = "stream-v2",
     processor: str | None = None,
+    calibration: Path | None = None,
+    geometry: Path | None = None,
+    assemblers: int | None = None,
     name: str = defaults.DEFAULT_NAME_TEMPLATE,
     wedge_size: int = DEFAULT_WEDGE_SIZE,
     attach: Sequence[str] = (),
@@ -82,12 +87,21 @@ def run_gateway(
     metrics_port: MetricsPort = None,
     cluster: ClusterFile = None,
 ) -> int | None:
-    """Store a DECTRIS Stream V2 stream, one run per series, until SIGTERM or SIGINT.
+    """Store the stream of a detector, one run per series, until SIGTERM or SIGINT.
 
     Parameters
     ----------
     endpoints
         The detector's PUSH sockets, such as tcp://HOST:31001. List one several times for several connections to it.
+        With --protocol sls, the PUB socket of each port of slsReceiver, such as tcp://HOST:30001.
+    protocol
+        stream-v2 for a DECTRIS detector, or sls for the slsReceiver of a JUNGFRAU.
+    calibration
+        With --protocol sls: the output of `calibrate jungfrau`. Photon counts are then stored in place of raw values.
+    geometry
+        With --protocol sls: a CrystFEL geometry file of the modules, which also gives the photon energy.
+    assemblers
+        With --protocol sls: the processes on this host that join the pieces of frames. Default: one for two endpoints.
     processor
         The processor that the runs name. Required, except with --join.
     name
@@ -136,26 +150,42 @@ def run_gateway(
         is_listening=listen is not None,
         shutdown_timeout=shutdown_timeout,
     )
+    if protocol != "sls" and (calibration, geometry, assemblers) != (None, None, None):
+        raise InvalidRequestError("--calibration, --geometry and --assemblers need --protocol sls")
+    listen_address = None if listen is None else parse_leader_address("--listen", listen)
+    sls_settings = None
+    if protocol == "sls":
+        sls_settings = SlsSettings(endpoints, assemblers, calibration, geometry, listen_address and listen_address.host)
     if join is not None:
         default_settings = GatewaySettings(endpoints=endpoints, processor=join, shutdown_timeout=shutdown_timeout)
-        if settings != default_settings or (processor, listen, metrics_port) != (None, None, None):
-            raise InvalidRequestError("--join takes only --cluster and --shutdown-timeout; the leader's options apply")
+        if settings != default_settings or {processor, listen, metrics_port, calibration, geometry} != {None}:
+            raise InvalidRequestError(
+                "--join takes only --cluster and --shutdown-timeout, and --protocol and --assemblers; "
+                "the leader's options apply"
+            )
     config = load_config(cluster)
     if (credential := config.load_credential()).role != Role.ADMIN:
         raise AuthenticationError("the worker credential cannot create runs; use the administrator's cluster file")
     configure_logging("gateway")
     if join is not None:
-        _join_gateway(endpoints, parse_leader_address("--join", join), credential, shutdown_timeout)
+        open_link = partial(connect_to_leader, parse_leader_address("--join", join), credential)
+        if sls_settings:
+            readers, assembler_supervisors = create_supervisors(sls_settings, "", credential, open_link)
+            _join_gateway([*assembler_supervisors, *readers], shutdown_timeout)
+        else:
+            _join_gateway([ReaderSupervisor(each, credential, open_link) for each in endpoints], shutdown_timeout)
         return None
     with Client(config) as client:
         try:
             client.registry.get_membership(STARTUP_TIMEOUT)
         except UnavailableError as error:
             logger.warning("series are buffered until the registry answers", extra={"error": str(error)})
-        gateway = Gateway(client, settings)
+        gateway: GatewayService[Any] = (
+            SlsGateway(client, settings, sls_settings) if sls_settings else Gateway(client, settings)
+        )
         start_metrics_server(metrics_host, metrics_port, gateway.get_metrics)
-        if listen is not None:
-            start_listener(parse_leader_address("--listen", listen), credential, gateway.accept_link)
+        if listen_address is not None:
+            start_listener(listen_address, credential, gateway.accept_link)
         _install_signal_handlers(gateway.stop, gateway.abort)
         gateway.serve()
     return EXIT_GAPS if gateway.get_metrics()["gateway_dropped_frames_total"] else None

@@ -130,9 +130,10 @@ class ImageBuffer:
     def has_space(self, payloads: Sequence[ImagePayload]) -> bool:
         return self.used_bytes + get_memory_size(payloads) <= self._image_limit and self._fits_share(payloads)
 
-    def reserve_start(self, payload: Payload) -> bool:
+    def reserve_start(self, payload: Payload, is_required: bool = False) -> bool:
+        """With `is_required`, a message that does not fit is reserved too, and later images then have less space."""
         with self._lock:
-            if (used_bytes := self.used_bytes + get_memory_size([payload])) > self.capacity:
+            if (used_bytes := self.used_bytes + get_memory_size([payload])) > self.capacity and not is_required:
                 return False
             self.used_bytes = used_bytes
             return True

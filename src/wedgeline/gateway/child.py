@@ -9,17 +9,21 @@ import signal
 import socket
 import sys
 import threading
-from collections.abc import Callable
-from typing import NoReturn, Protocol
+from collections.abc import Callable, Iterator
+from typing import NoReturn, Protocol, TypeVar
 
 import msgspec
 
 from wedgeline.config import Credential
 from wedgeline.observability import configure_logging, flush_log
+from wedgeline.protocol.messages import Failure
+from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
 
 logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL = 0.1
+
+_Message = TypeVar("_Message")
 
 
 class Child(Protocol):
@@ -35,6 +39,27 @@ def exit_process(status: int) -> NoReturn:
 def _exit_after_failure(failure: threading.ExceptHookArgs) -> NoReturn:
     logger.error("a thread of the gateway's process failed", exc_info=failure.exc_value)
     exit_process(1)
+
+
+def follow_leader(
+    messages: Iterator[_Message], handle_message: Callable[[_Message], None], is_loss_expected: Callable[[], bool]
+) -> None:
+    """Handle the messages of the link on a new thread, and end the process when the link ends."""
+
+    def handle_messages() -> None:
+        try:
+            for message in messages:
+                if isinstance(message, Failure):
+                    raise message.to_error()
+                handle_message(message)
+        except CONNECTION_ERRORS as error:
+            if is_loss_expected():
+                exit_process(0)
+            fields = {"event": "leader_lost", "endpoint": sys.argv[1], "error": describe_error(error)}
+            logger.error("the link to the leading gateway ended", extra=fields)
+            exit_process(1)
+
+    threading.Thread(target=handle_messages, name="wedgeline-leader", daemon=True).start()
 
 
 def _exit_with_parent() -> NoReturn:

@@ -49,8 +49,8 @@ def connect_to_leader(address: LeaderAddress, credential: Credential) -> socket.
     return _configure_link(Connection.open(address, credential).socket)
 
 
-def start_listener(address: LeaderAddress, credential: Credential, on_link: Callable[[socket.socket], None]) -> None:
-    """Accept the readers of other hosts for as long as this process lives."""
+def start_listener(address: LeaderAddress, credential: Credential, on_link: Callable[[socket.socket], None]) -> int:
+    """Accept the processes of a gateway for as long as this process lives. Return the port, which may have been 0."""
 
     async def accept_link(link_socket: socket.socket, role: Role) -> None:
         if role != Role.ADMIN:
@@ -59,6 +59,7 @@ def start_listener(address: LeaderAddress, credential: Credential, on_link: Call
 
     listener = Listener(address.name, address.host, address.port, credential, accept_link)
     threading.Thread(target=asyncio.run, args=[listener.serve_forever()], name="wedgeline-links", daemon=True).start()
+    return listener.port
 
 
 class ProcessSupervisor(threading.Thread):
@@ -74,8 +75,11 @@ class ProcessSupervisor(threading.Thread):
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopping = threading.Event()
 
-    def stop(self) -> None:
+    def prevent_restart(self) -> None:
         self._is_stopping.set()
+
+    def stop(self) -> None:
+        self.prevent_restart()
         if process := self._process:
             process.terminate()
 

@@ -3,7 +3,6 @@
 It lives no longer than its link, its parent, or any of its threads. The leader lists the images that it held as gaps.
 """
 
-import logging
 import queue
 import socket
 import threading
@@ -13,16 +12,12 @@ from wedgeline.config import Credential
 from wedgeline.formats.stream_v2 import EndMessage
 from wedgeline.gateway import link
 from wedgeline.gateway.buffer import ImagePayload
-from wedgeline.gateway.child import STATUS_INTERVAL, exit_process, run_child
+from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
 from wedgeline.gateway.holder import ImageHolder
 from wedgeline.gateway.messages import Event, ImagesReceived
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.source import create_source, drain_sources
-from wedgeline.protocol.messages import Failure
 from wedgeline.sender.pool import FramePool
-from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
-
-logger = logging.getLogger("wedgeline.gateway.reader")
 
 
 class Reader:
@@ -39,7 +34,8 @@ class Reader:
 
     def serve(self) -> None:
         """Return after `stop`, when the leader has released every image."""
-        threading.Thread(target=self._follow_leader, daemon=True).start()
+        messages = self._leader.iter_messages()
+        follow_leader(messages, self._handle_message, lambda: self._is_stopping and not self._holder.image_count)
         self._leader.send_message(link.Join(self._source.endpoint))
         while not self._is_stopping and self._answers.empty():  # The detector would deal images to any connection.
             time.sleep(STATUS_INTERVAL / 10)
@@ -60,26 +56,14 @@ class Reader:
         self._leader.send_message(link.ReaderStatus(source.is_reachable, can_send, is_drained))
         time.sleep(STATUS_INTERVAL)
 
-    def _follow_leader(self) -> None:
-        try:
-            for message in self._leader.iter_messages():
-                match message:
-                    case link.OfferAnswered(is_accepted):
-                        self._answers.put(is_accepted)
-                    case link.SendImage() | link.ReleaseImages() | link.SetMembership():
-                        self._holder.handle_message(message)
-                    case link.StopReading():
-                        self.stop()
-                    case Failure():
-                        raise message.to_error()
-        except CONNECTION_ERRORS as error:
-            if self._is_stopping and not self._holder.image_count:
-                exit_process(0)
-            fields = {"event": "leader_lost", "endpoint": self._source.endpoint, "error": describe_error(error)}
-            logger.error(
-                "the link to the leading gateway ended", extra=fields | {"frame_count": self._holder.image_count}
-            )
-            exit_process(1)
+    def _handle_message(self, message: link.ReaderMessage | link.LeaderMessage) -> None:
+        match message:
+            case link.OfferAnswered(is_accepted):
+                self._answers.put(is_accepted)
+            case link.SendImage() | link.ReleaseImages() | link.SetMembership():
+                self._holder.handle_message(message)
+            case link.StopReading():
+                self.stop()
 
     def _offer_events(self, events: list[Event], may_wait: bool) -> bool:
         offer = link.Offer(list(map(self._convert_event, events)), may_wait)

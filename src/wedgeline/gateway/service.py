@@ -17,6 +17,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.gateway.abandoned import AbandonedRunFinisher
 from wedgeline.gateway.attachments import AttachmentReader
 from wedgeline.gateway.buffer import ImageBuffer
+from wedgeline.gateway.clock import RunningClock
 from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
 from wedgeline.gateway.messages import MessageRejected
 from wedgeline.gateway.series import DetectorSeries
@@ -29,7 +30,6 @@ from wedgeline.sender.streams import load_kernels
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 0.025
-MAX_CLOCK_STEP = 0.25  # A longer step means that the process was paused, which is no silence of the detector.
 REPORT_INTERVAL = 1.0  # A warning that repeats is logged at most this often.
 STALL_REPORT_INTERVAL = 2.0
 # The pool has these threads, and one for each connection. A series is open for a second after its end.
@@ -72,8 +72,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
         self._last_rejection: dict[str, object] = {}
         self._next_report_time = self._next_stall_report_time = 0.0
         self._progress: dict[SeriesWriter, int] = {}
-        self._monotonic_time = time.monotonic()
-        self._running_seconds = 0.0
+        self._advance_clock = RunningClock().advance
         self._is_aborted = False
         self._is_stopping = False
 
@@ -150,12 +149,6 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
 
     @abc.abstractmethod
     def _close_links(self) -> None: ...
-
-    def _advance_clock(self) -> float:
-        """Return the time for which this process has run."""
-        previous_time, self._monotonic_time = self._monotonic_time, time.monotonic()
-        self._running_seconds += min(self._monotonic_time - previous_time, MAX_CLOCK_STEP)
-        return self._running_seconds
 
     def _handle_tick(self) -> None:
         with self._lock:

@@ -177,7 +177,7 @@ class Source(threading.Thread):
         data = mmap.mmap(-1, READ_SIZE, mmap.MAP_PRIVATE)
         view = memoryview(data)
         offset = end = 0
-        read_limit = self._pattern.first_read_size
+        read_limit, read_size = 0, self._pattern.read_size
         while True:
             messages, commands, offset, large_size = zmtp.parse_frames(data, offset, end, MIN_POOLED_SIZE)
             if reply := b"".join(map(zmtp.create_reply, commands)):
@@ -186,7 +186,7 @@ class Source(threading.Thread):
             if messages:
                 self._on_messages(messages)
             if offset + large_size > end:
-                read_limit = zmtp.MAX_HEADER_SIZE  # The next body is probably large too, and should not be copied.
+                read_limit = self._pattern.lookahead_size  # The next body is probably large too, and is not copied.
                 end = self._receive_large_message(connection, large_size, view[offset:end], view[:read_limit])
                 offset = 0
             elif large_size:
@@ -196,11 +196,11 @@ class Source(threading.Thread):
                 data.move(0, offset, end := end - offset)
                 offset = 0
                 self.is_idle = not end
-                if not (size := connection.recv_into(view[end : read_limit if end < read_limit else READ_SIZE])):
+                if not (size := connection.recv_into(view[end : read_limit if end < read_limit else end + read_size])):
                     break
                 self.is_idle = False
                 end += size
-                read_limit = self._pattern.first_read_size
+                read_limit = 0
             self.read_count += 1
         if end:
             self._on_loss(end, "the connection ended within the message")

@@ -37,12 +37,15 @@ READY = _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x04PULL")
 class Pattern(NamedTuple):
     opening: bytes  # These bytes follow the greeting.
     peer_types: tuple[str, ...]
-    first_read_size: int  # A read that starts at a message takes at most this many bytes.
+    read_size: int  # One read takes at most this many bytes, except for the body of a large message.
+    lookahead_size: int  # This many bytes are read together with such a body.
 
 
-PULL = Pattern(READY, ("PUSH",), 1 << 20)
+PULL = Pattern(READY, ("PUSH",), 1 << 20, MAX_HEADER_SIZE)
 # The message after READY subscribes to everything. A short header precedes each image, which should not be copied.
-SUBSCRIBE = Pattern(_encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x03SUB") + b"\0\x01\x01", ("PUB", "XPUB"), 4096)
+SUBSCRIBE = Pattern(
+    _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x03SUB") + b"\0\x01\x01", ("PUB", "XPUB"), 1024, 1024
+)
 
 
 class ParsedFrames(NamedTuple):

@@ -49,6 +49,7 @@ class Listener:
             self._socket = socket.create_server((host, port), family=family, backlog=4096)
         except OSError as error:
             raise ConfigurationError(f"{name} cannot listen on {host}:{port}: {describe_error(error)}") from None
+        self.port: int = self._socket.getsockname()[1]
         self._socket.setblocking(False)
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -1,0 +1,152 @@
+"""An assembler process: it joins the pieces of its frames, and holds each image until the leader releases it.
+
+Each reader's connection has a thread. One further thread builds the images, and offers them to the leader. While that
+thread or the leader is behind, no piece is read, and no timeout runs.
+"""
+
+import contextlib
+import queue
+import secrets
+import socket
+import threading
+import time
+
+from wedgeline.config import Credential
+from wedgeline.errors import ProtocolError
+from wedgeline.gateway import link
+from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
+from wedgeline.gateway.clock import RunningClock
+from wedgeline.gateway.holder import ImageHolder
+from wedgeline.gateway.processes import LeaderAddress, start_listener
+from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.assembly import Frame, FrameCollector
+from wedgeline.gateway.sls.encoding import encode_frame, load_image_kernels
+from wedgeline.protocol.records import compute_checksum
+from wedgeline.sender.pool import FramePool
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
+
+EXPIRY_INTERVAL = 0.025
+WILDCARD_HOSTS = ("0.0.0.0", "::")
+
+
+class Assembler:
+    """It listens on `host`, or if that is empty on the address from which it reaches the leader."""
+
+    def __init__(self, host: str, credential: Credential, link_socket: socket.socket) -> None:
+        load_image_kernels()
+        self._host, self._credential = host or link_socket.getsockname()[0], credential
+        self._leader = link.Link(link_socket, messages.LINK_DECODER)
+        self._holder = ImageHolder(credential, self._leader.send_message)
+        self._pool = FramePool()
+        self._lock = threading.Lock()  # The lock protects the collector and the time.
+        self._has_stripe, self._has_space = threading.Condition(self._lock), threading.Condition(self._lock)
+        self._collector = FrameCollector(0.0, 0)  # The leader's `Start` replaces it.
+        self._clock, self._now = RunningClock(), 0.0
+        self._piece_time = 0.0  # The latest piece arrived at this time.
+        self._start = messages.Start(0.0, 0)
+        self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        self._answers.put(True)
+        self._is_started = threading.Event()
+        self._is_building = self._is_stopping = self._is_leader_stopping = False
+
+    def stop(self) -> None:
+        self._is_stopping = True
+
+    def serve(self) -> None:
+        """Return after `stop`, when no piece has arrived for the timeout, and the leader has released every image."""
+        follow_leader(self._leader.iter_messages(), self._handle_message, self._is_finished)
+        name = f"assembler-{secrets.token_hex(4)}"
+        port = start_listener(LeaderAddress(self._host, 0, name), self._credential, self._accept_reader)
+        address = messages.AssemblerAddress(name, "" if self._host in WILDCARD_HOSTS else self._host, port)
+        self._leader.send_message(messages.JoinAsAssembler(address))
+        while not self._is_stopping:
+            self._report_status()
+        self._leader.send_message(messages.AssemblerLeaving())
+        self._piece_time = self._now
+        while not self._is_finished() or self._now - self._piece_time < self._start.timeout:
+            self._report_status()
+        self._leader.send_message(link.ReaderStatus(is_drained=True))
+        self._leader.close(STATUS_INTERVAL)
+
+    def _is_finished(self) -> bool:
+        with self._lock:
+            has_frames = self._collector.has_frames or self._is_building or self._holder.image_count
+            return (self._is_stopping or self._is_leader_stopping) and not has_frames
+
+    def _report_status(self) -> None:
+        self._leader.send_message(link.ReaderStatus(can_send=self._holder.can_send))
+        time.sleep(STATUS_INTERVAL)
+
+    def _handle_message(self, message: messages.LinkMessage) -> None:
+        match message:
+            case link.SendImage() | link.ReleaseImages() | link.SetMembership():
+                self._holder.handle_message(message)
+            case link.OfferAnswered():
+                self._answers.put(True)
+            case messages.SetAcquisitions():
+                with self._lock:
+                    self._collector.set_acquisitions(message, self._now)
+            case messages.Start():
+                self._start, self._collector = message, FrameCollector(message.timeout, message.transit_limit)
+                threading.Thread(target=self._build_images, name="wedgeline-builder", daemon=True).start()
+                self._is_started.set()
+            case link.StopReading():
+                self._is_leader_stopping = True
+
+    def _accept_reader(self, reader_socket: socket.socket) -> None:
+        threading.Thread(target=self._receive_pieces, args=[reader_socket], name="wedgeline-inlet", daemon=True).start()
+
+    def _receive_pieces(self, reader_socket: socket.socket) -> None:
+        """The reader connects again after an error. The frames whose pieces were under way then lack them."""
+        self._is_started.wait()
+        connection, collector = Connection(reader_socket), self._collector
+        with reader_socket, contextlib.suppress(*CONNECTION_ERRORS):
+            while True:
+                message = connection.receive_message(messages.PIECE_DECODER)
+                if isinstance(message, messages.Watermark):
+                    with self._lock:
+                        collector.add_watermark(message, self._now)
+                    continue
+                blocks = reader_socket.recv(message.size, socket.MSG_WAITALL) if message.size else b""
+                if len(blocks) < message.size:
+                    blocks += connection.receive_bytes(message.size - len(blocks))
+                if compute_checksum(blocks) != message.checksum:
+                    raise ProtocolError("the piece does not match its checksum: it was corrupted in transit")
+                with self._lock:
+                    collector.add_piece(message, blocks, self._now)
+                    self._piece_time = self._now
+                    if len(collector.emitted_frames) >= messages.STRIPE_SIZE:
+                        self._has_stripe.notify()
+                    while collector.emitted_bytes > self._start.transit_limit:
+                        self._has_space.wait()
+
+    def _build_images(self) -> None:
+        """An offer has a whole stripe if that is complete within `EXPIRY_INTERVAL`, so that it is sent as one batch."""
+        collector, expiry_time = self._collector, 0.0
+        reported_floors: dict[int, int] = {}
+        while True:
+            with self._lock:
+                self._is_building = False
+                if len(collector.emitted_frames) < messages.STRIPE_SIZE:
+                    self._has_stripe.wait(EXPIRY_INTERVAL)
+                self._now, floors = self._clock.advance(), reported_floors
+                if self._now >= expiry_time:
+                    expiry_time, floors = self._now + EXPIRY_INTERVAL, collector.expire_frames(self._now)
+                frames, discarded_count = collector.take_frames(), collector.discarded_count
+                self._is_building, collector.discarded_count = True, 0
+                self._has_space.notify_all()
+            if discarded_count:
+                self._leader.send_message(messages.PiecesDiscarded(discarded_count))
+            while frames or floors != reported_floors:
+                stripe = [self._build_image(frames.popleft()) for _ in range(min(len(frames), messages.STRIPE_SIZE))]
+                reported_floors = reported_floors if frames else floors  # The floors cover all of `frames`.
+                self._answers.get()
+                self._leader.send_message(messages.FramesAssembled(stripe, reported_floors))
+
+    def _build_image(self, frame: Frame) -> tuple[int, int, link.ImageReference, int]:
+        message, missing_row_count = encode_frame(frame, self._pool)
+        return frame.acquisition.number, frame.image_id, self._holder.hold_image(message), missing_row_count
+
+
+if __name__ == "__main__":
+    run_child(Assembler)

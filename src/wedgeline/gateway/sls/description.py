@@ -1,0 +1,150 @@
+"""Describes an acquisition as a start message, and decides whether its pixels are converted. No I/O but the log."""
+
+import functools
+import logging
+import secrets
+from datetime import UTC, datetime
+from typing import Any, NamedTuple
+
+import msgspec
+
+from wedgeline.client.client import Client
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.cbor import replace_map_entries
+from wedgeline.formats.geometry import Geometry
+from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
+from wedgeline.formats.image_format import ImageFormat, convert_geometry
+from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
+from wedgeline.formats.stream_v2 import SeriesKey, parse_start
+from wedgeline.gateway.earlier_runs import NO_TIMEOUT, get_series_key, list_gateway_runs, shares_endpoint
+from wedgeline.gateway.runs import is_declared
+from wedgeline.gateway.series import SeriesStart
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile
+from wedgeline.gateway.sls.matching import Acquisition, may_repeat_numbers
+from wedgeline.gateway.sls.messages import AcquisitionInfo
+from wedgeline.gateway.sls.tracker import Description
+from wedgeline.gateway.user_data import is_store_only
+from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration
+from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, RAW_DTYPE, get_photon_energy
+from wedgeline.protocol.limits import MAX_OBJECT_SIZE
+from wedgeline.protocol.records import Payload, compute_checksum
+
+logger = logging.getLogger(__name__)
+
+
+class EarlierRun(NamedTuple):
+    """The latest run of the previous gateway, whose acquisition may still be running."""
+
+    key: SeriesKey
+    fingerprint: str
+    extent: int
+
+
+def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | None:
+    runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
+    if not runs or runs[-1].metadata.get("may_repeat_frame_numbers", True):
+        return None
+    if is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
+        return None
+    extent = status.saved_frame_count + status.missing_frame_count
+    return EarlierRun(get_series_key(runs[-1]), str(runs[-1].metadata.get("start_fingerprint")), extent)
+
+
+def split_calibration(payload: bytes) -> dict[str, Payload]:
+    """Return the attachments that hold a calibration file. The parts of a large one are numbered from 1."""
+    if len(payload) <= MAX_OBJECT_SIZE:
+        return {CALIBRATION_ATTACHMENT: payload}
+    return {
+        f"{CALIBRATION_ATTACHMENT}.{number}": memoryview(payload)[offset : offset + MAX_OBJECT_SIZE]
+        for number, offset in enumerate(range(0, len(payload), MAX_OBJECT_SIZE), 1)
+    }
+
+
+@functools.lru_cache(maxsize=2)
+def _encode_format(shape: tuple[int, ...], calibration: Calibration | None, geometry: Geometry | None) -> bytes:
+    dtype, pixel_mask = (COUNT_DTYPE, calibration.pixel_mask) if calibration else (RAW_DTYPE, None)
+    return ImageFormat(shape, dtype, pixel_mask=pixel_mask, geometry=geometry).encode_start()
+
+
+class AcquisitionDescriber:
+    def __init__(
+        self,
+        settings: GatewaySettings,
+        calibration_file: WatchedFile[LoadedCalibration] | None,
+        geometry_file: WatchedFile[Geometry] | None,
+    ) -> None:
+        self._settings, self._calibration_file, self._geometry_file = settings, calibration_file, geometry_file
+        self.earlier_run: EarlierRun | None = None
+        if calibration_file:  # This checks the files against each other, and compiles the kernels.
+            calibration = calibration_file.get_content().calibration
+            geometry = geometry_file and convert_geometry(geometry_file.get_content(), calibration.shape)
+            _encode_format(calibration.shape, calibration, geometry)
+        _encode_format((1, 1, 1), None, None)
+        if PHOTON_ENERGY_KEY in settings.metadata:
+            get_photon_energy(settings.metadata, None)
+
+    def describe_acquisition(self, acquisition: Acquisition) -> Description:
+        members = sorted(acquisition.members.values(), key=lambda member: member.start.port_index)
+        layout, first_frame_number = acquisition.layout, acquisition.first_frame_number
+        parameters = {key: value for member in reversed(members) for key, value in member.start.parameters.items()}
+        armed_count = next(filter(None, (member.start.armed_count for member in members)), None)
+        module_ids: list[int | None] = [None] * layout.image_shape[0]
+        for member in members:
+            module_ids[member.start.port_index // layout.ports_per_module] = member.start.module_id
+        metadata: dict[str, Any] = {
+            "protocol": "sls",
+            "may_repeat_frame_numbers": any(map(may_repeat_numbers, members)),
+        }
+        geometry, calibration, energy = self._select_geometry(layout.image_shape), None, None
+        try:
+            energy_sources = {**self._settings.metadata, **parameters}
+            if PHOTON_ENERGY_KEY in energy_sources or geometry or self._calibration_file:
+                energy = metadata[PHOTON_ENERGY_KEY] = get_photon_energy(
+                    energy_sources, geometry.wavelength if geometry else None
+                )
+                if geometry and PHOTON_ENERGY_KEY in energy_sources:
+                    geometry = msgspec.structs.replace(geometry, wavelength=ENERGY_WAVELENGTH_PRODUCT / 1000 / energy)
+            if self._calibration_file and not is_store_only({"user_data": parameters}):
+                candidate = self._calibration_file.get_content()
+                candidate.calibration.validate_detector(layout.image_shape, module_ids)
+                for member in members:
+                    candidate.calibration.validate_readout_mode(member.start.daq_info)
+                calibration = candidate
+        except InvalidRequestError as error:
+            if not is_store_only({"user_data": parameters}):
+                metadata["conversion_error"] = str(error)
+                fields = {"event": "not_converted", "series_id": first_frame_number, "error": str(error)}
+                logger.error("the acquisition is stored with raw pixels", extra=fields)
+        checksum = calibration and calibration.checksum
+        info = AcquisitionInfo(acquisition.number, first_frame_number, layout, checksum, energy or 0.0)
+        identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
+        fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
+        first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number
+        run = self.earlier_run
+        if run and not acquisition.number and run.fingerprint == fingerprint and 0 < first_image_id >= run.extent:
+            return Description(info, run.key, None, armed_count, calibration)
+        key = SeriesKey(secrets.token_hex(8), first_frame_number)
+        start_fields = {
+            **key._asdict(),
+            "arm_date": datetime.now(UTC),
+            "number_of_images": armed_count,
+            "detector_description": "JUNGFRAU",
+            "module_ids": module_ids,
+            "port_shape": [layout.column_count, layout.row_count],
+            "user_data": parameters or None,
+            ENCODING_FIELD: None if calibration else RAW_JUNGFRAU_ENCODING,
+        }
+        format_payload = _encode_format(layout.image_shape, calibration and calibration.calibration, geometry)
+        payload = replace_map_entries(memoryview(format_payload), start_fields)
+        attachments = split_calibration(calibration.payload) if calibration else {}
+        start = SeriesStart(parse_start(payload), payload, fingerprint, metadata, attachments)
+        return Description(info, key, start, armed_count, calibration)
+
+    def _select_geometry(self, shape: tuple[int, ...]) -> Geometry | None:
+        try:
+            return convert_geometry(self._geometry_file.get_content(), shape) if self._geometry_file else None
+        except InvalidRequestError as error:
+            message = "the run is saved without a geometry; add one with `wedgeline run reprocess`"
+            logger.error(message, extra={"event": "wrong_geometry", "error": str(error)})
+            return None

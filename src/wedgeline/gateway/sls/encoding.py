@@ -1,0 +1,121 @@
+"""Compresses the piece of one port, and joins the pieces of a frame into a stored image message.
+
+A piece starts at a multiple of the codec's block size, because the image is a stack of whole rows of modules. So the
+blocks of the pieces, in the order of their ports, are the bslz4 chunk of the image.
+"""
+
+import functools
+import threading
+from typing import Any
+
+import numpy as np
+
+from wedgeline.formats.compression import compress_blocks, get_max_blocks_size
+from wedgeline.formats.image_format import ImageEncoder, ImageFormat
+from wedgeline.gateway.sls.assembly import Frame
+from wedgeline.gateway.sls.header import COLUMN_COUNT, MODULE_ROW_COUNT, Header, Layout, count_missing_rows
+from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetCalibration
+from wedgeline.jungfrau.calibration import Calibration, decode_calibration
+from wedgeline.jungfrau.conversion import COUNT_DTYPE, INVALID_COUNT, RAW_DTYPE, Converter
+from wedgeline.jungfrau.detector import GAIN_CODES, PADDING_VALUE
+from wedgeline.protocol.records import Payload, compute_checksum
+from wedgeline.sender.pool import FramePool
+
+MAX_BLOCKS_SIZE = get_max_blocks_size(MODULE_ROW_COUNT * COLUMN_COUNT * RAW_DTYPE.itemsize)
+# These are the vendor's names of the gain modes, by the bits of `detSpec3` that force or fix a gain stage.
+GAIN_MODES = {
+    0: "dynamic",
+    0x1000: "forceswitchg1",
+    0x3000: "forceswitchg2",
+    0x02: "fixg1",
+    0x06: "fixg2",
+    0x10: "fixg0",
+}
+GAIN_MODE_BITS = 0x3016
+
+
+class PieceEncoder:
+    """The encoder is thread-safe. Its constructor compiles the kernels, for which no image must wait."""
+
+    def __init__(self) -> None:
+        planes = np.ones((len(GAIN_CODES), 1, COLUMN_COUNT), np.float32)
+        Converter(Calibration(planes, planes, planes, np.zeros(planes.shape[1:], np.uint32)), 1.0)
+        load_image_kernels()
+        self._payloads: dict[tuple[int, int], bytes] = {}  # The keys are a calibration id and a module index.
+        self._lock = threading.Lock()
+        self._create_converter = functools.lru_cache(maxsize=2)(self._load_converter)
+
+    def add_calibration(self, message: SetCalibration, needed_ids: set[int | None]) -> None:
+        """Forget the earlier calibrations, except those with `needed_ids`."""
+        payloads = {key: payload for key, payload in self._payloads.items() if key[0] in needed_ids}
+        self._payloads = payloads | {(message.calibration_id, message.module_index): message.payload}
+
+    def encode_piece(
+        self, info: AcquisitionInfo, image_id: int, header: Header, pixels: Payload, scratch: memoryview
+    ) -> tuple[Piece, bytes]:
+        """`scratch` has `MAX_BLOCKS_SIZE` bytes. Raise `InvalidRequestError` if the calibration does not apply."""
+        raw, port_index = np.frombuffer(pixels, RAW_DTYPE), header.port_index
+        if (missing_row_count := count_missing_rows(header, raw)) == info.layout.piece_row_count:
+            size = 0
+        elif info.calibration_id is None:
+            size = compress_blocks(raw, scratch)
+        else:
+            with self._lock:
+                calibration, converter = self._create_converter(
+                    info.calibration_id, info.photon_energy, info.layout, port_index
+                )
+            calibration.validate_readout_mode(header.daq_info)
+            size = converter.compress_blocks(raw, scratch)
+        blocks = bytes(scratch[:size])
+        facts = missing_row_count, header.bunch_id, header.timestamp, header.daq_info
+        return Piece(info, port_index, image_id, size, compute_checksum(blocks), *facts), blocks
+
+    def _load_converter(
+        self, calibration_id: int, photon_energy: float, layout: Layout, port_index: int
+    ) -> tuple[Calibration, Converter]:
+        module_index, piece_index = divmod(port_index, layout.ports_per_module)
+        rows = range(piece_index * layout.piece_row_count, (piece_index + 1) * layout.piece_row_count)
+        calibration = decode_calibration(self._payloads[calibration_id, module_index]).select_rows(rows)
+        return calibration, Converter(calibration, photon_energy)
+
+
+@functools.cache
+def _create_image_encoder(layout: Layout, is_converted: bool) -> tuple[ImageEncoder, bytes]:
+    """Return the encoder, and the blocks of a piece in which every pixel is invalid."""
+    dtype, marker = (COUNT_DTYPE, INVALID_COUNT) if is_converted else (RAW_DTYPE, PADDING_VALUE)
+    output = memoryview(bytearray(MAX_BLOCKS_SIZE))
+    size = compress_blocks(np.full(layout.piece_row_count * COLUMN_COUNT, marker, dtype), output)
+    return ImageEncoder(ImageFormat(layout.image_shape, dtype)), bytes(output[:size])
+
+
+def load_image_kernels() -> None:
+    _create_image_encoder(Layout(1, 1, MODULE_ROW_COUNT), False)
+
+
+def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
+    """Return the image message of `frame`, in which the absent pieces are masked, and its number of missing rows."""
+    info, layout = frame.acquisition, frame.acquisition.layout
+    encoder, masked_blocks = _create_image_encoder(layout, info.calibration_id is not None)
+    parts: list[Payload] = [masked_blocks] * layout.port_count
+    missing_row_counts = [layout.piece_row_count] * layout.port_count
+    for port_index, (piece, blocks) in frame.pieces.items():
+        parts[port_index], missing_row_counts[port_index] = blocks or masked_blocks, piece.missing_row_count
+    first_piece, _ = frame.pieces[min(frame.pieces)]
+    daq_info, missing_row_count = first_piece.daq_info, sum(missing_row_counts)
+    metadata: dict[str, Any] = {
+        "bunch_id": max(piece.bunch_id for piece, _ in frame.pieces.values()),
+        "daq_info": daq_info,
+        "detector_frame_number": info.first_frame_number + frame.image_id,
+        "event_code": daq_info >> 16 & 0xFF,
+        "gain_mode": GAIN_MODES.get(daq_info & GAIN_MODE_BITS, "unknown"),
+        "missing_row_count": missing_row_count,
+        "timestamp": first_piece.timestamp,
+    }
+    if missing_row_count:
+        metadata["incomplete_ports"] = [index for index, count in enumerate(missing_row_counts) if count]
+    blocks_size = sum(map(len, parts))
+    prefix = encoder.create_prefix(encoder.encode_unvalidated_header(frame.image_id, metadata), blocks_size)
+    message, offset = pool.allocate_buffer(len(prefix) + blocks_size), 0
+    for part in (prefix, *parts):
+        message[offset : (offset := offset + len(part))] = part
+    return message, missing_row_count

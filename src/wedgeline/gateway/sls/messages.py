@@ -1,0 +1,174 @@
+"""The messages between the leader, the readers and the assemblers.
+
+A reader has the connection to one port. It reports to the leader which frame numbers arrive, and learns from it their
+acquisition. It then converts and compresses each piece, and sends it to the assembler that owns the frame. That joins
+the pieces, and holds the image like the reader of a Stream V2 gateway. See journal/decisions/jungfrau-gateway.md.
+"""
+
+from typing import Any
+
+import msgspec
+
+from wedgeline.gateway import link
+from wedgeline.gateway.messages import ConnectionEnded, MessageRejected
+from wedgeline.gateway.sls.header import Layout
+from wedgeline.protocol.messages import Failure, Message
+
+STRIPE_SIZE = 10  # This many consecutive frames go to one assembler.
+
+
+class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
+    number: int  # The number is unique within the leader.
+    first_frame_number: int  # The frame with this `frameNumber` has the image id 0.
+    layout: Layout
+    calibration_id: int | None = None  # The pixels stay raw if it is None.
+    photon_energy: float = 0.0  # keV.
+
+
+class AssemblerAddress(msgspec.Struct, frozen=True):
+    name: str
+    host: str  # An empty host is that of the leader.
+    port: int
+
+
+class JoinAsReader(Message, frozen=True):
+    endpoint: str
+
+
+class SegmentStarted(Message, frozen=True, kw_only=True):
+    """A *segment* is a series of images on one connection with consecutive frame numbers, and nothing between them."""
+
+    index: int
+    first_frame_number: int
+    origin: int  # The first frame number that the port has received in the acquisition.
+    layout: Layout
+    port_index: int
+    file_index: int = 0
+    # The remaining fields are those of the first header.
+    armed_count: int | None = None
+    daq_info: int = 0
+    module_id: int | None = None
+    parameters: dict[str, Any] = {}
+
+
+class SegmentAdvanced(Message, frozen=True):
+    """The latest segment has reached `last_frame_number`. This precedes any other event that follows that image."""
+
+    last_frame_number: int
+
+
+class PortEnded(Message, frozen=True):
+    follows_image: bool  # No message was rejected, and the connection was not interrupted, since the latest image.
+
+
+PortEvent = SegmentStarted | SegmentAdvanced | PortEnded | ConnectionEnded
+
+
+class PiecesDiscarded(Message, frozen=True):
+    """Their frames or acquisitions had been completed without them, or they have another bunch id."""
+
+    count: int
+
+
+class JoinAsAssembler(Message, frozen=True):
+    address: AssemblerAddress
+
+
+class FramesAssembled(Message, frozen=True):
+    """At most one is unanswered. Reply: `OfferAnswered`."""
+
+    # Each frame has its acquisition number, its image id, its image, and the number of its missing rows.
+    frames: list[tuple[int, int, link.ImageReference, int]]
+    # This maps each acquisition number to an image id, below which the assembler awaits no piece.
+    floors: dict[int, int]
+
+
+class AssemblerLeaving(Message, frozen=True):
+    pass
+
+
+class Start(Message, frozen=True):
+    timeout: float  # A port that is silent for this many seconds is not awaited.
+    transit_limit: int  # Each queue of pieces has at most this many bytes.
+
+
+class SetCalibration(Message, frozen=True):
+    """The calibration of one module. It precedes each `AssignSegment` that needs another one than the previous."""
+
+    calibration_id: int
+    module_index: int
+    payload: bytes
+
+
+class SetRoutes(Message, frozen=True):
+    assemblers: list[AssemblerAddress]
+    # This maps the number of each open acquisition to the names of the assemblers that get its stripes in turn.
+    routes: dict[int, list[str]]
+
+
+class AssignSegment(Message, frozen=True):
+    index: int
+    acquisition: AcquisitionInfo
+    min_frame_number: int  # The acquisition takes no piece of the segment with a lower frame number.
+
+
+class SetAcquisitions(Message, frozen=True):
+    """The open acquisitions, each with the image id after its highest one. Others below `stop_number` are closed."""
+
+    extents: list[tuple[AcquisitionInfo, int]]
+    stop_number: int
+
+
+LinkMessage = (
+    JoinAsReader
+    | PortEvent
+    | MessageRejected
+    | PiecesDiscarded
+    | JoinAsAssembler
+    | FramesAssembled
+    | AssemblerLeaving
+    | Start
+    | SetCalibration
+    | SetRoutes
+    | AssignSegment
+    | SetAcquisitions
+    | link.Join
+    | link.Outcomes
+    | link.ReaderStatus
+    | link.OfferAnswered
+    | link.SetMembership
+    | link.SendImage
+    | link.ReleaseImages
+    | link.StopReading
+    | Failure
+)
+LINK_DECODER: "msgspec.msgpack.Decoder[LinkMessage]" = msgspec.msgpack.Decoder(LinkMessage)
+
+
+class Piece(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """From a reader to an assembler. `size` bytes of bslz4 blocks follow, or none if no row is valid."""
+
+    acquisition: AcquisitionInfo
+    port_index: int
+    image_id: int
+    size: int
+    checksum: int
+    missing_row_count: int
+    bunch_id: int
+    timestamp: int
+    daq_info: int
+
+
+class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    """The reader has sent all its pieces below `next_image_id`. It repeats the message while it holds further ones."""
+
+    acquisition: AcquisitionInfo
+    port_index: int
+    next_image_id: int
+
+
+PIECE_DECODER: "msgspec.msgpack.Decoder[Piece | Watermark]" = msgspec.msgpack.Decoder(Piece | Watermark)
+
+
+def select_assembler(route: list[str], image_id: int) -> str:
+    return route[image_id // STRIPE_SIZE % len(route)]

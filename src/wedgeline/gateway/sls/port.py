@@ -1,0 +1,178 @@
+"""The state of one reader: it divides the images of its port into segments, and holds them until they are sent. No I/O.
+
+Rules:
+- Only the leader decides to which acquisition a segment belongs. Its images wait for that, and those of other segments
+  do not.
+- Pieces are compressed by several threads, and so leave out of order. A watermark covers only those that have left.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from wedgeline.gateway.messages import ConnectionEnded
+from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.header import Header, ImageReceived
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.records import Payload
+
+
+@dataclass(slots=True, eq=False)
+class Segment:
+    first_header: Header
+    last_frame_number: int
+    waiting_images: deque[ImageReceived] = field(default_factory=deque)
+    assignment: messages.AssignSegment | None = None
+    unsent_ids: set[int] = field(default_factory=set)  # These images have been taken, and not yet released.
+    has_ended: bool = False
+
+
+class AssignedImage(NamedTuple):
+    segment: Segment
+    acquisition: messages.AcquisitionInfo
+    image_id: int
+    header: Header
+    pixels: Payload
+
+
+class PortState:
+    """`send_event` gets the events for the leader."""
+
+    def __init__(self, send_event: Callable[[messages.PortEvent | messages.PiecesDiscarded], None]) -> None:
+        self._send_event = send_event
+        self._segments: dict[int, Segment] = {}  # The oldest segment is first.
+        self._indexes = itertools.count()
+        self._current: Segment | None = None  # The next image can extend this segment.
+        self._reported_frame_number = 0
+        self._watermarks: dict[int, messages.Watermark] = {}  # These are the latest ones, by acquisition number.
+        self._ready_images: deque[AssignedImage] = deque()
+        self.discarded_count = 0  # These pieces have not been reported yet.
+        self.waiting_bytes = 0
+
+    @property
+    def has_images(self) -> bool:
+        return any(segment.waiting_images or segment.unsent_ids for segment in list(self._segments.values()))
+
+    def list_calibration_ids(self) -> set[int | None]:
+        assignments = filter(None, (segment.assignment for segment in self._segments.values()))
+        return {assignment.acquisition.calibration_id for assignment in assignments}
+
+    def add_image(self, image: ImageReceived) -> None:
+        header, segment = image.header, self._current
+        if segment is None or not _is_successor(header, segment):
+            self.interrupt_segment()
+            self._segments[index := next(self._indexes)] = self._current = segment = Segment(header, 0)
+            self._reported_frame_number = header.frame_number
+            self._send_event(_describe_segment(index, header))
+        segment.last_frame_number = header.frame_number
+        self.waiting_bytes += len(image.pixels)
+        segment.waiting_images.append(image)
+        self._queue_images(segment)
+
+    def add_end(self) -> None:
+        if segment := self._current:
+            segment.has_ended = True
+        self.interrupt_segment()
+        self._send_event(messages.PortEnded(follows_image=segment is not None))
+
+    def add_disconnection(self) -> None:
+        self.interrupt_segment()
+        self._send_event(ConnectionEnded())
+
+    def interrupt_segment(self) -> None:
+        self.report_progress()
+        self._current = None
+
+    def report_progress(self) -> None:
+        if self._current and self._current.last_frame_number != self._reported_frame_number:
+            self._reported_frame_number = self._current.last_frame_number
+            self._send_event(messages.SegmentAdvanced(self._reported_frame_number))
+        if self.discarded_count:
+            self._send_event(messages.PiecesDiscarded(self.discarded_count))
+            self.discarded_count = 0
+
+    def assign_segment(self, assignment: messages.AssignSegment) -> None:
+        (segment := self._segments[assignment.index]).assignment = assignment
+        self._queue_images(segment)
+
+    def take_image(self) -> AssignedImage | None:
+        """Call `release_image` once its piece has been sent or lost."""
+        if not self._ready_images:
+            return None
+        self.waiting_bytes -= len(self._ready_images[0].pixels)
+        return self._ready_images.popleft()
+
+    def release_image(self, segment: Segment, image_id: int) -> None:
+        segment.unsent_ids.remove(image_id)
+
+    def collect_watermarks(self) -> list[messages.Watermark]:
+        """Return the watermarks that have changed, or behind which this port may hold further pieces."""
+        watermarks: dict[int, messages.Watermark] = {}
+        held_numbers: set[int] = set()
+        latest_index = None  # This is the index of the latest assigned segment.
+        for index, segment in list(self._segments.items()):
+            if segment.assignment is None:
+                previous = self._segments.get(-1 if latest_index is None else latest_index)
+                if previous and previous.assignment and not previous.has_ended:
+                    held_numbers.add(previous.assignment.acquisition.number)
+                continue
+            info = segment.assignment.acquisition
+            next_id = MAX_FRAME_COUNT if segment.has_ended else segment.last_frame_number + 1 - info.first_frame_number
+            if info.number not in held_numbers or info.number not in watermarks:
+                next_id = min(segment.unsent_ids, default=next_id)
+                watermarks[info.number] = messages.Watermark(info, segment.first_header.port_index, next_id)
+            if segment.unsent_ids:
+                held_numbers.add(info.number)
+            if latest_index is not None and self._may_forget_segment(latest_index):
+                del self._segments[latest_index]
+            latest_index = index
+        previous_watermarks, self._watermarks = self._watermarks, watermarks
+        return [
+            watermark
+            for number, watermark in watermarks.items()
+            if number in held_numbers or watermark != previous_watermarks.get(number)
+        ]
+
+    def _may_forget_segment(self, index: int) -> bool:
+        """A segment that precedes an unassigned one keeps the assemblers waiting, in case that one continues it."""
+        successor = self._segments.get(index + 1)
+        return not self._segments[index].unsent_ids and not (successor and successor.assignment is None)
+
+    def _queue_images(self, segment: Segment) -> None:
+        while segment.assignment and segment.waiting_images:
+            header, pixels = segment.waiting_images.popleft()
+            info = segment.assignment.acquisition
+            image_id = header.frame_number - info.first_frame_number
+            if header.frame_number >= segment.assignment.min_frame_number and image_id < MAX_FRAME_COUNT:
+                segment.unsent_ids.add(image_id)
+                self._ready_images.append(AssignedImage(segment, info, image_id, header, pixels))
+            else:
+                self.waiting_bytes -= len(pixels)
+                self.discarded_count += 1
+
+
+def _is_successor(header: Header, segment: Segment) -> bool:
+    first = segment.first_header
+    return (
+        header.frame_number == segment.last_frame_number + 1
+        and header.origin == first.origin
+        and (header.row, header.column, header.file_index) == (first.row, first.column, first.file_index)
+        and (header.shape, header.detshape) == (first.shape, first.detshape)
+    )
+
+
+def _describe_segment(index: int, header: Header) -> messages.SegmentStarted:
+    return messages.SegmentStarted(
+        index=index,
+        first_frame_number=header.frame_number,
+        origin=header.origin,
+        layout=header.layout,
+        port_index=header.port_index,
+        file_index=header.file_index,
+        armed_count=header.find_armed_count(),
+        daq_info=header.daq_info,
+        module_id=header.mod_id,
+        parameters={key: str(value) for key, value in header.add_json_header.items()},
+    )

@@ -1,0 +1,251 @@
+"""A reader process: it reads one port, compresses its pieces, and sends each to the assembler of its frame.
+
+One thread receives, `ENCODER_THREAD_COUNT` threads compress, and each assembler has a thread that sends to it. Each
+queue between them is bounded, and a full one stops the stage before it. slsReceiver then queues images up to its
+high-water mark, and drops further ones.
+"""
+
+import logging
+import socket
+import threading
+import time
+from collections import deque
+from typing import NamedTuple
+
+from wedgeline.config import Credential
+from wedgeline.errors import InvalidRequestError
+from wedgeline.gateway import link, zmtp
+from wedgeline.gateway.child import follow_leader, run_child
+from wedgeline.gateway.messages import MessageRejected
+from wedgeline.gateway.processes import RESTART_DELAY, LeaderAddress, connect_to_leader
+from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
+from wedgeline.gateway.sls.header import EndReceived, ImageReceived, PortParser
+from wedgeline.gateway.sls.port import PortState, Segment
+from wedgeline.gateway.source import Source, drain_sources
+from wedgeline.protocol.codec import encode_message
+from wedgeline.protocol.records import Payload
+from wedgeline.sender.pool import FramePool
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
+
+logger = logging.getLogger("wedgeline.gateway.sls.reader")
+
+ENCODER_THREAD_COUNT = 2
+REPORT_INTERVAL = 0.05
+QUEUE_SHARE = 1 / 4  # The queue of one assembler holds at most this share of the transit limit.
+
+
+class _OutgoingPiece(NamedTuple):
+    segment: Segment
+    piece: messages.Piece
+    blocks: bytes
+
+
+class _Outlet:
+    """The pieces and the watermarks that wait for one assembler."""
+
+    def __init__(self, address: LeaderAddress, lock: threading.Lock) -> None:
+        self.address = address
+        self.pieces: deque[_OutgoingPiece] = deque()
+        self.size = 0
+        self.watermarks: dict[int, messages.Watermark] = {}
+        self.has_work = threading.Condition(lock)
+        self.connection: Connection | None = None
+        self.is_closed = False
+
+
+class Reader:
+    def __init__(self, endpoint: str, credential: Credential, link_socket: socket.socket) -> None:
+        self._credential = credential
+        self._leader_host = "" if link_socket.family == socket.AF_UNIX else link_socket.getpeername()[0]
+        self._leader = link.Link(link_socket, messages.LINK_DECODER)
+        self._source = Source(
+            endpoint, FramePool(), self._handle_parts, self._handle_loss, self._handle_disconnection, zmtp.SUBSCRIBE
+        )
+        self._parser, self._encoder = PortParser(), PieceEncoder()
+        self._lock = threading.Lock()  # The lock protects the port, the outlets and the routes.
+        self._has_image = threading.Condition(self._lock)
+        self._has_image_space = threading.Condition(self._lock)
+        self._has_piece_space = threading.Condition(self._lock)
+        self._port = PortState(self._leader.send_message)
+        self._outlets: dict[str, _Outlet] = {}
+        self._routes: dict[int, list[str]] = {}
+        self._transit_limit = 0  # It is 0 until the leader starts this reader.
+        self._is_stopping = False
+
+    def stop(self) -> None:
+        self._is_stopping = True
+
+    def serve(self) -> None:
+        """Return after `stop`, when every piece has been sent."""
+        follow_leader(self._leader.iter_messages(), self._handle_message, lambda: self._is_stopping)
+        self._leader.send_message(messages.JoinAsReader(self._source.endpoint))
+        for _ in range(ENCODER_THREAD_COUNT):
+            threading.Thread(target=self._encode_images, name="wedgeline-encoder", daemon=True).start()
+        while not self._is_stopping:
+            self._report_status()
+            if self._source.ident is None and self._transit_limit:
+                self._source.start()
+        (drain_thread := threading.Thread(target=drain_sources, args=([self._source],), daemon=True)).start()
+        while drain_thread.is_alive() or self._port.has_images:
+            self._report_status()
+        self._report_status()
+        self._leader.send_message(link.ReaderStatus(is_drained=True))
+        self._leader.close(RESTART_DELAY)
+
+    def _report_status(self) -> None:
+        self._source.check_link()
+        self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
+        with self._lock:
+            self._port.report_progress()
+            if watermarks := {each.acquisition.number: each for each in self._port.collect_watermarks()}:
+                for outlet in self._outlets.values():
+                    outlet.watermarks |= watermarks
+                    outlet.has_work.notify()
+        time.sleep(REPORT_INTERVAL)
+
+    def _handle_message(self, message: messages.LinkMessage) -> None:
+        with self._lock:
+            match message:
+                case messages.Start():
+                    self._transit_limit = message.transit_limit
+                case messages.SetCalibration():
+                    self._encoder.add_calibration(message, self._port.list_calibration_ids())
+                case messages.SetRoutes():
+                    self._apply_routes(message)
+                case messages.AssignSegment():
+                    self._port.assign_segment(message)
+                    self._has_image.notify_all()
+                    self._has_image_space.notify()
+                case link.StopReading():
+                    self.stop()
+
+    def _handle_parts(self, parts: list[Payload]) -> None:
+        for part in parts:
+            for event in self._parser.parse_part(part):
+                with self._lock:
+                    if isinstance(event, ImageReceived):
+                        self._port.add_image(event)
+                        self._has_image.notify()
+                        while self._port.waiting_bytes > self._transit_limit:
+                            self._has_image_space.wait()
+                    elif isinstance(event, EndReceived):
+                        self._port.add_end()
+                    else:
+                        self._port.interrupt_segment()
+                        self._leader.send_message(event)
+
+    def _handle_loss(self, size: int, error: str) -> None:
+        self._parser.reset()
+        with self._lock:
+            self._port.interrupt_segment()
+        self._leader.send_message(MessageRejected(size, error))
+
+    def _handle_disconnection(self) -> None:
+        self._parser.reset()
+        with self._lock:
+            self._port.add_disconnection()
+
+    def _encode_images(self) -> None:
+        scratch = memoryview(bytearray(MAX_BLOCKS_SIZE))
+        while True:
+            with self._lock:
+                while (image := self._port.take_image()) is None:
+                    self._has_image.wait()
+                self._has_image_space.notify()
+            segment, info, image_id, header, pixels = image
+            try:
+                piece, blocks = self._encoder.encode_piece(info, image_id, header, pixels, scratch)
+            except InvalidRequestError as error:
+                self._leader.send_message(MessageRejected(len(pixels), f"frameNumber {header.frame_number}: {error}"))
+                with self._lock:
+                    self._port.release_image(segment, image_id)
+                continue
+            del image, pixels  # The next image then gets this buffer, which is in the cache.
+            with self._lock:
+                while not self._queue_piece(_OutgoingPiece(segment, piece, blocks), may_exceed_limit=False):
+                    self._has_piece_space.wait()
+
+    def _queue_piece(self, outgoing: _OutgoingPiece, may_exceed_limit: bool) -> bool:
+        """Return False if the piece must wait for space, or for an assembler."""
+        piece = outgoing.piece
+        if (route := self._routes.get(piece.acquisition.number)) is None:  # The acquisition is closed.
+            self._port.release_image(outgoing.segment, piece.image_id)
+            self._port.discarded_count += 1
+            return True
+        outlet = self._outlets[messages.select_assembler(route, piece.image_id)]
+        if outlet.size > self._transit_limit * QUEUE_SHARE and not may_exceed_limit:
+            return False
+        outlet.pieces.append(outgoing)
+        outlet.size += piece.size
+        outlet.has_work.notify()
+        return True
+
+    def _apply_routes(self, message: messages.SetRoutes) -> None:
+        """A route can name an assembler that has ended. Its outlet has no thread, and holds pieces for a successor."""
+        self._routes = message.routes
+        addresses = {
+            address.name: LeaderAddress(address.host or self._leader_host, address.port, address.name)
+            for address in message.assemblers
+        }
+        names = set(addresses).union(*self._routes.values())
+        queued_pieces = [outgoing for outlet in self._outlets.values() for outgoing in outlet.pieces]
+        for name, outlet in list(self._outlets.items()):
+            outlet.pieces.clear()
+            outlet.size = 0
+            if name not in addresses:
+                outlet.is_closed = True
+                outlet.has_work.notify()
+                if outlet.connection:
+                    outlet.connection.shutdown()
+                del self._outlets[name]
+        for name in names.difference(self._outlets):
+            outlet = self._outlets[name] = _Outlet(addresses.get(name) or LeaderAddress("", 0), self._lock)
+            if name in addresses:
+                threading.Thread(target=self._serve_outlet, args=[outlet], name="wedgeline-outlet", daemon=True).start()
+        for outgoing in queued_pieces:
+            self._queue_piece(outgoing, may_exceed_limit=True)
+        self._has_piece_space.notify_all()
+
+    def _serve_outlet(self, outlet: _Outlet) -> None:
+        logged_cause = None
+        while not outlet.is_closed:
+            try:
+                with connect_to_leader(outlet.address, self._credential) as outlet_socket:
+                    self._send_pieces(outlet, Connection(outlet_socket))
+            except CONNECTION_ERRORS as error:
+                time.sleep(RESTART_DELAY)  # The leader reports an assembler that has ended meanwhile.
+                if not outlet.is_closed and logged_cause != (logged_cause := describe_error(error)):
+                    fields = {
+                        "event": "assembler_unreachable",
+                        "endpoint": self._source.endpoint,
+                        "error": logged_cause,
+                    }
+                    message = f"cannot reach the assembler at {outlet.address.host}:{outlet.address.port}"
+                    logger.warning(message, extra=fields)
+
+    def _send_pieces(self, outlet: _Outlet, connection: Connection) -> None:
+        """A watermark is computed after the pieces below it have been sent, so it never overtakes them."""
+        outlet.connection = connection
+        while True:
+            with self._lock:
+                while not (outlet.pieces or outlet.watermarks or outlet.is_closed):
+                    outlet.has_work.wait()
+                if outlet.is_closed:
+                    return
+                buffers: list[Payload] = list(map(encode_message, outlet.watermarks.values()))
+                outlet.watermarks.clear()
+                if outgoing := outlet.pieces.popleft() if outlet.pieces else None:
+                    outlet.size -= outgoing.piece.size
+                    buffers += encode_message(outgoing.piece), outgoing.blocks
+                    self._has_piece_space.notify_all()
+            try:
+                connection.send_buffers(buffers)
+            finally:
+                if outgoing:
+                    with self._lock:
+                        self._port.release_image(outgoing.segment, outgoing.piece.image_id)
+
+
+if __name__ == "__main__":
+    run_child(Reader)

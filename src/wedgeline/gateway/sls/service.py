@@ -1,0 +1,287 @@
+"""The leading gateway of a JUNGFRAU. It touches no pixel: every port has a reader process, also on this host."""
+
+import contextlib
+import logging
+import socket
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from wedgeline.client.client import Client
+from wedgeline.config import Credential
+from wedgeline.errors import InvalidRequestError, ProtocolError, UnavailableError, WedgelineError
+from wedgeline.gateway import link
+from wedgeline.gateway.buffer import ImagePayload
+from wedgeline.gateway.messages import MessageRejected
+from wedgeline.gateway.processes import ProcessSupervisor, ReaderSupervisor
+from wedgeline.gateway.remote_process import RemoteProcess
+from wedgeline.gateway.service import REPORT_INTERVAL, GatewayService
+from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
+from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
+from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
+from wedgeline.gateway.sls.tracker import AcquisitionTracker
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.records import format_ranges, iter_ranges
+
+logger = logging.getLogger(__name__)
+
+LOOKUP_TIMEOUT = 2.0  # The readers wait this long for the lookup of a run to resume.
+TRANSIT_SHARE = 1 / 8  # The limit of a queue of pieces is this share of the buffer, within `TRANSIT_RANGE`.
+TRANSIT_RANGE = (128 << 20, 1 << 30)
+MAX_LOGGED_RANGE_COUNT = 1000
+
+
+@dataclass(frozen=True)
+class SlsSettings:
+    endpoints: Sequence[str]
+    assembler_count: int | None = None  # The default is one for two endpoints.
+    calibration_path: Path | None = None
+    geometry_path: Path | None = None
+    listen_host: str | None = None
+
+    def __post_init__(self) -> None:
+        if repeats := [endpoint for endpoint in self.endpoints if self.endpoints.count(endpoint) > 1]:
+            raise InvalidRequestError(f"{repeats[0]} is listed twice; with --protocol sls, list each port once")
+        if self.assembler_count is not None:
+            validate_range("--assemblers", self.assembler_count, 1, MAX_ENDPOINT_COUNT)
+
+
+def create_supervisors(
+    settings: SlsSettings, host: str, credential: Credential, open_link: Callable[[], socket.socket]
+) -> tuple[list[ProcessSupervisor], list[ProcessSupervisor]]:
+    """Return the supervisors of the readers and of the assemblers of one host. The assemblers listen on `host`."""
+    assembler_count = settings.assembler_count or (len(settings.endpoints) + 1) // 2
+    return (
+        [ReaderSupervisor(each, credential, open_link, f"{__package__}.reader") for each in settings.endpoints],
+        [ProcessSupervisor(f"{__package__}.assembler", host, credential, open_link) for _ in range(assembler_count)],
+    )
+
+
+class LinkedProcess(RemoteProcess[messages.LinkMessage]):
+    """Its first message makes it a reader, which has an `endpoint`, or an assembler, which has an `address`."""
+
+    def __init__(self, link_socket: socket.socket, gateway: "SlsGateway") -> None:
+        super().__init__(link_socket, messages.LINK_DECODER)
+        self._gateway = gateway
+        self.endpoint = ""
+        self.address: messages.AssemblerAddress | None = None
+        self.is_started = self.is_leaving = False
+        self.available_time = 0.0  # The process was last heard from, and could send, at this time.
+        self.calibration_key: tuple[int, int] | None = None  # The reader has this calibration id and module index.
+        self.acquisitions: messages.SetAcquisitions | None = None  # The assembler has this message.
+
+    def _describe_process(self) -> str:
+        return "assembler" if self.address else f"reader of {self.endpoint}"
+
+    def _handle_message(self, message: messages.LinkMessage) -> None:
+        self._release_images()
+        self._gateway.handle_message(self, message)
+
+    def _handle_end(self, cause: str) -> None:
+        self._gateway.remove_process(self)
+        if self.address and not self.is_drained:
+            logger.error("an assembler ended: its frames are gaps", extra={"event": "assembler_lost", "error": cause})
+        elif self.endpoint and not self.is_drained:
+            fields = {"event": "reader_lost", "endpoint": self.endpoint, "error": cause}
+            logger.error("a reader ended: its rows are masked until another one has started", extra=fields)
+
+
+class SlsGateway(GatewayService[AcquisitionTracker]):
+    def __init__(self, client: Client, settings: GatewaySettings, sls_settings: SlsSettings) -> None:
+        calibration_path, geometry_path = sls_settings.calibration_path, sls_settings.geometry_path
+        calibration_file = WatchedFile(calibration_path, load_calibration) if calibration_path else None
+        geometry_file = WatchedFile(geometry_path, load_geometry) if geometry_path else None
+        self._files = [file for file in (calibration_file, geometry_file) if file]
+        self._describer = AcquisitionDescriber(settings, calibration_file, geometry_file)
+        super().__init__(client, settings)
+        self._tracker = AcquisitionTracker(
+            settings,
+            self._buffer,
+            self._describer.describe_acquisition,
+            self._start_writer,
+            self._send_routes,
+            self._assign_segment,
+        )
+        self._readers: dict[str, LinkedProcess] = {}  # The keys are endpoints.
+        self._assemblers: dict[str, LinkedProcess] = {}  # The keys are names.
+        self._reader_supervisors, self._assembler_supervisors = create_supervisors(
+            sls_settings, sls_settings.listen_host or "127.0.0.1", client.registry.credential, self._open_link
+        )
+        self._lookup = threading.Thread(target=self._find_earlier_run, name="wedgeline-lookup", daemon=True)
+        self._may_start_readers = False
+        self._reported_discard_count, self._next_loss_report_time = 0, 0.0
+
+    def accept_link(self, link_socket: socket.socket) -> None:
+        LinkedProcess(link_socket, self).start()
+
+    def get_metrics(self) -> dict[str, float]:
+        return super().get_metrics() | {
+            "gateway_incomplete_frames_total": self._tracker.incomplete_frame_count,
+            "gateway_missing_rows_total": self._tracker.missing_row_count,
+            "gateway_late_pieces_total": self._tracker.discarded_piece_count,
+            "gateway_assemblers": len(self._assemblers),
+        }
+
+    def handle_message(self, process: LinkedProcess, message: messages.LinkMessage) -> None:
+        with self._lock:
+            now, is_new = self._advance_clock(), not (process.endpoint or process.address)
+            match message:
+                case messages.FramesAssembled() if process.address:
+                    self._add_frames(process, message)
+                    self._tracker.set_floors(process.address.name, message.floors)
+                    process.send_message(link.OfferAnswered(True))
+                case messages.PiecesDiscarded():
+                    self._tracker.discarded_piece_count += message.count
+                case MessageRejected():
+                    self._record_rejection(process.endpoint, message)
+                case messages.AssemblerLeaving():
+                    process.is_leaving = True
+                case messages.JoinAsReader() | messages.JoinAsAssembler() if is_new:
+                    self._add_process(process, message, now)
+                case link.Join():
+                    raise ProtocolError("the leading gateway has --protocol sls, so a joined one needs it too")
+                case _ if process.endpoint and isinstance(message, messages.PortEvent):
+                    self._tracker.matcher.add_event(process.endpoint, message, now)
+                case _:
+                    raise ProtocolError(f"a process sent {type(message).__name__} out of order")
+
+    def remove_process(self, process: LinkedProcess) -> None:
+        with self._lock:
+            if process.address:
+                del self._assemblers[process.address.name]
+                self._update_assemblers(self._advance_clock())
+            elif self._readers.get(process.endpoint) is process:
+                del self._readers[process.endpoint]
+                self._tracker.matcher.remove_reader(process.endpoint, self._advance_clock())
+
+    def _open_link(self) -> socket.socket:
+        leader_socket, process_socket = socket.socketpair()
+        self.accept_link(leader_socket)
+        return process_socket
+
+    def _find_earlier_run(self) -> None:
+        with contextlib.suppress(WedgelineError):  # The rest of a running acquisition then gets a run of its own.
+            self._describer.earlier_run = find_earlier_run(self._index.client, self._settings)
+
+    def _start_sources(self) -> None:
+        for thread in (self._lookup, *self._files, *self._assembler_supervisors, *self._reader_supervisors):
+            thread.start()
+
+    def _check_sources(self) -> None:
+        if not all(each.is_alive() for each in (*self._reader_supervisors, *self._assembler_supervisors)):
+            raise RuntimeError("a thread that starts processes failed; its traceback is above")
+
+    def _count_connected_endpoints(self) -> int:
+        return sum(reader.is_reachable for reader in list(self._readers.values()))
+
+    def _add_process(
+        self, process: LinkedProcess, message: messages.JoinAsReader | messages.JoinAsAssembler, now: float
+    ) -> None:
+        if self._is_stopping:
+            raise UnavailableError("the leading gateway is stopping")
+        if isinstance(message, messages.JoinAsAssembler):
+            process.address, process.available_time = message.address, now
+            self._assemblers[message.address.name] = process
+            self._start_process(process)
+            self._update_assemblers(now)
+        elif (other := self._readers.get(message.endpoint)) and other.is_available:
+            raise InvalidRequestError(f"{message.endpoint} already has a reader; list each port on one gateway only")
+        else:
+            if other:  # Its host may have failed without closing the link.
+                self.remove_process(other)
+                threading.Thread(target=other.close, daemon=True).start()
+            process.endpoint, self._readers[message.endpoint] = message.endpoint, process
+            self._send_routes()
+
+    def _start_process(self, process: LinkedProcess) -> None:
+        lowest, highest = TRANSIT_RANGE
+        transit_limit = min(max(int(self._buffer.capacity * TRANSIT_SHARE), lowest), highest)
+        process.is_started = True
+        process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit))
+
+    def _add_frames(self, process: LinkedProcess, message: messages.FramesAssembled) -> None:
+        frames: dict[int, list[tuple[int, ImagePayload, int]]] = defaultdict(list)
+        for number, image_id, image, missing_row_count in message.frames:
+            frames[number].append((image_id, process.create_held_image(image), missing_row_count))
+        for number, acquisition_frames in frames.items():
+            self._tracker.add_frames(number, acquisition_frames)
+        self._wake_writers()
+
+    def _update_assemblers(self, now: float) -> None:
+        availabilities = {}
+        for name, assembler in self._assemblers.items():
+            if assembler.is_available:
+                assembler.available_time = now
+            has_timed_out = now - assembler.available_time >= self._settings.reorder_timeout
+            availabilities[name] = not (assembler.is_leaving or has_timed_out)
+        self._tracker.set_assemblers(availabilities)
+
+    def _send_routes(self) -> None:
+        addresses = [assembler.address for assembler in self._assemblers.values() if assembler.address]
+        message = messages.SetRoutes(addresses, self._tracker.list_routes())
+        for reader in self._readers.values():
+            reader.send_message(message)
+
+    def _assign_segment(self, endpoint: str, port_index: int, assignment: messages.AssignSegment) -> None:
+        reader, info = self._readers[endpoint], assignment.acquisition
+        if (tracked := self._tracker.open_acquisitions.get(info.number)) and (calibration := tracked.calibration):
+            key = calibration.checksum, port_index // info.layout.ports_per_module
+            if reader.calibration_key != key:
+                reader.calibration_key = key
+                reader.send_message(messages.SetCalibration(*key, calibration.module_payloads[key[1]]))
+        reader.send_message(assignment)
+
+    def _expire_timers(self, now: float) -> None:
+        # The route of the first acquisition should have every assembler.
+        has_assemblers = len(self._assemblers) >= len(self._assembler_supervisors)
+        self._may_start_readers |= has_assemblers and (now >= LOOKUP_TIMEOUT or not self._lookup.is_alive())
+        for reader in self._readers.values():
+            if self._may_start_readers and not reader.is_started:
+                self._start_process(reader)
+        self._update_assemblers(now)
+        self._tracker.expire_timers(now)
+        acquisitions = self._tracker.describe_acquisitions()
+        for assembler in self._assemblers.values():
+            if assembler.acquisitions != acquisitions:
+                assembler.acquisitions = acquisitions
+                assembler.send_message(acquisitions)
+        if now >= self._next_loss_report_time:
+            self._next_loss_report_time = now + REPORT_INTERVAL
+            self._report_losses()
+
+    def _report_losses(self) -> None:
+        for tracked, image_ids in self._tracker.unreported_ids.items():
+            frames = format_ranges(iter_ranges(image_ids), MAX_LOGGED_RANGE_COUNT)
+            fields = {"event": "incomplete_frames", "frame_count": len(image_ids), "frames": frames}
+            logger.warning("frames lack rows, which are masked", extra=fields | tracked.series.key._asdict())
+        self._tracker.unreported_ids.clear()
+        if count := self._tracker.discarded_piece_count - self._reported_discard_count:
+            self._reported_discard_count += count
+            message = "pieces arrived after their frames were complete, or had another bunch id, and were not stored"
+            logger.error(message, extra={"event": "late_pieces", "piece_count": count})
+
+    def _list_processes(self) -> list[LinkedProcess]:
+        with self._lock:
+            return [*self._readers.values(), *self._assemblers.values()]
+
+    def _has_unassembled_frames(self) -> bool:
+        with self._lock:
+            return bool(self._readers or self._tracker.has_unassembled_frames()) and bool(self._assemblers)
+
+    def _drain_sources(self, deadline: float) -> None:
+        for supervisor in (*self._reader_supervisors, *self._assembler_supervisors):
+            supervisor.prevent_restart()
+        for process in self._list_processes():
+            process.send_message(link.StopReading())
+        self._tick_while(self._has_unassembled_frames, deadline)
+        self._handle_tick()
+        with self._lock:
+            self._report_losses()
+
+    def _close_links(self) -> None:
+        for process in self._list_processes():
+            process.is_drained = True
+            process.close()

@@ -1,0 +1,277 @@
+"""Makes a series of each acquisition, routes its frames to assemblers, and decides when it is finished. No I/O.
+
+Rules:
+- The route of an acquisition is fixed when it opens, so that all pieces of a frame meet. A stripe moves only if its
+  assembler has ended, is leaving or is silent. A frame that was under way can then be assembled twice, in parts. The
+  first part is stored, with the rest masked.
+- An absent frame is a gap once it is below the floor of every assembler that has had a stripe of its acquisition.
+- A port is *past* an acquisition when it has delivered an end message or a later acquisition. The frame count is
+  declared when every port that has delivered a piece is past it. If only some are, it is declared after `timeout` of
+  silence, provided that the others are disconnected or the armed number of frames has arrived. Otherwise that silence
+  gives an undeclared finish, and so does `silence_timeout` if no port is past it.
+- The highest frame is the last one only if an end message has directly followed a port's images, the armed number has
+  arrived, or the next acquisition starts with the next number. Otherwise the rest of the armed number is a gap.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from pyroaring import BitMap
+
+from wedgeline.formats.stream_v2 import SeriesKey
+from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload, create_image_queue
+from wedgeline.gateway.series import SILENCE_REASON_PREFIX, DetectorSeries, Finish, FrameCount, SeriesStart
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.detector_files import LoadedCalibration
+from wedgeline.gateway.sls.matching import Acquisition, Sequence, SequenceMatcher
+from wedgeline.gateway.tracker import (
+    END_REASON,
+    MAX_UNDECLARED_SERIES_COUNT,
+    MAX_UNSAVED_SERIES_COUNT,
+    NEW_START_REASON,
+    TRUNCATION_REASON,
+)
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.records import format_numbers
+from wedgeline.units import format_duration
+
+STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
+NO_ASSEMBLER = ""
+
+
+class Description(NamedTuple):
+    info: messages.AcquisitionInfo
+    key: SeriesKey
+    start: SeriesStart | None  # It is None if the series resumes the run with `key`.
+    armed_count: int | None
+    calibration: LoadedCalibration | None = None
+
+
+@dataclass(slots=True, eq=False)
+class TrackedAcquisition:
+    acquisition: Acquisition
+    info: messages.AcquisitionInfo
+    calibration: LoadedCalibration | None
+    series: DetectorSeries
+    route: list[str]
+    floors: dict[str, int]  # The keys are the live assemblers that have had a stripe.
+    skip_limit: int = 0
+    incomplete_ids: BitMap = field(default_factory=BitMap)
+    missing_row_count: int = 0
+
+    @property
+    def extent(self) -> int:
+        return min(self.acquisition.last_frame_number + 1 - self.info.first_frame_number, MAX_FRAME_COUNT)
+
+    @property
+    def is_assembled(self) -> bool:
+        return min(self.floors.values(), default=0) >= self.extent
+
+
+class AcquisitionTracker:
+    """Calls `describe` and `on_ready` once for each acquisition. `send_routes` precedes `assign_segment`."""
+
+    def __init__(
+        self,
+        settings: GatewaySettings,
+        buffer: ImageBuffer,
+        describe: Callable[[Acquisition], Description],
+        on_ready: Callable[[DetectorSeries], None],
+        send_routes: Callable[[], None],
+        assign_segment: Callable[[str, int, messages.AssignSegment], None],
+    ) -> None:
+        self._settings, self._buffer, self._describe, self._on_ready = settings, buffer, describe, on_ready
+        self._send_routes, self._assign_segment = send_routes, assign_segment
+        self.endpoints = list(settings.endpoints)
+        self.matcher = SequenceMatcher(settings.reorder_timeout, self._open_series, self._send_assignment)
+        self.open_acquisitions: dict[int, TrackedAcquisition] = {}  # The keys are acquisition numbers.
+        self._stop_number = 0
+        self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
+        self._has_new_series = False
+        # These incomplete frames have not been logged yet. The caller clears the map.
+        self.unreported_ids: dict[TrackedAcquisition, BitMap] = {}
+        self.series_count = self.received_frame_count = self.received_bytes = 0
+        self.orphan_frame_count = self.refused_frame_count = 0
+        self.incomplete_frame_count = self.missing_row_count = self.discarded_piece_count = 0
+
+    def list_open_series(self) -> list[DetectorSeries]:
+        return [tracked.series for tracked in self.open_acquisitions.values()]
+
+    def has_passed_earlier_series(self) -> bool:
+        return self._has_new_series
+
+    def list_routes(self) -> dict[int, list[str]]:
+        return {number: list(tracked.route) for number, tracked in self.open_acquisitions.items()}
+
+    def describe_acquisitions(self) -> messages.SetAcquisitions:
+        extents = [(tracked.info, tracked.extent) for tracked in self.open_acquisitions.values()]
+        return messages.SetAcquisitions(extents, self._stop_number)
+
+    def has_unassembled_frames(self) -> bool:
+        return bool(self.matcher.pending) or not all(each.is_assembled for each in self.open_acquisitions.values())
+
+    def set_assemblers(self, assemblers: dict[str, bool]) -> None:
+        """`assemblers` maps the name of each live assembler to whether it can take new frames."""
+        if assemblers == self._assemblers:
+            return
+        self._assemblers = assemblers
+        for tracked in self.open_acquisitions.values():
+            self._repair_route(tracked)
+        self._send_routes()
+
+    def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
+        """Each frame has its image id, its image, and the number of its missing rows."""
+        tracked, batch = self.open_acquisitions.get(number), ImageBatch([], [])
+        for image_id, image, missing_row_count in frames:
+            if tracked is None or image_id in tracked.series.received_ids:
+                self.discarded_piece_count += 1  # The frame has at least one piece.
+                continue
+            tracked.series.received_ids.add(image_id)
+            batch.numbers.append(image_id)
+            batch.payloads.append(image)
+            if missing_row_count:
+                tracked.incomplete_ids.add(image_id)
+                self.unreported_ids.setdefault(tracked, BitMap()).add(image_id)
+                tracked.missing_row_count += missing_row_count
+                self.incomplete_frame_count += 1
+                self.missing_row_count += missing_row_count
+        if tracked and batch.numbers:
+            tracked.series.finish = None
+            self.received_frame_count += len(batch.numbers)
+            self.received_bytes += batch.size
+            self._buffer.add_images(tracked.series.queue, batch)
+
+    def set_floors(self, assembler: str, floors: dict[int, int]) -> None:
+        for number, floor in floors.items():
+            if (tracked := self.open_acquisitions.get(number)) and assembler in tracked.floors:
+                tracked.floors[assembler] = floor
+
+    def expire_timers(self, now: float) -> None:
+        if self.series_count < MAX_UNSAVED_SERIES_COUNT:
+            self.matcher.match_sequences(now)
+        for tracked in list(self.open_acquisitions.values()):
+            _skip_missing_ids(tracked, min(min(tracked.floors.values(), default=0), tracked.extent))
+            if (finish := self._find_finish(tracked, now)) is None:
+                continue
+            if finish.frame_count is not FrameCount.UNDECLARED:
+                self._close_series(tracked, finish)
+            elif tracked.series.finish is None:
+                tracked.series.finish = finish
+        undeclared = [tracked for tracked in self.open_acquisitions.values() if tracked.series.finish]
+        for tracked in undeclared[:-MAX_UNDECLARED_SERIES_COUNT]:
+            self._close_series(tracked, tracked.series.finish)
+
+    def close_all(self) -> None:
+        """Call when every reader has ended. An acquisition that no port is past is left to the next gateway."""
+        for tracked in list(self.open_acquisitions.values()):
+            _skip_missing_ids(tracked, tracked.extent)
+            members, finish = tracked.acquisition.members.values(), tracked.series.finish
+            if any(member.is_over for member in members) and tracked.extent == tracked.series.armed_count:
+                finish = self._create_declaration(tracked)
+            elif any(member.is_over for member in members):
+                finish = finish or _create_finish(tracked, FrameCount.UNDECLARED, f"{END_REASON} on only some ports")
+            self._close_series(tracked, finish)
+
+    def _open_series(self, acquisition: Acquisition) -> None:
+        info, key, start, armed_count, calibration = self._describe(acquisition)
+        series = DetectorSeries(
+            acquisition.number,
+            key,
+            create_image_queue(self._settings.wedge_size),
+            first_message_time=0.0,
+            last_message_time=0.0,
+            follows_open_series=False,
+            is_ordered=True,
+            are_ids_repeated=False,
+            armed_count=armed_count,
+            is_ready=True,
+        )
+        if start:
+            self._buffer.reserve_start(start.payload, is_required=True)
+            series.start, series.start_fingerprint, self._has_new_series = start, start.fingerprint, True
+        names = [name for name, is_available in self._assemblers.items() if is_available] or [*self._assemblers]
+        # Each acquisition starts at another assembler, so that short ones use all.
+        first_index = acquisition.number % max(len(names), 1)
+        route = (names[first_index:] + names[:first_index] or [NO_ASSEMBLER]) * STRIPES_PER_ASSEMBLER
+        tracked = TrackedAcquisition(acquisition, info, calibration, series, route, dict.fromkeys(names, 0))
+        self.open_acquisitions[acquisition.number], self._stop_number = tracked, acquisition.number + 1
+        self.series_count += 1
+        self._on_ready(series)
+        self._send_routes()
+
+    def _send_assignment(self, sequence: Sequence, acquisition: Acquisition, index: int) -> None:
+        if tracked := self.open_acquisitions.get(acquisition.number):
+            info = tracked.info
+        else:  # The reader has no route for it, and so discards the pieces.
+            info = messages.AcquisitionInfo(acquisition.number, acquisition.first_frame_number, acquisition.layout)
+        assignment = messages.AssignSegment(index, info, sequence.min_frame_number)
+        self._assign_segment(sequence.port.endpoint, sequence.start.port_index, assignment)
+
+    def _repair_route(self, tracked: TrackedAcquisition) -> None:
+        stripe_counts = Counter({name: 0 for name, is_available in self._assemblers.items() if is_available})
+        stripe_counts.update(name for name in tracked.route if name in stripe_counts)
+        tracked.floors = {name: floor for name, floor in tracked.floors.items() if name in self._assemblers}
+        for index, name in enumerate(tracked.route):
+            if stripe_counts and name not in stripe_counts:
+                tracked.route[index] = successor = min(stripe_counts, key=stripe_counts.__getitem__)
+                stripe_counts[successor] += 1
+                tracked.floors.setdefault(successor, 0)
+
+    def _find_finish(self, tracked: TrackedAcquisition, now: float) -> Finish | None:
+        members = tracked.acquisition.members.values()
+        silent_seconds = now - max(member.activity_time for member in members)
+        carriers = [member for member in members if not member.is_over]
+        if not carriers and tracked.is_assembled:
+            return self._create_declaration(tracked)
+        timeout = self._settings.silence_timeout
+        if len(carriers) < len(members) and tracked.is_assembled:
+            timeout = self._settings.reorder_timeout
+            is_exhausted = tracked.extent == tracked.series.armed_count or all(each.is_interrupted for each in carriers)
+            if is_exhausted and silent_seconds >= timeout:
+                return self._create_declaration(tracked)
+        if silent_seconds < timeout:
+            return None
+        reason = f"{SILENCE_REASON_PREFIX} arrived for {format_duration(timeout)}"
+        if len(carriers) < len(members):
+            endpoints = ", ".join(member.port.endpoint for member in carriers[:4])
+            reason = f"{END_REASON}, but {reason} from {endpoints or 'an assembler'}"
+        return _create_finish(tracked, FrameCount.UNDECLARED, reason)
+
+    def _create_declaration(self, tracked: TrackedAcquisition) -> Finish:
+        members, next_number = tracked.acquisition.members.values(), tracked.acquisition.last_frame_number + 1
+        reason = END_REASON if any(member.has_ended for member in members) else NEW_START_REASON
+        if (
+            any(member.is_tail_known for member in members)
+            or tracked.extent == tracked.series.armed_count
+            or any(member.successor and member.successor.start.origin == next_number for member in members)
+        ):
+            return _create_finish(tracked, FrameCount.RECEIVED, reason)
+        suffix = f"; {TRUNCATION_REASON}" if reason == END_REASON else ""
+        return _create_finish(tracked, FrameCount.ARMED, reason + suffix)
+
+    def _close_series(self, tracked: TrackedAcquisition, finish: Finish | None) -> None:
+        if finish and finish.frame_count is FrameCount.ARMED:
+            _skip_missing_ids(tracked, tracked.series.armed_count or 0)
+        del self.open_acquisitions[tracked.info.number]
+        self.matcher.close_acquisition(tracked.acquisition)
+        tracked.series.finish = finish
+        tracked.series.is_closed = True
+        self._send_routes()
+
+
+def _create_finish(tracked: TrackedAcquisition, frame_count: FrameCount, reason: str) -> Finish:
+    if image_ids := tracked.incomplete_ids:
+        reason += (
+            f"; {len(image_ids)} frames lack {tracked.missing_row_count} rows, which are masked: "
+            f"{format_numbers(image_ids)}"
+        )
+    return Finish(frame_count, reason)
+
+
+def _skip_missing_ids(tracked: TrackedAcquisition, stop_id: int) -> None:
+    if stop_id > tracked.skip_limit:
+        tracked.series.skipped_ids |= BitMap(range(tracked.skip_limit, stop_id)) - tracked.series.received_ids
+        tracked.skip_limit = stop_id

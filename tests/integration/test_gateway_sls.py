@@ -1,0 +1,245 @@
+"""The gateway of a JUNGFRAU as a process, between scripted ports of slsReceiver and a real cluster."""
+
+import json
+import os
+import signal
+
+import numpy as np
+import pytest
+
+from tests.support import allocate_port, run_cli, wait_until
+from tests.support.gateway import list_gaps, manage_gateways
+from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
+from wedgeline.formats.pixel_validity import has_raw_pixels
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
+from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
+from wedgeline.jungfrau.conversion import INVALID_COUNT
+
+LONG_TIMEOUT = ("--reorder-timeout", "60s")  # No frame of these tests waits for a silent port.
+
+
+@pytest.fixture
+def start_gateway(shared_cluster, tmp_path):
+    with manage_gateways(tmp_path) as start:
+
+        def start_subscribed_gateway(ports, *arguments, endpoints=None, **options):
+            gateway = start(shared_cluster, "--protocol", "sls", *(endpoints or ports.endpoints), *arguments, **options)
+            ports.wait_for_subscriptions(endpoints or ports.endpoints)
+            return gateway
+
+        yield start_subscribed_gateway
+
+
+def read_images(run):
+    """Return the pixels and the metadata of each saved frame, by frame number."""
+    status = run.get_status()
+    frames = run.iter_frames(range(status.saved_frame_count + status.missing_frame_count))
+    images = {frame.number: parse_image(frame.payload) for frame in frames}
+    return {number: (image.get_channel().to_array(), image.metadata) for number, image in images.items()}
+
+
+def create_image(ports, frame_number):
+    pieces = [create_pixels(index, frame_number, ports.row_count) for index in range(len(ports.endpoints))]
+    return np.concatenate(pieces).reshape(-1, 512, 1024)
+
+
+def write_calibration(path, pedestal, module_count=1):
+    """At 10 keV, a raw value in G0 converts to its difference from `pedestal`."""
+    planes = np.ones((3, module_count, 512, 1024), np.float32)
+    pedestals = planes * pedestal + np.arange(512, dtype=np.float32)[:, None]
+    calibration = Calibration(pedestals, planes / 10, planes, np.zeros(planes.shape[1:], np.uint32))
+    path.with_suffix(".new").write_bytes(encode_calibration(calibration))
+    path.with_suffix(".new").rename(path)
+
+
+def test_raw_frames_have_their_rows_metadata_and_losses(start_gateway, client):
+    with ScriptedPorts((2, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        for number in range(101, 126):
+            for index in range(4):
+                pixels, fields = create_pixels(index, number, 256), {"origin": 101, "armed_count": 25}
+                if number == 104 or (index, number) in ((0, 101), (2, 107)):
+                    continue
+                if index == 0:
+                    fields["origin"] = 102
+                if (index, number) == (1, 110):
+                    pixels[8:12], fields["packetNumber"] = 0xFFFF, 63
+                if (index, number) == (3, 111):  # With `rx_padding 0`, nothing shows which rows are stale.
+                    fields["packetNumber"] = 63
+                ports.send_image(index, number, pixels, detSpec1=5000 + number, detSpec3=7 << 16 | 0x1000, **fields)
+        ports.send_ends()
+        run = gateway.wait_for_finished_runs(client, 1)["101"]
+        gateway.stop()
+    status, images = run.get_status(), read_images(run)
+    assert (status.frame_count, status.is_frame_count_provisional, list_gaps(run)) == (25, False, [(3, 3)])
+    assert "4 frames lack 772 rows, which are masked: 0, 6, 9-10" in status.finish_reason
+    assert run.info.expected_frame_count == 25
+    assert has_raw_pixels(parse_start(run.attachments[START_ATTACHMENT]))
+    assert (run.image_format.shape, run.metadata["user_data"]) == ((2, 512, 1024), {"sample": "lyso"})
+    lost_rows = {0: range(256), 6: range(512, 768), 9: range(264, 268), 10: range(768, 1024)}
+    assert sorted(images) == [number for number in range(25) if number != 3]
+    for number, (pixels, metadata) in images.items():
+        expected_pixels, rows = create_image(ports, 101 + number), lost_rows.get(number, range(0))
+        expected_pixels.reshape(-1, 1024)[rows.start : rows.stop] = 0xFFFF
+        assert np.array_equal(pixels, expected_pixels)
+        assert metadata == {
+            "detector_frame_number": 101 + number,
+            "bunch_id": 5101 + number,
+            "timestamp": 10 * (101 + number),
+            "daq_info": 7 << 16 | 0x1000,
+            "event_code": 7,
+            "gain_mode": "forceswitchg1",
+            "missing_row_count": len(rows),
+            **({"incomplete_ports": [rows.start // 256]} if rows else {}),
+        }
+    assert sum(event["frame_count"] for event in gateway.list_events("incomplete_frames")) == 4
+
+
+def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        ports.send_acquisition(range(1, 4), omitted={(1, 2)})
+        gateway.wait_for_events("run_finished")
+        first_payload = path.read_bytes()
+        write_calibration(path, 200)
+        gateway.wait_for_events("file_loaded")
+        ports.send_acquisition(range(4, 6))
+        ports.send_acquisition(range(6, 8), addJsonHeader={"store_only": "true"})
+        ports.send_acquisition(range(8, 10), detSpec3=1)  # The calibration is not for high gain.
+        runs = gateway.wait_for_finished_runs(client, 4)
+    for first_number, pedestal, payload in ((1, 100, first_payload), (4, 200, path.read_bytes())):
+        run = runs[str(first_number)]
+        assert run.attachments[CALIBRATION_ATTACHMENT] == payload
+        images = read_images(run)
+        assert len(images) == run.get_status().frame_count
+        for number, (pixels, _) in images.items():
+            counts = create_image(ports, first_number + number).astype(int) - pedestal - np.arange(512)[:, None]
+            if first_number + number == 2:
+                counts[0, 256:] = INVALID_COUNT
+            assert np.array_equal(pixels, counts)
+    for first_number in (6, 8):
+        assert np.array_equal(read_images(runs[str(first_number)])[0][0], create_image(ports, first_number))
+    assert (runs["6"].processor, runs["8"].processor) == (None, gateway.prefix)
+    assert "high gain" in runs["8"].metadata["conversion_error"]
+    assert len(gateway.list_events("not_converted")) == 1
+
+
+def test_invalid_messages_cost_no_other_frame(start_gateway, client):
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway, pixels = start_gateway(ports, *LONG_TIMEOUT), create_pixels(0, 1, 512)
+        header = encode_header(ports.layout, 0, 99, origin=1)
+        invalid_messages = [
+            [b"{not json", pixels],
+            [header, pixels[:100]],
+            [header],
+            [pixels],
+            [encode_header(ports.layout, 0, 99, origin=1, detType=1), pixels],
+        ]
+        for number, message in enumerate(invalid_messages, 1):
+            ports.send_image(0, number, origin=1)
+            ports.sockets[0].send_multipart(message)
+            if message[-1] is header:  # The next part shows that the pixels are absent.
+                ports.sockets[0].send(b'{"htype":"series_end"}')
+        ports.send_image(0, 6, origin=1)
+        ports.send_ends()
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+        gateway.stop()
+    images = read_images(run)
+    assert sorted(images) == list(range(6))
+    assert all(np.array_equal(images[number][0], create_image(ports, number + 1)) for number in images)
+    rejections = gateway.list_events("rejected_message")
+    assert sum(event["message_count"] for event in rejections) == 6
+    assert rejections[-1]["error"] == "detType is 1 (EIGER), expected 3 (JUNGFRAU)"
+
+
+def test_dead_port_is_masked_and_its_run_is_declared(start_gateway, client):
+    with ScriptedPorts((1, 2), 512) as ports:
+        gateway = start_gateway(ports)
+        ports.send_acquisition(range(1, 13), port_indexes=[0])
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert (run.get_status().frame_count, run.get_status().is_frame_count_provisional) == (12, False)
+    images = read_images(run)
+    assert len(images) == 12
+    for number, (pixels, metadata) in images.items():
+        assert np.array_equal(pixels[0], create_pixels(0, number + 1, 512)) and (pixels[1] == 0xFFFF).all()
+        assert metadata["incomplete_ports"] == [1]
+
+
+@pytest.mark.parametrize(("first_number", "is_resumed"), [(500, True), (1, False)])
+def test_restart_resumes_a_run_only_if_its_numbering_identifies_it(start_gateway, client, first_number, is_resumed):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway, numbers = start_gateway(ports, *LONG_TIMEOUT), range(first_number, first_number + 12)
+        ports.send_frames(numbers[:4], origin=first_number, armed_count=12)
+        gateway.wait_for_events("run_created")
+        wait_until(lambda: gateway.list_runs(client)[0].get_status().saved_frame_count == 4)
+        gateway.kill()
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_frames(numbers[7:], origin=first_number, armed_count=12)
+        ports.send_ends()
+        successor.wait_for_events("run_finished", 1 if is_resumed else 2)
+    runs = successor.list_runs(client)
+    assert [list_gaps(run) for run in runs] == ([[(4, 6)]] if is_resumed else [[(4, 11)], [(0, 6)]])
+    assert [run.get_status().frame_count for run in runs] == [12] * len(runs)
+    assert np.array_equal(read_images(runs[-1])[7][0], create_image(ports, first_number + 7))
+
+
+def test_joined_host_gets_the_calibration_and_assembles_its_share(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100, module_count=2)
+    address = f"127.0.0.1:{allocate_port()}"
+    with ScriptedPorts((2, 1), 512) as ports:
+        options = ("--listen", address, "--calibration", path, *LONG_TIMEOUT)
+        leader = start_gateway(ports, *options, endpoints=ports.endpoints[:1])
+        host = start_gateway(ports, "--join", address, endpoints=ports.endpoints[1:])
+        ports.send_acquisition(range(1, 31), addJsonHeader={"photon_energy_kev": "10"})
+        run = leader.wait_for_finished_runs(client, 1)["1"]
+        for pid in host.list_reader_pids():
+            os.kill(pid, signal.SIGKILL)
+        leader.wait_for_events("reader_lost")
+        ports.wait_for_subscriptions(ports.endpoints[1:])
+        ports.send_acquisition(range(31, 61), addJsonHeader={"photon_energy_kev": "10"})
+        later_run = leader.wait_for_finished_runs(client, 2)["31"]
+        leader.stop()
+    for first_number, images in ((1, read_images(run)), (31, read_images(later_run))):
+        assert len(images) == 30
+        for number, (pixels, _) in images.items():
+            counts = create_image(ports, first_number + number).astype(int) - 100 - np.arange(512)[:, None]
+            assert np.array_equal(pixels, counts)
+
+
+def test_recorded_streams_of_the_real_receiver(start_gateway, client):
+    messages = [message for message in read_recorded_messages() if message["acquisition"] != "synchronizer"]
+    expected_counts = {}  # This maps each frame number to its lost rows.
+    with ScriptedPorts((1, 4), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        for message in messages:
+            header, index = json.loads(message["parts"][0]), message["socket_index"]
+            parts = [message["parts"][0].encode()]
+            if header["data"]:
+                parts.append(pixels := create_pixels(index, header["frameNumber"], 256))
+                pixels[4 * header["packetNumber"] :] = 0xFFFF
+                number = header["frameNumber"]
+                expected_counts[number] = expected_counts.get(number, 1024) - 4 * header["packetNumber"]
+            ports.sockets[index].send_multipart(parts)
+        runs = gateway.wait_for_finished_runs(client, 4)
+    frame_counts = {name: (run.get_status().frame_count, run.info.expected_frame_count) for name, run in runs.items()}
+    assert frame_counts == {"1": (20, 20), "21": (20, 20), "41": (12, 12), "53": (100, 100)}
+    images = [image for run in runs.values() for image in read_images(run).values()]
+    assert {
+        metadata["detector_frame_number"]: metadata["missing_row_count"] for _, metadata in images
+    } == expected_counts
+    assert all((pixels == 0xFFFF).sum() == 1024 * metadata["missing_row_count"] for pixels, metadata in images)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "error"),
+    [
+        (["tcp://127.0.0.1:1", "--calibration", "file"], "need --protocol sls"),
+        (["--protocol", "sls", "tcp://127.0.0.1:1", "tcp://127.0.0.1:1"], "is listed twice"),
+        (["--protocol", "sls", "tcp://127.0.0.1:1", "--calibration", __file__], "is not a file that"),
+        (["--protocol", "sls", "tcp://127.0.0.1:1", "--geometry", "absent.geom"], "cannot read absent.geom"),
+    ],
+)
+def test_invalid_options_are_refused_at_the_start(shared_cluster, arguments, error):
+    result = run_cli("gateway", *arguments, "--processor", "p", cluster=shared_cluster, expected_status=None)
+    assert result.returncode and error in result.stderr
