@@ -38,6 +38,9 @@ class OldSimulation(Simulation):
     client_class = OldClient
     run_creation_module = "wedgeline.gateway.runs"
 
+    def _get_grant_replacements(self):
+        return {}
+
     def _has_new_series(self):
         return False
 

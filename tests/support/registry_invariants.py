@@ -28,6 +28,7 @@ def check_invariants(machine: StateMachine) -> None:
     inline_bytes = sum(count_inline_bytes(run.committed) for run in state.runs.values())
     assert state.inline_bytes == inline_bytes <= state.settings.max_inline_bytes, "inline results stay in their limit"
     collection_ids = state.runs.keys() | state.frame_sets.keys()
+    assert not state.grants.collection_ids & (collection_ids | state.tombstones), "granted ids are not in use"
     assert not collection_ids & state.tombstones, "no live collection has a tombstone"
     assert {series.collection_id for series in locations.required} <= collection_ids, "required records have an owner"
     for inventory in (*locations.assessments, locations.metadata):
@@ -139,6 +140,7 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
         "reported_series": state.locations.reported_series,
         "metadata": state.locations.metadata,
         "orphans": state.locations.orphans,
+        "grants": state.grants.records,
         "sessions": machine.sessions.records,
         "frame_sets": {
             frame_set_id: (

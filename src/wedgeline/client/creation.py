@@ -1,12 +1,13 @@
 """Creates a run: checks its parameters, stores its attachments and its descriptor, and only then makes it visible.
 
-No sender can open a run before it is visible, so no frame is acknowledged before the descriptor is durable. The
-descriptor is stored after the attachments, so an attachment that a stored descriptor names was durable too.
+No sender can open a run before it is visible, or for a granted one before this module has returned. So no frame is
+acknowledged before the descriptor is durable. The descriptor is stored after the attachments and after the descriptors
+of its stages, so everything that a stored descriptor names was durable too.
 """
 
 import json
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 import msgspec
@@ -133,6 +134,63 @@ def _convert_fields(request: control.CreateRun) -> control.CreateRun:
         raise InvalidRequestError(f"a parameter of run {request.name} is invalid: {error}") from None
 
 
+def _store_objects(
+    records: RecordClient,
+    ids: control.RunReservation,
+    reserve_stage: Callable[[StageRequest], control.RunReservation],
+    request: control.CreateRun,
+    attachments: Mapping[str, Payload],
+    stages: Sequence[StageRequest],
+    timeout: float | None,
+    source: control.RunInfo | None,
+) -> control.CreateRun:
+    """Store the attachments and the descriptors, and return `request` with their pointers and with `ids`."""
+
+    def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
+        return {
+            name: records.write_object(ids.run_id, object_id, payload, ids.primaries, timeout or DEFAULT_TIMEOUT)
+            for (name, payload), object_id in zip(payloads.items(), ids.object_ids[: len(payloads)], strict=True)
+        }
+
+    def store_stage(stage: StageRequest) -> control.NewStage:
+        ids = reserve_stage(stage)
+        pointers = store_attachments(ids, stage.attachments)
+        assert stage.request.processor is not None
+        return control.NewStage(ids.run_id, stage.name, stage.request.processor, stage.request.metadata_json, pointers)
+
+    def store_descriptor(info: control.RunInfo) -> ObjectPointer:
+        payload = encode_descriptor(RunDescriptor.create(ids.registry_id, info, ids.creation_time))
+        return records.write_object(info.run_id, 0, payload, info.primaries, timeout or DEFAULT_TIMEOUT)
+
+    creation = msgspec.structs.replace(
+        request,
+        run_id=ids.run_id,
+        attachments=store_attachments(ids, attachments),
+        stages=list(map(store_stage, stages)),
+        reserved_frame_set_id=ids.frame_set_id,
+        creation_time=ids.creation_time,
+    )
+    frame_set_id = source.frame_set_id if source else ids.frame_set_id
+    assert frame_set_id is not None
+    infos = _convert_fields(creation).describe_runs(frame_set_id, ids.primaries, source)
+    return msgspec.structs.replace(creation, descriptors=list(map(store_descriptor, reversed(infos))))
+
+
+def store_granted_objects(
+    records: RecordClient,
+    ids: control.RunReservation,
+    stage_run_ids: Sequence[int],
+    request: control.CreateRun,
+    attachments: Mapping[str, Payload],
+    stages: Sequence[StageRequest],
+    timeout: float,
+) -> control.CreateRun:
+    """Like `register_run`, with the ids of a grant and without the registry. Return the request for `BindGrant`."""
+    stage_ids = (msgspec.structs.replace(ids, run_id=run_id) for run_id in stage_run_ids)
+    request, views = msgspec.structs.replace(request, has_granted_ids=True), _validate_attachments(attachments)
+    return _store_objects(records, ids, lambda _: next(stage_ids), request, views, stages, timeout, None)
+
+
 def register_run(
     registry: RegistryClient,
     records: RecordClient,
@@ -150,35 +208,8 @@ def register_run(
     def reserve_run(name: str, payloads: Mapping[str, Payload], stores_frames: bool) -> control.RunReservation:
         return registry.call(control.ReserveRun(name, len(payloads), stores_frames), control.RunReservation, timeout)
 
-    def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
-        return {
-            name: records.write_object(ids.run_id, object_id, payload, ids.primaries, timeout or DEFAULT_TIMEOUT)
-            for (name, payload), object_id in zip(payloads.items(), ids.object_ids, strict=True)
-        }
-
-    def store_stage(stage: StageRequest) -> control.NewStage:
-        ids = reserve_run(stage.request.name, stage.attachments, stores_frames=False)
-        pointers = store_attachments(ids, stage.attachments)
-        assert stage.request.processor is not None
-        return control.NewStage(ids.run_id, stage.name, stage.request.processor, stage.request.metadata_json, pointers)
-
-    def store_descriptor(ids: control.RunReservation, info: control.RunInfo) -> ObjectPointer:
-        payload = encode_descriptor(RunDescriptor.create(ids.registry_id, info, ids.creation_time))
-        return records.write_object(info.run_id, 0, payload, info.primaries, timeout or DEFAULT_TIMEOUT)
-
-    def store_objects(ids: control.RunReservation) -> control.CreateRun:
-        creation = msgspec.structs.replace(
-            request,
-            run_id=ids.run_id,
-            attachments=store_attachments(ids, views),
-            stages=list(map(store_stage, stages)),
-            reserved_frame_set_id=ids.frame_set_id,
-            creation_time=ids.creation_time,
-        )
-        frame_set_id = source.frame_set_id if source else ids.frame_set_id
-        assert frame_set_id is not None
-        infos = _convert_fields(creation).describe_runs(frame_set_id, ids.primaries, source)
-        return msgspec.structs.replace(creation, descriptors=[store_descriptor(ids, info) for info in reversed(infos)])
+    def reserve_stage(stage: StageRequest) -> control.RunReservation:
+        return reserve_run(stage.request.name, stage.attachments, stores_frames=False)
 
     views = _validate_attachments(attachments)
     if source:
@@ -187,7 +218,8 @@ def register_run(
     while time.monotonic() - start_time <= max(convert_timeout(timeout), DEFAULT_TIMEOUT):
         reservation = reserve_run(request.name, views, stores_frames=source is None)
         try:
-            return registry.call(store_objects(reservation), control.RunInfo, timeout)
+            creation = _store_objects(records, reservation, reserve_stage, request, views, stages, timeout, source)
+            return registry.call(creation, control.RunInfo, timeout)
         except RunNotFoundError:
             if source:  # This raises the error again if it concerns the source run.
                 registry.call(control.GetRun(source.run_id), control.RunInfo, timeout)

@@ -36,6 +36,8 @@ DIAGNOSIS_TIMEOUT = 2.0
 
 
 class Run(RunReader):
+    _unused_session: control.SessionOpened | None = None  # A gateway's run has a session from its start.
+
     def open_sender(
         self,
         buffer_bytes: int = DEFAULT_BUFFER_BYTES,
@@ -48,6 +50,7 @@ class Run(RunReader):
         A frame fails with `UnavailableError` once nothing could be acknowledged for `timeout` seconds. The default is
         10 minutes.
         """
+        session, self._unused_session = self._unused_session, None
         return Sender(
             self.registry,
             self.info,
@@ -56,6 +59,7 @@ class Run(RunReader):
             on_overflow,
             timeout,
             lambda: self.image_format,
+            session,
         )
 
     def finish(

@@ -79,8 +79,10 @@ def find_replaced_runs(
     """Return the ids of the `runs` whose name a later run has had.
 
     A descriptor is stored before its run exists, so it can be that of a refused creation. Only a dump or the run's own
-    frames prove that the later run has existed.
+    frames prove that the later run has existed. A run with granted ids proves nothing, and nothing is proved of it: its
+    descriptor can have a name that was taken, and its id can be lower than that of an older run.
     """
+    runs, dumped_runs = ([run for run in group if not run.has_granted_ids] for group in (runs, dumped_runs))
     original_runs = [run for run in runs if run.original_run is None and run.frame_set_id in stored_ids]
     newest_ids = {run.name: run.run_id for run in sorted([*dumped_runs, *original_runs], key=lambda run: run.run_id)}
     return {run.run_id for run in runs if run.run_id < newest_ids.get(run.name, 0)}

@@ -53,6 +53,8 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     source_run_id: int | None = None  # The run that this run reprocesses.
     parent_run_id: int | None = None  # The run of which this run is a stage.
     stage_names: list[str] = []
+    # The name may have been stored before the registry checked it, and `run_id` does not show the age of the run.
+    has_granted_ids: bool = False
 
     @classmethod
     def create(cls, registry_id: str, info: RunInfo, creation_time: float) -> Self:
@@ -76,6 +78,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             source_run_id=info.source_run_id,
             parent_run_id=info.parent_run_id,
             stage_names=info.stage_names,
+            has_granted_ids=info.has_granted_ids,
         )
 
     def to_run_info(self) -> RunInfo:
@@ -99,6 +102,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             source_run_id=self.source_run_id,
             parent_run_id=self.parent_run_id,
             stage_names=self.stage_names,
+            has_granted_ids=self.has_granted_ids,
         )
 
     def validate_names(self) -> None:

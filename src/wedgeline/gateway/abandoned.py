@@ -3,9 +3,13 @@
 A new series on every connection proves that the series has ended. Nothing shows that it stopped early, so the rest of
 its armed count is a gap. Without that proof, `silence_timeout` gives an undeclared finish, and the run still accepts
 images. A run whose finish has another cause than silence, such as an end message or a user, keeps its uncertain count.
+
+The registry may create such a run only after this gateway has looked for it, and has put the rest of the series into
+a run of its own. The series is then *split*, which the log and the reason of the finish report.
 """
 
 import contextlib
+import logging
 import threading
 import time
 from collections.abc import Callable
@@ -13,11 +17,20 @@ from collections.abc import Callable
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RegistryResetError, RunNotFoundError, UnavailableError
-from wedgeline.gateway.earlier_runs import find_armed_count, list_gateway_runs, shares_endpoint
+from wedgeline.gateway.earlier_runs import (
+    find_armed_count,
+    get_series_key,
+    list_gateway_runs,
+    shares_endpoint,
+    wait_for_earlier_runs,
+)
+from wedgeline.gateway.grant_pool import GrantPool
 from wedgeline.gateway.runs import finish_run, is_declared
 from wedgeline.gateway.series import SILENCE_REASON_PREFIX, Finish, FrameCount
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.status import RunStatus
+
+logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 1.0
 ABANDONED_FINISH = Finish(FrameCount.ARMED, "the gateway was down when the series ended")
@@ -38,24 +51,30 @@ class AbandonedRunFinisher(threading.Thread):
         self,
         client: Client,
         settings: GatewaySettings,
+        grants: GrantPool,
         is_in_use: Callable[[Run], bool],
         has_new_series: Callable[[], bool],
     ) -> None:
         super().__init__(name="wedgeline-abandoned-runs", daemon=True)
-        self._client, self._settings = client, settings
+        self._client, self._settings, self._grants = client, settings, grants
         self._is_in_use, self._has_new_series = is_in_use, has_new_series
         self.is_stopping = threading.Event()
 
     def run(self) -> None:
         deadline = time.monotonic() + self._settings.silence_timeout
         runs: list[Run] | None = None
+        may_lack_runs = True  # An earlier gateway had grants when `runs` were listed.
         with contextlib.suppress(RegistryResetError):  # The new registry has no run of an earlier gateway.
-            while runs != [] and not self.is_stopping.wait(POLL_INTERVAL):
+            while (runs != [] or may_lack_runs) and not self.is_stopping.wait(POLL_INTERVAL):
                 if self._has_new_series() or time.monotonic() >= deadline:
                     with contextlib.suppress(UnavailableError):
-                        runs = [run for run in runs or self._list_open_runs() if not self._finish_if_abandoned(run)]
+                        has_predecessor = self._grants.has_predecessor
+                        if runs is None or (may_lack_runs and not has_predecessor):
+                            runs, may_lack_runs = self._list_open_runs(), has_predecessor
+                        runs = [run for run in runs if not self._finish_if_abandoned(run)]
 
     def _list_open_runs(self) -> list[Run]:
+        wait_for_earlier_runs(self._client)
         settled_names = {status.name for status in self._client.get_status().runs if _is_settled(status)}
         runs = list_gateway_runs(self._client)
         return [run for run in runs if run.name not in settled_names and shares_endpoint(run, self._settings)]
@@ -74,7 +93,23 @@ class AbandonedRunFinisher(threading.Thread):
                 return False
             if not has_new_series:
                 if status.saved_frame_count and not status.is_finished:  # An armed detector can wait any time.
-                    finish_run(run, SILENCE_FINISH, find_armed_count(self._client, run))
+                    self._finish_run(run, SILENCE_FINISH)
                 return False
-            finish_run(run, ABANDONED_FINISH, find_armed_count(self._client, run))
+            self._finish_run(run, ABANDONED_FINISH)
         return True
+
+    def _finish_run(self, run: Run, finish: Finish) -> None:
+        if other := self._find_continuation(run):
+            split = f"the series is split, and continues in run {other.name}"
+            logger.error(split, extra={"event": "split_series", "run": run.name})
+            finish = Finish(finish.frame_count, f"{finish.reason}; {split}")
+        finish_run(run, finish, find_armed_count(self._client, run))
+
+    def _find_continuation(self, run: Run) -> Run | None:
+        """Return a later run with the ids of `run`, whose gateway did not know that an earlier run had them."""
+        for other in list_gateway_runs(self._client) if "refused_by" not in run.metadata else ():
+            is_later = other.info.frame_set_id > run.info.frame_set_id and shares_endpoint(other, self._settings)
+            is_explained = "refused_by" in other.metadata or "are_ids_repeated" in other.metadata
+            if is_later and not is_explained and get_series_key(other) == get_series_key(run):
+                return other
+        return None

@@ -12,13 +12,15 @@ from wedgeline.errors import WedgelineError
 from wedgeline.formats.continuation import IMPORTED_KEY, get_first_image_id
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
-from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.grant_pool import GrantPool
+from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
+from wedgeline.protocol import control
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.protocol.status import RunStatus
 
 SOURCE = "stream-v2"
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
-NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
+UNORDERED_KEY = "is_unordered"
 COMPARISON_TIMEOUT = 2.0
 
 
@@ -29,6 +31,16 @@ def list_gateway_runs(client: Client) -> list[Run]:
         if run.metadata.get("source") == SOURCE and IMPORTED_KEY not in run.metadata:
             originals.setdefault(str(run.metadata.get("origin_id", run.info.frame_set_id)), run)
     return list(originals.values())
+
+
+def wait_for_earlier_runs(client: Client) -> None:
+    """Wait until the registry has created the runs that an earlier gateway started and could not bind."""
+    client.registry.call(control.AwaitEarlierRuns(), control.Done, NO_TIMEOUT)
+
+
+def has_unordered_frames(run: Run, status: RunStatus) -> bool:
+    """The metadata has the mark even if the gateway that started `run` never reached the registry."""
+    return status.has_unordered_frames or UNORDERED_KEY in run.metadata
 
 
 def get_series_key(run: Run) -> SeriesKey:
@@ -46,14 +58,16 @@ def _list_joined_endpoints(run: Run) -> list[str]:
 
 
 class RunIndex:
-    """The client and the index of earlier runs, which the writers of one gateway share. It is thread-safe."""
+    """The client, the grants and the index of earlier runs, which the writers of a gateway share. Thread-safe."""
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self.client, self._settings = client, settings
         self._own_clients: list[Client] = []  # These clients have replaced the caller's client after a reset.
-        self._lock = threading.Lock()
+        self.grants = GrantPool(client, settings)
+        self._lock = threading.Lock()  # No call to the registry holds this lock.
+        self._load_lock = threading.Lock()
         self._used_keys: set[str] | None = None  # The keys are text, because metadata can hold unhashable values.
-        # The latest run of an earlier gateway records these endpoints. The first lookup sets them, before any run is
+        # The latest run of an earlier gateway records these endpoints. The first load sets them, before any run is
         # created.
         self.earlier_joined_endpoints: list[str] | None = None
 
@@ -68,7 +82,25 @@ class RunIndex:
                 self._own_clients.append(self.client)
                 self._used_keys = None
 
+    def ensure_loaded(self, client: Client) -> None:
+        if self._used_keys is None:
+            with self._load_lock:
+                if self._used_keys is None:
+                    self.load_runs(client)
+
+    def load_runs(self, client: Client) -> None:
+        """Add the ids of every gateway's runs to the index."""
+        wait_for_earlier_runs(client)
+        runs = list_gateway_runs(client)
+        own_runs = [run for run in runs if shares_endpoint(run, self._settings)]
+        with self._lock:
+            if client is self.client:
+                if self._used_keys is None:
+                    self.earlier_joined_endpoints = _list_joined_endpoints(own_runs[-1]) if own_runs else []
+                self._used_keys = {str(get_series_key(run)) for run in runs}.union(self._used_keys or ())
+
     def close(self) -> None:
+        self.grants.close()
         for client in self._own_clients:
             client.close()
 
@@ -77,14 +109,12 @@ class RunIndex:
 
         A start message with new ids, which is the usual case, needs no call to the registry.
         """
+        self.ensure_loaded(client)
         with self._lock:
-            if self._used_keys is None:
-                runs = list_gateway_runs(self.client)
-                self._used_keys = {str(get_series_key(run)) for run in runs}
-                own_runs = [run for run in runs if shares_endpoint(run, self._settings)]
-                self.earlier_joined_endpoints = _list_joined_endpoints(own_runs[-1]) if own_runs else []
-            is_new = str(key) not in self._used_keys
-            self._used_keys.add(str(key))
+            # After a reset, the index is not that of `client`, whose next call raises `RegistryResetError`.
+            used_keys = self._used_keys if client is self.client and self._used_keys is not None else {str(key)}
+            is_new = str(key) not in used_keys
+            used_keys.add(str(key))
         runs = [] if has_start and is_new else list_gateway_runs(client)
         runs = [run for run in runs if get_series_key(run) == key and run.info.parent_run_id is None]
         runs = [run for run in runs if not get_first_image_id(run.metadata)]

@@ -6,7 +6,6 @@ import secrets
 import time
 from collections.abc import Callable, Mapping
 from concurrent import futures
-from functools import partial
 from typing import Any
 
 from wedgeline.client.client import Client
@@ -17,9 +16,10 @@ from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
 from wedgeline.gateway.buffer import ImageBuffer
-from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, NO_TIMEOUT, SOURCE, RunIndex
+from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, SOURCE, RunIndex
+from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.series import DetectorSeries, SeriesStart
-from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, GatewaySettings, format_run_name
+from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
 from wedgeline.protocol.records import Payload
 
@@ -32,7 +32,7 @@ ATTACHMENT_POLL_INTERVAL = 1.0
 
 
 class RunCreator:
-    """Every method blocks for as long as the registry is down."""
+    """A run with frames of its own needs only a spare grant and two receivers. Any other run needs the registry."""
 
     def __init__(
         self,
@@ -45,13 +45,13 @@ class RunCreator:
         self._index = index
         self._settings, self._buffer, self._series, self._attachments = settings, buffer, series, attachments
 
-    def create_series_run(self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool]) -> Run:
+    def create_series_run(self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool]) -> GrantedRun:
         """Create the run of the series. `flags` are added to its metadata."""
         series = self._series
         name = format_run_name(self._settings.name_template, series.key, start and start.message, series.arrival_time)
         return self._create_run(client, self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH), start, flags)
 
-    def create_refusal_run(self, client: Client, run: Run) -> Run:
+    def create_refusal_run(self, client: Client, run: Run) -> GrantedRun:
         """Create the run for the images that `run` refuses. Nothing shows that they belong to its start message."""
         return self._create_run(client, self._add_suffix(run, "refused"), None, {"refused_by": run.name})
 
@@ -75,6 +75,8 @@ class RunCreator:
         return new_run
 
     def _add_suffix(self, run: Run, suffix: str) -> str:
+        if isinstance(run, GrantedRun):
+            run.wait_for_binding()
         return f"{self._settings.truncate_run_name(run.name, MAX_BASE_NAME_LENGTH)}-{suffix}"
 
     def _select_processor(self, metadata: dict[str, Any]) -> str | None:
@@ -82,7 +84,7 @@ class RunCreator:
         is_described = metadata["start_message"] == START_ATTACHMENT and not metadata.get("is_ambiguous")
         return self._settings.processor if is_described and not is_store_only(metadata) else None
 
-    def _create_run(self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any]) -> Run:
+    def _create_run(self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any]) -> GrantedRun:
         series, settings = self._series, self._settings
         metadata = {"source": SOURCE, **series.key._asdict(), "origin_id": secrets.token_hex(8), "first_image_id": 0}
         metadata |= {"endpoints": list(settings.endpoints), **settings.metadata, **_describe_start(start), **extra}
@@ -90,24 +92,24 @@ class RunCreator:
         if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):
             metadata[JOINED_ENDPOINTS_KEY] = sorted(joined_endpoints)
         processor = self._select_processor(metadata)
-        create_run = partial(
-            client.create_run,
-            processor=processor,
-            wedge_size=settings.wedge_size,
-            metadata=metadata,
-            attachments=self._wait_for_attachment_files()
-            | ({**start.attachments, START_ATTACHMENT: start.payload} if start else {}),
-            expected_frame_count=series.armed_count if start else None,
-            timeout=NO_TIMEOUT,  # A timeout would lead to a new reservation, which stores the start message again.
-            on_gap=settings.on_gap,
-            stages=settings.stages if processor else (),
-            group_by=settings.group_by,
+        attachments = self._wait_for_attachment_files()
+        if start:
+            attachments |= {**start.attachments, START_ATTACHMENT: start.payload}
+        expected_count = series.armed_count if start else None
+        request = build_run_request(
+            name, processor, settings.wedge_size, metadata, expected_count, settings.on_gap, settings.group_by
         )
-        run = _create_with_unused_name(name, create_run)
-        fields = {key: value for key, value in metadata.items() if key != "user_data"}
-        logger.info("created a run", extra={"event": "run_created", "run": run.name, "processor": processor, **fields})
-        for problem in list_geometry_problems(start.message) if start else ():
-            logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
+        stages = build_stage_requests(request, attachments, settings.stages if processor else ())
+        run = self._index.grants.start_run(client, request, attachments, stages)
+        fields = {key: value for key, value in metadata.items() if key != "user_data"} | {"processor": processor}
+        problems = list_geometry_problems(start.message) if start else []
+
+        def log_creation() -> None:
+            logger.info("created a run", extra={"event": "run_created", "run": run.name, **fields})
+            for problem in problems:
+                logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
+
+        run.call_when_bound(log_creation)
         return run
 
     def _wait_for_attachment_files(self) -> dict[str, Payload]:

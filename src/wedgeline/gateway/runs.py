@@ -12,7 +12,10 @@ Rules:
   that only repeats saved images of a resumed run does not make that run ambiguous.
 - The registry records the `series_date` of a run, so a successor needs none of its images. No image waits for that.
 - The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
-  proof of repeated ids flags that run, whichever gateway has written it.
+  proof of repeated ids flags that run, whichever gateway has written it. If that is known from the start, the metadata
+  is the record, and no image waits.
+- A new series with a start message needs no answer from the registry, up to its finish. While its run is *binding*,
+  the finish is stored on the receivers too, so the run can be completed without this gateway.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
 """
 
@@ -27,23 +30,26 @@ from pyroaring import AbstractBitMap
 
 from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
+from wedgeline.formats.series_finish import SeriesFinish
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import (
     JOINED_ENDPOINTS_KEY,
-    NO_TIMEOUT,
+    UNORDERED_KEY,
     RunIndex,
     find_armed_count,
     find_series_dates,
     find_start_fingerprint,
     get_saved_ids,
     has_other_image,
+    has_unordered_frames,
     list_gateway_runs,
 )
+from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
-from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import Payload
@@ -83,7 +89,7 @@ class _Destination:
 
 
 class SeriesRuns:
-    """One thread uses this object, except where stated. Every method blocks for as long as the registry is down."""
+    """One thread uses this object, except where stated. A call to the registry blocks while that is down."""
 
     def __init__(
         self,
@@ -116,6 +122,11 @@ class SeriesRuns:
     def get_main_sender(self) -> Sender | None:
         """Return the open sender of the main run, unless that run refuses images. Any thread may call this."""
         return main.sender if (main := self._main) and main.stop_image_id == MAX_FRAME_COUNT else None
+
+    def get_binding_run(self) -> GrantedRun | None:
+        """Return the main run if the registry has yet to answer its creation. Any thread may call this."""
+        run = main.run if (main := self._main) else None
+        return run if isinstance(run, GrantedRun) and run.is_binding else None
 
     def has_pending_update(self) -> bool:
         """Return whether there is a run to flag or a late start message to store. Thread-safe."""
@@ -155,7 +166,7 @@ class SeriesRuns:
                     start_fingerprint=stored_fingerprint,
                     stored_dates=stored_dates,
                     is_resumed=True,
-                    is_marked_unordered=status.has_unordered_frames,
+                    is_marked_unordered=has_unordered_frames(latest, status),
                 )
                 series.stored_ids = saved_ids
                 if (armed_count := find_armed_count(self.client, latest)) is not None:
@@ -164,7 +175,7 @@ class SeriesRuns:
         if not self._are_ids_repeated:  # After the first proof, each writer has flagged its own run.
             for run in runs:
                 status = run.get_status(0, NO_TIMEOUT)
-                if status.has_unordered_frames and status.pause_reason is None:
+                if has_unordered_frames(run, status) and status.pause_reason is None:
                     self._flag_run(run)
         self._are_ids_repeated = True
 
@@ -226,8 +237,12 @@ class SeriesRuns:
         """Return the sender of the run for `image_id`, which is created if necessary, and the ids that it takes."""
         if self._main is None:
             start = None if self._is_start_foreign else self._series.start
-            run = self._creator.create_series_run(self.client, start, self._get_flags())
+            flags = self._get_flags() | ({UNORDERED_KEY: True} if self._is_unordered() else {})
+            run = self._creator.create_series_run(self.client, start, flags)
             self._main = _Destination(run, start_fingerprint=start.fingerprint if start else None)
+            if UNORDERED_KEY in flags:
+                self.client.registry.start_call(control.RecordSeriesFacts(run.info.run_id, has_unordered_frames=True))
+                self._main.is_marked_unordered = True
             self.check_ambiguity()
         destination, image_ids = self._main, range(self._main.stop_image_id)
         if image_id not in image_ids:
@@ -274,6 +289,12 @@ class SeriesRuns:
     def finish_runs(self, finish: Finish) -> None:
         for destination in self._list_destinations():
             self._finish_destination(destination, finish)
+
+    def store_finish(self, run: GrantedRun, finish: Finish, saved_count: int) -> None:
+        """Store on the receivers what `finish_runs` would send for the main `run`, whose images all have an outcome."""
+        series = self._series
+        extent = max(series.extent, series.skipped_ids.max() + 1 if series.skipped_ids else 0)
+        run.store_finish(_describe_finish(run, finish, saved_count, extent, series.armed_count))
 
     def bypass_held_run(self) -> None:
         """Send all further images to a refusal run. The sender that holds the run is left to finish it."""
@@ -386,11 +407,9 @@ def is_declared(status: RunStatus) -> bool:
     return status.is_finished and not status.is_frame_count_provisional
 
 
-def finish_run(run: Run, finish: Finish, armed_count: int | None = None) -> None:
-    """Apply `finish` to `run`. `armed_count` is for a run that was created without its start message."""
-    status = run.get_status(0, NO_TIMEOUT)
-    saved_count, extent = status.saved_frame_count, status.saved_frame_count + status.missing_frame_count
-    expected_count = armed_count if run.info.expected_frame_count is None else run.info.expected_frame_count
+def _describe_finish(
+    run: Run, finish: Finish, saved_count: int, extent: int, expected_count: int | None
+) -> SeriesFinish:
     if expected_count is None:
         reason = f"{finish.reason}; saved {saved_count} frames, and the expected count is unknown"
     else:
@@ -402,6 +421,16 @@ def finish_run(run: Run, finish: Finish, armed_count: int | None = None) -> None
         frame_count = extent
     elif finish.frame_count is FrameCount.ARMED and expected_count and expected_count >= extent:
         frame_count = expected_count
+    return SeriesFinish(frame_count=frame_count, reason=reason)
+
+
+def finish_run(run: Run, finish: Finish, armed_count: int | None = None) -> None:
+    """Apply `finish` to `run`. `armed_count` is for a run that was created without its start message."""
+    status = run.get_status(0, NO_TIMEOUT)
+    saved_count, extent = status.saved_frame_count, status.saved_frame_count + status.missing_frame_count
+    expected_count = armed_count if run.info.expected_frame_count is None else run.info.expected_frame_count
+    description = _describe_finish(run, finish, saved_count, extent, expected_count)
+    frame_count, reason = description.frame_count, description.reason
     request_finish = partial(run.finish, reason=reason, timeout=None, stopped_early=True, until_next_sender=True)
     try:
         if is_declared(status):  # An earlier, undeclared finish has come to cover the expected frames.

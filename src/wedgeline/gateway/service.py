@@ -19,6 +19,7 @@ from wedgeline.gateway.attachments import AttachmentReader
 from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.clock import RunningClock
 from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
+from wedgeline.gateway.grant_keeper import GrantKeeper
 from wedgeline.gateway.messages import MessageRejected
 from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
@@ -64,7 +65,9 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
         load_kernels()  # Otherwise the first series would wait for their compilation.
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
-        self._finisher = AbandonedRunFinisher(client, settings, self._is_run_in_use, self._has_passed_earlier_series)
+        self._finisher = AbandonedRunFinisher(
+            client, settings, self._index.grants, self._is_run_in_use, self._has_passed_earlier_series
+        )
         # These counts cover the writers that have ended.
         self._saved_frame_count = self._oversized_run_count = self._ambiguous_run_count = 0
         self._rejected_message_count = self._reported_rejection_count = self._reported_drop_count = 0
@@ -79,6 +82,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
     def serve(self) -> None:
         """Return after `stop`, when everything is saved. Raise `UnavailableError` after `shutdown_timeout`."""
         logger.info("the gateway started", extra={"event": "started", "endpoints": list(self._settings.endpoints)})
+        GrantKeeper(self._index).start()
         self._finisher.start()
         self._start_sources()
         try:
@@ -124,6 +128,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             "ambiguous_runs_total": self._ambiguous_run_count + sum(writer.flagged_run_count for writer in writers),
             "buffered_bytes": self._buffer.used_bytes,
             "buffer_capacity_bytes": self._buffer.capacity,
+            "granted_frame_sets": self._index.grants.spare_count,
             "active_series": tracker.series_count,
             "connected_endpoints": self._count_connected_endpoints(),
         }
@@ -233,7 +238,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
         self._next_report_time = 0
         self._report_problems(time.monotonic())
         unsaved_count = 0
-        for writer in (writers := self._pool.list_writers()):
+        for writer in (writers := [writer for writer in self._pool.list_writers() if not writer.awaits_only_binding]):
             unsaved_ids = writer.series.received_ids - writer.saved_ids
             unsaved_count += len(unsaved_ids)
             fields = {"event": "unsaved", "image_ids": format_ranges(iter_ranges(unsaved_ids), 1000)}

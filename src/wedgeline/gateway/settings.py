@@ -19,9 +19,12 @@ from wedgeline.protocol.control import GapPolicy
 from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.sender.api import DEFAULT_FRAME_TIMEOUT
+from wedgeline.transport.memory import read_memory_limit
 
+NO_TIMEOUT = 1e9  # A detector never resends, so a buffered frame waits out any outage.
 DEFAULT_NAME_TEMPLATE = "{date}-series-{series_id}"
-DEFAULT_BUFFER_BYTES = 4 << 30
+# The buffer takes memory only as it fills. The other half is for sockets, Python and the other programs of the host.
+DEFAULT_BUFFER_BYTES = read_memory_limit() // 2 >> 20 << 20
 DEFAULT_REORDER_TIMEOUT = 1.0
 DEFAULT_SILENCE_TIMEOUT = 300.0
 DEFAULT_SHUTDOWN_TIMEOUT = DEFAULT_FRAME_TIMEOUT

@@ -17,28 +17,26 @@ from wedgeline.errors import (
     PartitionHeldError,
     RegistryResetError,
     RunNotFoundError,
-    UnavailableError,
     WedgelineError,
 )
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import HeldImage, ImageBatch, ImageBuffer
 from wedgeline.gateway.earlier_runs import RunIndex
+from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY
 from wedgeline.gateway.runs import SeriesRuns
 from wedgeline.gateway.series import DetectorSeries, Finish
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.space_check import SpaceCheck
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.core import OVERFLOW_MESSAGE
-from wedgeline.units import format_size
 
 logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL = 0.5
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
-STATUS_TIMEOUT = 1.0
-ASSUMED_BYTES_PER_PIXEL = 0.25  # This estimate of the compressed size is used until the first image arrives.
 DROP_REASON = f"the gateway's buffer was full, its reader ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
 RESET_REASON = "the image was saved before the registry was reset; `wedgeline export cluster` recovers it"
 SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
@@ -60,7 +58,8 @@ class SeriesWriter:
         self.series = series
         self._has_work = threading.Event()
         self.is_saved = False
-        self.is_too_large = False
+        # The receivers have all of the closed series in this run, which needs no thread until the registry answers.
+        self._stored_run: GrantedRun | None = None
         self.saved_ids = BitMap()
         self._settings, self._buffer = settings, buffer
         self._predecessors, self._endpoints = list(predecessors), endpoints
@@ -71,14 +70,22 @@ class SeriesWriter:
         self._failures: deque[tuple[ImageBatch, WedgelineError]] = deque()
         self._reported_drops, self._reported_skips = BitMap(), BitMap()
         self._unreported_reset_ids = BitMap()  # These images were saved under an earlier registry.
-        # This is the free space at arming. It is None once it has been compared with the size of a real image.
-        self._free_bytes: int | None = None
+        self._space_check = SpaceCheck(series, self.saved_ids.__len__, self.get_log_fields)
         self.error: str | None = None
         self._partition_wait_start: float | None = None
 
     @property
     def flagged_run_count(self) -> int:
         return self._runs.flagged_run_count
+
+    @property
+    def is_too_large(self) -> bool:
+        return self._space_check.is_too_large
+
+    @property
+    def awaits_only_binding(self) -> bool:
+        """Whether the series is saved on the receivers, and the registry has not answered. Thread-safe."""
+        return (run := self._stored_run) is not None and run.is_binding
 
     def wake_if_needed(self) -> None:
         series = self.series
@@ -124,7 +131,7 @@ class SeriesWriter:
             for writer in self._predecessors
             if not (writer.is_saved if writer.series.is_closed else writer._has_selected_run)
         ]
-        return not self._predecessors and (self.is_waiting() or self._has_news())
+        return not self._predecessors and not self.awaits_only_binding and (self.is_waiting() or self._has_news())
 
     def describe_problem(self) -> str:
         """Return why frames wait. Thread-safe."""
@@ -135,7 +142,10 @@ class SeriesWriter:
         return self.error or f"waiting for the cluster ({problems}); see `wedgeline status`"
 
     def save_series(self, is_thread_needed: Callable[[], bool]) -> None:
-        """Return when the series is saved, or with no sender open when it is idle and `is_thread_needed`."""
+        """Return when the series is saved, when `awaits_only_binding`, or when it is idle and `is_thread_needed`.
+
+        A sender stays open only in the second case, so the number of spare grants bounds those without a thread.
+        """
         while not self.is_saved:
             try:
                 self._save_available_images(is_thread_needed)
@@ -165,16 +175,20 @@ class SeriesWriter:
             # These are read first, because they cover only the images that were queued before them.
             is_closed, finish, start = series.is_closed, series.finish, series.start
             self._send_images()
-            if finish is not None or is_closed:
+            # A call to the registry would block while the run is binding, and further images would wait for it.
+            if is_closed or (finish is not None and not runs.get_binding_run()):
                 break
             if not self._has_work.wait(IDLE_INTERVAL):
                 if runs.client.registry.reset_event.is_set():  # Do not wait for an image to fail.
                     raise RegistryResetError("the registry was reset")
-                if is_thread_needed():
+                if is_thread_needed() and not runs.get_binding_run():
                     self._close_senders()
                     self._raise_failure()
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
+        if run := runs.get_binding_run():
+            self._save_without_registry(run)
+            return
         # This detects a user's declaration. It precedes the close of a sender, which can declare a count too.
         is_newly_declared = runs.refresh_frame_counts()
         self._close_senders()
@@ -187,9 +201,26 @@ class SeriesWriter:
             runs.finish_runs(finish)
             self._applied_finish = finish
         if start is not None:  # The start message is stored, and an undeclared series can stay open for any time.
-            series.start = None
-            self._buffer.release_messages([start.payload])
+            self._release_start()
         self.is_saved = is_closed
+
+    def _save_without_registry(self, run: GrantedRun) -> None:
+        """Leave nothing of the closed series only in this process, except the reasons of its gaps."""
+        for sender in self._runs.list_senders():
+            sender.wait_for_outcomes()
+        self._raise_failure()
+        if self.series.finish is not None:
+            self._runs.store_finish(run, self.series.finish, len(self.saved_ids))
+        if self.saved_ids:  # An acknowledgment proves that the registry has not ended the grant.
+            self._release_start()
+        self._stored_run = run
+        fields = {"event": "saved_without_registry", "saved_frame_count": len(self.saved_ids), **self.get_log_fields()}
+        logger.warning("the series is saved, and its run appears when the registry answers", extra=fields)
+
+    def _release_start(self) -> None:
+        if (start := self.series.start) is not None:
+            self.series.start = None
+            self._buffer.release_messages([start.payload])
 
     def _close_senders(self) -> None:
         if self._runs.list_senders():  # A sender has cancelled any undeclared finish, even if it only reported gaps.
@@ -212,16 +243,14 @@ class SeriesWriter:
         needs_run = series.start is not None or (series.received_ids and not self._has_selected_run)
         if needs_run and not self._runs.list_runs():
             self._runs.open_sender(0)
-            self._check_space_at_arming()
+            self._space_check.request_free_space(self._runs.client.registry)
 
     def _send_images(self) -> None:
         self._create_missing_run()
         while not self._failures and (batch := self._buffer.take_batch(self.series.queue)):
             self._send_batch(batch)
             self._report_drops()  # Drops are reported at once, because the sender sheds only wedges whose gap it knows.
-            if self._free_bytes is not None:
-                self._check_space(len(batch.payloads[0]), "the size of the first image")
-                self._free_bytes = None
+            self._space_check.record_image_size(len(batch.payloads[0]))
         self._raise_failure()
         self._runs.store_late_start()
         self._runs.check_ambiguity()
@@ -314,25 +343,3 @@ class SeriesWriter:
         # `FrameRefusedError` means that somebody has declared the frame count.
         elif not isinstance(error, FrameRefusedError):
             time.sleep(RETRY_DELAY)
-
-    def _check_space_at_arming(self) -> None:
-        start = self.series.start and self.series.start.message
-        if start and start.number_of_images and not self.is_too_large:
-            with contextlib.suppress(UnavailableError):  # Frames must not wait for the registry because of a warning.
-                self._free_bytes = self._runs.client.get_status(STATUS_TIMEOUT).free_frame_bytes
-            pixel_count = (start.image_size_x or 0) * (start.image_size_y or 0) * max(len(start.channels), 1)
-            self._check_space(
-                min(pixel_count * ASSUMED_BYTES_PER_PIXEL, MAX_FRAME_SIZE), "an estimate from the pixel count"
-            )
-
-    def _check_space(self, image_size: float, basis: str) -> None:
-        free_bytes = self._free_bytes
-        needed_bytes = round(image_size * (self.series.armed_count or 0))
-        if free_bytes is not None and needed_bytes > free_bytes and not self.is_too_large:
-            self.is_too_large = True
-            logger.warning(
-                f"the run will not fit: it needs {format_size(needed_bytes)} by {basis}, and "
-                f"{format_size(free_bytes)} is free; delete exported runs or add a receiver",
-                extra={"event": "run_too_large", "needed_bytes": needed_bytes, "free_bytes": free_bytes}
-                | self.get_log_fields(),
-            )

@@ -20,10 +20,16 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.protocol.groups import FrameGroup
-from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
+from wedgeline.protocol.limits import (
+    ARCHIVE_LEASE_DURATION,
+    MAX_ATTACHMENT_COUNT,
+    MAX_SPARE_GRANT_COUNT,
+    MAX_STAGE_COUNT,
+    MAX_TEXT_LENGTH,
+)
 from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
-from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable
+from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable, Series
 from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunStatus, WedgeEvent
 
 EMPTY_BITMAP = BitMap().serialize()
@@ -119,6 +125,8 @@ class RunInfo(Message, frozen=True):
     stage_names: list[str] = []  # These names of the stages that were created with this run omit the prefix `PARENT.`.
     # This is the id of the run that this run reprocesses, also after the deletion of that run.
     source_run_id: int | None = None
+    # The run was started from a `FrameSetGrant`, so it may be younger than a run with a higher id.
+    has_granted_ids: bool = False
 
     @property
     def archive_name(self) -> str:
@@ -191,6 +199,7 @@ class CreateRun(Message, frozen=True):
     descriptors: list[ObjectPointer] = []  # These pointers locate the descriptors of the run and its stages.
     # The frames in this roaring bitmap are excluded before any wedge can be granted.
     excluded_frames: bytes | None = None
+    has_granted_ids: bool = False
 
     def describe_runs(self, frame_set_id: int, primaries: list[str], source: RunInfo | None) -> list[RunInfo]:
         """Return the run that this request creates, followed by its stages. `source` is the run `source_run_id`."""
@@ -209,6 +218,7 @@ class CreateRun(Message, frozen=True):
             group_by=(source or self).group_by,
             stage_names=[stage.name for stage in self.stages],
             source_run_id=self.source_run_id,
+            has_granted_ids=self.has_granted_ids,
         )
         stages = [
             msgspec.structs.replace(
@@ -225,6 +235,67 @@ class CreateRun(Message, frozen=True):
             for stage in self.stages
         ]
         return [info, *stages]
+
+
+class FrameSetGrant(msgspec.Struct, frozen=True, array_like=True):
+    """The ids with which a gateway can store one run and its frames before the registry knows of that run."""
+
+    run_id: int
+    frame_set_id: int  # This id also identifies the grant.
+    session_id: int
+    stage_run_ids: list[int]
+    finish_id: int  # This is the object id of the `SeriesFinish`, in the collection of the run.
+
+    @property
+    def attachment_ids(self) -> list[int]:
+        """These object ids apply in the collection of the run, and in that of each stage."""
+        return list(range(self.finish_id + 1, self.finish_id + 1 + MAX_ATTACHMENT_COUNT))
+
+    @property
+    def run_ids(self) -> list[int]:
+        return [self.run_id, *self.stage_run_ids]
+
+    @property
+    def collection_ids(self) -> list[int]:
+        return [self.frame_set_id, *self.run_ids]
+
+    @property
+    def frame_series(self) -> Series:
+        return Series(self.frame_set_id, self.session_id)
+
+
+class RenewGrants(Message, frozen=True):
+    """Reply: `GrantList`. Revokes each grant of the client that it does not list, such as those of a lost reply."""
+
+    gateway_key: Key  # The key is equal for a gateway and its successors.
+    spare_ids: list[Identifier]
+    taken_ids: list[Identifier]  # The `BindGrant` requests of these grants have no answer yet.
+    returned_ids: list[Identifier]  # The gateway has stored nothing under these grants, and never will.
+    # The reply raises the number of spare grants that are not obsolete to this count.
+    spare_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_SPARE_GRANT_COUNT)]
+    stage_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_STAGE_COUNT)]
+    is_deferrable: bool = False
+
+
+class GrantList(Message, frozen=True):
+    new_grants: list[FrameSetGrant]
+    obsolete_ids: list[int]  # `new_grants` replace these spare grants.
+    has_predecessor: bool  # Another client with the same `gateway_key` has grants, each of which may become a run.
+
+
+class BindGrant(Message, frozen=True):
+    """Reply: `RunInfo`. Creates the run of a grant, with its session open. A name that is taken gets a suffix.
+
+    The handler never parks, and calls are handled in their order. So a client need not await the reply before it makes
+    calls that concern the run or the session.
+    """
+
+    creation: CreateRun
+    primaries: list[Key]
+
+
+class AwaitEarlierRuns(Message, frozen=True):
+    """Reply: `Done`, once each grant that another client has used so far has its run, or after 10 s."""
 
 
 class GetRun(Message, frozen=True):
@@ -1169,6 +1240,9 @@ WorkerRequest = (
 AdminRequest = (
     ReserveRun
     | CreateRun
+    | RenewGrants
+    | BindGrant
+    | AwaitEarlierRuns
     | FinishRun
     | ExcludeFrames
     | SetPaused
@@ -1201,6 +1275,7 @@ Reply = (
     | MembershipReply
     | RunInfo
     | RunReservation
+    | GrantList
     | RunList
     | RunSearchResult
     | ExcludedFrames

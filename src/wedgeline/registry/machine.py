@@ -51,6 +51,8 @@ from wedgeline.registry.runs.claims import ClaimHandler
 from wedgeline.registry.runs.descriptors import DescriptorWriter
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.finishing import Finisher
+from wedgeline.registry.runs.grant_recovery import GrantRecovery
+from wedgeline.registry.runs.grants import GrantIssuer
 from wedgeline.registry.runs.lease_updates import LeaseUpdater
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -115,8 +117,13 @@ class StateMachine:
         self._packer = Packer(state)
         self._descriptors = DescriptorWriter(state)
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
-        self._receivers = Receivers(state, sessions, self._sealer, self.reconciler, store_status.timer_failures)
         self.excluder = Excluder(state, scheduler)
+        run_requests = RunRequests(state, self.excluder)
+        grant_issuer = GrantIssuer(state, sessions, run_requests)
+        grant_recovery = GrantRecovery(state, grant_issuer)
+        self._receivers = Receivers(
+            state, sessions, self._sealer, grant_recovery, self.reconciler, store_status.timer_failures
+        )
         self._finisher = Finisher(state, sessions, self._sealer)
         self._old_records: list[schema.Record] = []  # These records have types that only earlier formats have.
         # These records were stored in an earlier format, with other fields.
@@ -134,7 +141,6 @@ class StateMachine:
         self._shared_outcomes: dict[control.Request, control.Reply] = {}
         # This maps a connection id to the bytes of its unconfirmed answers.
         self.held_answer_sizes: dict[int, int] = {}
-        run_requests = RunRequests(state, self.excluder)
         destinations = Destinations(state)
         discards = DiscardPolicy(state)
         guard = LastCopyGuard(state, self._sealer, discards)
@@ -153,6 +159,7 @@ class StateMachine:
             "the sealing of silent senders": self._sender_monitor.seal_silent_sessions,
             "the expiry of receivers": self._receivers.expire_receivers,
             "the reconciliation of copies": self.reconciler.advance_reconciliation,
+            "the recovery of granted frame sets": grant_recovery.scan_grants,
             "the retirement of receivers": self._receivers.retire_drained_receivers,
             "the abandonment of absent disks": AbsentDisks(state, sessions).abandon_unneeded_disks,
             "the finishing of runs": self._finisher.apply_waiting_finishes,
@@ -168,6 +175,9 @@ class StateMachine:
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: run_requests.reserve_run,
             control.CreateRun: retention.create_run,
+            control.RenewGrants: grant_issuer.renew_grants,
+            control.BindGrant: grant_issuer.bind_grant,
+            control.AwaitEarlierRuns: grant_recovery.await_earlier_runs,
             control.GetRun: run_requests.get_run,
             control.ListRuns: run_requests.list_runs,
             control.ExcludeFrames: self.excluder.exclude_frames,
@@ -270,6 +280,8 @@ class StateMachine:
                 state.restore_frames(record)
             case schema.SessionRecord():
                 self.sessions.add_session(record)
+            case schema.GrantRecord():
+                state.grants.restore_record(record)
             case schema.RunRecord():
                 state.damaged_records.add_run(record)
                 state.add_run(record)

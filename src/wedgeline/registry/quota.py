@@ -21,7 +21,14 @@ MAX_RESERVE_BYTES = 1 << 30
 SPACE_TIMEOUT = 8.0  # A request waits this many seconds. A deletion shows as free space only after the next compaction.
 QUOTA_HINT = "raise etcd.quota in the cluster file and restart the registry nodes"
 
-_GROWING_REQUESTS = (control.ReserveRun, control.CreateRun, control.OpenSession, control.ClaimWedge)
+# `BindGrant` is absent, because its frames are already acknowledged, and a gateway has a bounded number of grants.
+_GROWING_REQUESTS = (
+    control.ReserveRun,
+    control.CreateRun,
+    control.RenewGrants,
+    control.OpenSession,
+    control.ClaimWedge,
+)
 
 
 class QuotaUsage:

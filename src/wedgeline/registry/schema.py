@@ -14,7 +14,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
 from wedgeline.migration.registry import LAST_CONVERTED_VERSION, convert_value
-from wedgeline.protocol.control import FailedFrames, HostPath, RunInfo
+from wedgeline.protocol.control import FailedFrames, FrameSetGrant, HostPath, RunInfo
 from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
@@ -370,6 +370,18 @@ class SessionRecord(Record):
         return self.is_sender_closed and not self.may_have_successor
 
 
+class GrantRecord(Record):
+    """A frame set that a gateway holds in advance. Binding replaces the record with those of a run and a session."""
+
+    KIND = "grant"
+    frame_set_id: int
+    grant: FrameSetGrant
+    client_id: str
+    gateway_key: str
+    is_revoked: bool = False  # Receivers refuse the frames of its session.
+    disk_loss_domains: list[str] = []  # These failure domains may have lost records since the grant was issued.
+
+
 class RunRecord(Record):
     KIND = "run"
     run_id: int
@@ -501,6 +513,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     LostPartRecord,
     FrameLogRecord,
     SessionRecord,
+    GrantRecord,
     RunRecord,
     ExclusionRecord,
     OptionalGapsRecord,

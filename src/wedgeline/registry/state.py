@@ -24,6 +24,7 @@ from wedgeline.registry.model.frame_set import (
     select_rows,
     sort_unique_rows,
 )
+from wedgeline.registry.model.grants import GrantTable
 from wedgeline.registry.model.inventory import Locations
 from wedgeline.registry.model.lost_results import LostResults
 from wedgeline.registry.model.packed_parts import PartCache
@@ -87,6 +88,7 @@ class State:
         self._undrained_runs: dict[str | None, dict[int, Run]] = {}
         self.undescribed_run_ids: set[int] = set()  # The coordinator has yet to store the descriptors of these runs.
         self.frame_sets: dict[int, FrameSet] = {}
+        self.grants = GrantTable(batches)
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
         self.damaged_records = DamagedRecords()
@@ -137,6 +139,7 @@ class State:
             record, frame_set, self.part_cache, self.runs
         )
         frame_set.run_ids.append(run.run_id)
+        self.grants.newest_run_id = max(self.grants.newest_run_id, run.run_id)
         run.idle_start_time = self.clock.service
         self.locations.require_metadata(run.info.attachments.values(), self.batches.position)
         if record.descriptor:

@@ -84,7 +84,9 @@ class Sender:
         on_overflow: OverflowPolicy,
         timeout: float | None,
         get_image_format: Callable[[], "ImageFormat | None"],
+        opened: control.SessionOpened | None = None,
     ) -> None:
+        """`opened` is a session that the registry has granted in advance, and that no sender has used."""
         from wedgeline.sender.streams import load_kernels  # Only a process with a sender needs LLVM.
 
         if not isinstance(on_overflow, str) or on_overflow not in ("block", "refuse"):
@@ -101,7 +103,7 @@ class Sender:
         registry.get_membership(self._call_timeout)
         is_blocking, frame_timeout = on_overflow == "block", timeout or DEFAULT_FRAME_TIMEOUT
         load_kernels()  # This precedes the session, which needs heartbeats.
-        opened = self._open_session()
+        opened = opened or self._open_session()
         self._driver = SenderDriver(registry, run, partition, opened, buffer_bytes, is_blocking, frame_timeout)
         self._intake = self._driver.intake
         self._get_image_format = get_image_format
@@ -240,6 +242,11 @@ class Sender:
         """Wait until each frame sent so far is acknowledged or has failed, and the registry knows it."""
         self._check_caller("flush")
         self._wait_for_report(is_final=False)
+
+    def wait_for_outcomes(self) -> None:
+        """For a caller with a buffer of its own: like `flush`, but without waiting for the registry to know."""
+        self._check_caller("wait_for_outcomes")
+        self._wait_for_outcomes(is_final=False)
 
     def close(self) -> None:
         """Flush and give up the partition. Raises `UnsavedFramesError` if frames failed and were not saved later."""

@@ -65,6 +65,9 @@ class FakeRun:
         self.wedge_size = 100
         self.pause_reason = None
 
+    def call_when_bound(self, callback):
+        callback()
+
     def open_sender(self, *_, **__):
         return FakeSender(self.frame_set)
 
@@ -145,6 +148,13 @@ class FakeClient:
         frame_set = source.frame_set if source else FrameSet()
         self.runs.append(run := self.run_class(name, processor, dict(metadata), dict(attachments), info, frame_set))
         return run
+
+    def start_run(self, request, attachments, _):
+        """Create a run as `GrantPool.start_run` does."""
+        metadata, used_names = msgspec.json.decode(request.metadata_json), {run.name for run in self.runs}
+        names = (f"{request.name}.{number}".removesuffix(".1") for number in itertools.count(1))
+        name = next(name for name in names if name not in used_names)
+        return self.create_run(name, request.processor, metadata, attachments, request.expected_frame_count)
 
     def register_run(self, _, request, attachments, timeout=None, stages=(), source=None):
         """Create a run over the frames of another. The first argument of the real function is the registry."""

@@ -113,6 +113,7 @@ class Simulation:
                 "logging.Logger.isEnabledFor": lambda *_: False,
                 f"{self.run_creation_module}.register_run": FakeClient.register_run,
                 f"{self.run_creation_module}.Run": lambda registry, records, run: run,
+                **self._get_grant_replacements(),
             }.items():
                 stack.enter_context(mock.patch(target, replacement))
             self._start_gateway()
@@ -139,6 +140,15 @@ class Simulation:
         source = SimpleNamespace(is_silent=False, is_reachable=True, check_link=lambda: None)
         gateway._sources = [source] * len(settings.endpoints)
         gateway._pool, gateway._advance_clock = SynchronousPool(), lambda: self._now
+
+    def _get_grant_replacements(self):
+        """Each run of `FakeClient` is bound at once, and always fits."""
+        return {
+            "wedgeline.gateway.grant_pool.GrantPool.start_run": staticmethod(FakeClient.start_run),
+            "wedgeline.gateway.earlier_runs.wait_for_earlier_runs": lambda _: None,
+            "wedgeline.gateway.abandoned.wait_for_earlier_runs": lambda _: None,
+            "wedgeline.gateway.space_check.SpaceCheck.request_free_space": lambda *_: None,
+        }
 
     def _join_host(self, name):
         for index, other_name in enumerate(self._scenario.endpoints):

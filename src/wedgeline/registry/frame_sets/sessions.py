@@ -105,6 +105,14 @@ class Sessions:
             self._record_final_report(record)
         self._index_sender(record)
 
+    def add_granted_session(self, record: SessionRecord, is_revoked: bool) -> None:
+        """Store the session of a grant that is being bound. It does not end the group of writes."""
+        if is_revoked:
+            record.state = SessionState.SEALING
+        self.add_session(record)
+        self.active[record.session_id].seal_position = self._state.batches.position
+        self._state.batches.put_record(record)
+
     def _index_sender(self, record: SessionRecord) -> None:
         awaited_sessions = self._state.frame_sets[record.frame_set_id].awaited_sessions
         if record.sender_state == SenderState.ACTIVE and record.state != SessionState.OPEN:
@@ -246,6 +254,7 @@ class Sessions:
         self._adoption_series = series
 
     def record_disk_loss(self, failure_domain: str) -> None:
+        self._state.grants.record_disk_loss(failure_domain)
         for session in self.active.values():
             session.disk_loss_time = self._state.clock.service
             session.report_count = 0
@@ -258,7 +267,8 @@ class Sessions:
                 self._state.batches.end_group()
 
     def list_open_session_ids(self) -> list[int]:
-        return [session_id for session_id, session in self.active.items() if session.record.state == SessionState.OPEN]
+        session_ids = [key for key, session in self.active.items() if session.record.state == SessionState.OPEN]
+        return session_ids + self._state.grants.list_open_session_ids()
 
     def record_receiver_contact(self, session_ids: list[int]) -> None:
         for session_id in session_ids:

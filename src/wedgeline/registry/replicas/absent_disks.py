@@ -2,7 +2,7 @@
 
 Safety: every receiver is up, and each kind of acknowledged frame that may be only on absent disks blocks the
 abandonment. A required record lacks its two copies. An unreported frame keeps the domain in `disk_loss_domains` of an
-active session, or its session has ended in uncertainty.
+active session or a grant, or its session has ended in uncertainty.
 
 An abandoned disk stays in `known_disks`, so its empty mount point is still refused. Its return ends the abandonment.
 """
@@ -47,6 +47,7 @@ class AbsentDisks:
             all(receiver.is_up for receiver in locations.list_absent_receivers())
             and not (locations.lost or locations.under_replicated or locations.unreported_single_copies)
             and not any(map(self._sessions.list_absent_disk_receivers, self._sessions.active.values()))
+            and not self._state.grants.has_disk_loss()
         )
 
     def _may_hold_unreported_frames(self) -> bool:

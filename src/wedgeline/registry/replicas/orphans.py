@@ -8,8 +8,8 @@ The decision is persisted, and a `Drop` follows only from the persisted record.
 
 A tombstone is removed once it has outlasted every late request, and every receiver has shown that it holds nothing of
 the collection. An old disk can return the frames of a collection after that, so the registry records the highest such
-id. Frames are written only to a frame set that is stored. An unknown frame set with an id up to that one was therefore
-deleted, and gets its tombstone again.
+id. Frames are written only to a frame set that is stored or granted. An unknown frame set with an id up to that one was
+therefore deleted, or its grant has ended without an acknowledged frame, and it gets a tombstone.
 """
 
 from pyroaring import BitMap
@@ -52,7 +52,7 @@ class OrphanCollector:
         attachment_counts: dict[int, int] = {}
         for series in [series for series in locations.unclaimed if not series.holds_frames]:
             collection_id = series.collection_id
-            if collection_id in state.damaged_records.collection_ids:
+            if collection_id in state.damaged_records.collection_ids or collection_id in state.grants.collection_ids:
                 continue
             if collection_id in state.runs or collection_id in state.frame_sets:
                 self._decide_orphans(series, issued_ids)
@@ -110,7 +110,8 @@ class OrphanCollector:
 
     def _renew_tombstones(self, deleted_ids: range) -> None:
         state = self._state
-        known_ids = (state.frame_sets, state.runs, state.tombstones, state.damaged_records.collection_ids)
+        damaged_ids, granted_ids = state.damaged_records.collection_ids, state.grants.collection_ids
+        known_ids = (state.frame_sets, state.runs, state.tombstones, damaged_ids, granted_ids)
         for collection_id in sorted(
             {series.collection_id for series in state.locations.unclaimed if series.holds_frames}
         ):

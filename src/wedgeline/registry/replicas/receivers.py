@@ -28,6 +28,7 @@ from wedgeline.registry.replicas.identity import (
     review_disks,
 )
 from wedgeline.registry.replicas.reconciler import Reconciler
+from wedgeline.registry.runs.grant_recovery import GrantRecovery
 from wedgeline.registry.schema import MembershipRecord, SessionState
 from wedgeline.registry.state import State
 from wedgeline.registry.timer_failures import TimerFailures
@@ -45,12 +46,19 @@ _Result = TypeVar("_Result")
 
 class Receivers:
     def __init__(
-        self, state: State, sessions: Sessions, sealer: Sealer, reconciler: Reconciler, failures: TimerFailures
+        self,
+        state: State,
+        sessions: Sessions,
+        sealer: Sealer,
+        grant_recovery: GrantRecovery,
+        reconciler: Reconciler,
+        failures: TimerFailures,
     ) -> None:
         self._failures = failures
         self._state = state
         self._sessions = sessions
         self._sealer = sealer
+        self._grant_recovery = grant_recovery
         self._reconciler = reconciler
         self._locations = state.locations
 
@@ -185,11 +193,14 @@ class Receivers:
             )
 
     def _apply_descriptions(self, receiver: Receiver, request: control.SyncReceiver) -> list[RecordSet]:
-        """Return the frames to describe next."""
+        """Return the records to describe next."""
         self._sealer.adopt_frames(request.descriptions)
         self._state.save_recovered_rows(request.descriptions)
-        return self._sealer.list_frames_to_describe(receiver) or self._state.row_recovery.list_frames_to_describe(
-            receiver
+        self._grant_recovery.apply_descriptions(request.descriptions)
+        return (
+            self._grant_recovery.list_objects_to_describe(receiver)
+            or self._sealer.list_frames_to_describe(receiver)
+            or self._state.row_recovery.list_frames_to_describe(receiver)
         )
 
     def _suspect_unreported_loss(self, request: control.SyncReceiver) -> None:
@@ -325,10 +336,11 @@ class Receivers:
 
     def _detect_lost_frames(self, receiver: Receiver, previously_held: Inventory) -> None:
         """A rolled-back disk or a corrupt record loses a copy without a change of disk id."""
-        for session in self._sessions.active.values() if previously_held else ():
-            series = session.series
-            lost = previously_held.get(series, BitMap()) - receiver.inventory.get(series, BitMap())
-            if lost - session.frame_set.saved:
+        if not previously_held:
+            return
+        saved_frames = {session.series: session.frame_set.saved for session in self._sessions.active.values()}
+        for series, saved in (dict.fromkeys(self._state.grants.list_frame_series(), BitMap()) | saved_frames).items():
+            if series in previously_held and previously_held[series] - receiver.inventory.get(series, BitMap()) - saved:
                 self._locations.may_have_lost_copies = True
                 self._sessions.record_disk_loss(receiver.info.failure_domain)
                 return

@@ -23,9 +23,12 @@ class RunRequests:
         self._state = state
         self._excluder = excluder
 
+    def is_name_used(self, name: str) -> bool:
+        return name in self._state.runs_by_name or name in self._state.damaged_records.run_names
+
     def _validate_new_name(self, name: str) -> None:
         limits.validate_name("run name", name)
-        if name in self._state.runs_by_name or name in self._state.damaged_records.run_names:
+        if self.is_name_used(name):
             raise RunExistsError(f"run {name} already exists; choose another name")
 
     def reserve_run(self, _: PendingCall, request: control.ReserveRun) -> control.Reply:
@@ -48,13 +51,18 @@ class RunRequests:
             return state.get_run(request.run_id).info  # Raises the error that names the record.
         if not state.tombstones.isdisjoint([request.run_id, *(stage.run_id for stage in request.stages)]):
             raise RunNotFoundError(f"run {request.name!r:.200} was deleted")
+        info = self.add_runs(request, state.list_active_receivers())
+        self._exclude_initial_frames(request)
+        return info
+
+    def add_runs(self, request: control.CreateRun, primaries: list[str]) -> control.RunInfo:
+        """Validate `request`, and store its run and stages. It does not end the group of writes."""
+        state = self._state
         self._validate_new_run(request)
         self._validate_stages(request)
         source = None if request.source_run_id is None else state.get_run(request.source_run_id).info
         if source is None:
-            record = schema.FrameSetRecord(
-                request.reserved_frame_set_id or state.allocate_id(), state.list_active_receivers()
-            )
+            record = schema.FrameSetRecord(request.reserved_frame_set_id or state.allocate_id(), primaries)
             frame_set = state.add_frame_set(record)
             state.batches.put_record(record)
         else:
@@ -75,7 +83,6 @@ class RunRequests:
             if info.parent_run_id is not None:
                 run.attach_parent(state.runs[info.parent_run_id])
             state.batches.put_record(run.record)
-        self._exclude_initial_frames(request)
         return infos[0]
 
     def _exclude_initial_frames(self, request: control.CreateRun) -> None:

@@ -63,7 +63,7 @@ class Overview:
         locations.assess_dirty_series()
         now = state.clock.monotonic
         defects = self._observer.defects + self._store_status.timer_failures.list_findings()
-        defects += state.damaged_records.list_findings() + list_leftover_findings(state)
+        defects += state.damaged_records.list_findings() + list_leftover_findings(state) + state.grants.list_findings()
         storage = self._observer.describe_storage(defects)
         repair_bytes = sum(
             len(numbers | locations.under_replicated.get(series, numbers)) * locations.get_mean_size(series)

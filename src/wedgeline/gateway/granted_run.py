@@ -1,0 +1,53 @@
+"""A run that a gateway has started from a granted frame set. It takes frames before the registry knows of it."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.formats.series_finish import SeriesFinish, encode_finish
+from wedgeline.gateway.settings import NO_TIMEOUT
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import unwrap_reply
+
+
+class GrantedRun(Run):
+    """The constructor sends `request` without waiting. Until the answer, `name` is only the requested name.
+
+    The registry handles the calls of a client in order, so every later call finds the run and its session.
+    """
+
+    def __init__(self, client: Client, grant: control.FrameSetGrant, request: control.BindGrant) -> None:
+        info = request.creation.describe_runs(grant.frame_set_id, request.primaries, None)[0]
+        super().__init__(client.registry, client.records, info)
+        self._unused_session = control.SessionOpened(grant.session_id, None, control.EMPTY_BITMAP)
+        self._finish_id: int | None = grant.finish_id
+        self._is_answered = threading.Event()
+        self.binding = client.registry.start_call(request)
+        self.binding.add_done_callback(self._apply_answer)
+
+    @property
+    def is_binding(self) -> bool:
+        return not self._is_answered.is_set()
+
+    def wait_for_binding(self) -> None:
+        """Return when `name` is final. Raise the registry's error if it has not created the run."""
+        self._is_answered.wait()
+        unwrap_reply(self.binding.result(), control.RunInfo)
+
+    def call_when_bound(self, callback: Callable[[], None]) -> None:
+        """`callback` must not block."""
+        self.binding.add_done_callback(lambda call: isinstance(call.result(), control.RunInfo) and callback())
+
+    def store_finish(self, finish: SeriesFinish) -> None:
+        """Sync `finish` on two receivers. Only the first call has an effect, because an address has one content."""
+        finish_id, self._finish_id = self._finish_id, None
+        if finish_id is not None:
+            payload = encode_finish(finish)
+            self._records.write_object(self.info.run_id, finish_id, payload, self.info.primaries, NO_TIMEOUT)
+
+    def _apply_answer(self, call: "Future[control.Reply]") -> None:
+        if isinstance(info := call.result(), control.RunInfo):
+            self.info, self.name = info, info.name
+        self._is_answered.set()

@@ -1,0 +1,237 @@
+"""Binds the grants that a gateway has used, without that gateway, and deletes the revoked ones that it has not used.
+
+Safety. A gateway stores the attachments of a run, then the descriptors of its stages, and then its own descriptor, each
+in two failure domains, before it sends a frame. Receivers accept the frames only under the session of the grant, which
+is durable in the registry before the gateway learns its ids. Until that record is deleted, nothing in the collections
+of the grant is an orphan. The record is deleted in three ways. First, binding replaces it with a run and a session in
+one transaction, and that session inherits the disk losses of the grant, so the argument of sealing.py then covers each
+frame. Second, the holder returns it, which it does only for a grant that it has not taken and never will. Third, the
+grant is revoked, and no receiver lists a frame or a descriptor of it, while at most one failure domain is uncertain in
+the sense of sealing.py. The other domains refuse the session by then, so no write can get two confirmations any more.
+A frame that had two would be listed by one of them. So no frame of the grant was acknowledged, and none can be. If
+more domains are uncertain, the grant stays until every receiver has answered with all its disks.
+
+Binding needs no verdict on the gateway. A stored descriptor is the statement that the run exists, and `BindGrant` would
+create the same run. Whether the gateway is alive is then a question about an ordinary session.
+
+Frames whose descriptor has no copy left get a run without a processor, once the grant is revoked and no receiver can
+return with a copy. Its attachments are numbered, because only the descriptor had their names.
+"""
+
+import logging
+import math
+
+from pyroaring import BitMap
+
+from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.formats.run_descriptor import decode_descriptor
+from wedgeline.formats.series_finish import decode_finish
+from wedgeline.protocol import control
+from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import (
+    DESCRIPTOR_ORIGIN,
+    ID_COUNTER_BITS,
+    ObjectPointer,
+    RecordSet,
+    RecordTable,
+    Series,
+    split_object_id,
+    unpack_rows,
+)
+from wedgeline.registry import bitmaps
+from wedgeline.registry.model.inventory import Receiver
+from wedgeline.registry.model.packed_parts import PartMissError
+from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
+from wedgeline.registry.runs.grants import GrantIssuer
+from wedgeline.registry.schema import Finish, GrantRecord, PackedPart
+from wedgeline.registry.state import State
+
+logger = logging.getLogger(__name__)
+
+SCAN_INTERVAL = 0.2
+EARLIER_RUNS_TIMEOUT = 10.0  # `AwaitEarlierRuns` is answered after at most this many seconds.
+UNNAMED_WEDGE_SIZE = 100
+
+Address = tuple[int, int]  # An address is a collection id and an object id.
+
+
+class GrantRecovery:
+    def __init__(self, state: State, issuer: GrantIssuer) -> None:
+        self._state = state
+        self._locations = state.locations
+        self._issuer = issuer
+        self._scan_time = 0.0
+        # This maps the frame set id of each used grant to the position at which a receiver first listed its records.
+        self._listing_positions: dict[int, Position] = {}
+        self._undescribed_objects: Inventory = {}
+        self._pointers: dict[Address, ObjectPointer] = {}
+
+    def await_earlier_runs(self, call: PendingCall, _: control.AwaitEarlierRuns) -> control.Reply | Topic:
+        now = self._state.clock.monotonic
+        if call.deadline == math.inf:
+            call.deadline = now + EARLIER_RUNS_TIMEOUT
+        records = [record for record in self._state.grants.records.values() if record.client_id != call.client_id]
+        may_be_used = not self._locations.has_inventories_since(call.position) or any(map(self._is_listed, records))
+        return INVENTORY_TOPIC if records and may_be_used and now < call.deadline else control.Done()
+
+    def scan_grants(self) -> None:
+        state, grants = self._state, self._state.grants
+        if state.clock.service < self._scan_time:
+            return
+        self._scan_time = state.clock.service + SCAN_INTERVAL
+        self._issuer.revoke_expired_grants()
+        self._undescribed_objects = {}
+        self._pointers = {key: pointer for key, pointer in self._pointers.items() if key[0] in grants.collection_ids}
+        previous_positions, self._listing_positions = self._listing_positions, {}
+        unclaimed_ids = {series.collection_id for series in self._locations.unclaimed} if grants.records else set()
+        for record in list(grants.records.values()):
+            may_be_used = record.grant.run_id in unclaimed_ids or record.frame_set_id in unclaimed_ids
+            if (may_be_used or record.is_revoked) and self._is_listed(record):
+                position = previous_positions.get(record.frame_set_id, state.batches.position)
+                self._listing_positions[record.frame_set_id] = position
+                # An object that was stored before the listed one is then in an inventory too.
+                if self._locations.has_inventories_since(position):
+                    self._try_binding(record)
+            elif record.is_revoked and self._are_inventories_complete(record):
+                grants.delete_record(record)
+
+    def list_objects_to_describe(self, receiver: Receiver) -> list[RecordSet]:
+        return [
+            RecordSet.create(series, held)
+            for series, numbers in self._undescribed_objects.items()
+            if (held := numbers & receiver.inventory.get(series, BitMap()))
+        ]
+
+    def apply_descriptions(self, descriptions: list[RecordTable]) -> None:
+        for description in descriptions:
+            series = description.series
+            for number, size, checksum in unpack_rows(description.table) if series in self._undescribed_objects else ():
+                address = series.collection_id, series.origin << ID_COUNTER_BITS | number
+                self._pointers[address] = ObjectPointer(*address, size, checksum.to_bytes(8, "little"))
+                bitmaps.remove_numbers(self._undescribed_objects, series, BitMap([number]))
+
+    def _is_listed(self, record: GrantRecord) -> bool:
+        """Return whether any receiver has listed a frame or the descriptor of `record`, readable or not."""
+        return any(
+            inventory.get(series)
+            for receiver in self._locations.receivers.values()
+            if not receiver.is_retired
+            for inventory in (receiver.inventory, receiver.quarantined)
+            for series in (Series(record.grant.run_id, DESCRIPTOR_ORIGIN), record.grant.frame_series)
+        )
+
+    def _are_inventories_complete(self, record: GrantRecord) -> bool:
+        """Return whether the inventories would list each acknowledged frame of the revoked grant of `record`."""
+        position = self._state.grants.revocation_positions.get(record.frame_set_id, self._state.head.position)
+        absent_receivers = [
+            receiver
+            for receiver in self._locations.receivers.values()
+            if receiver.disk_ids is not None
+            and not receiver.is_retired
+            and (
+                not (receiver.is_up and receiver.applied_position > position)
+                or not receiver.unreadable_collection_ids.isdisjoint(record.grant.collection_ids)
+                or (receiver.has_absent_disk and receiver.info.failure_domain in record.disk_loss_domains)
+            )
+        ]
+        uncertain_domains = {receiver.info.failure_domain for receiver in absent_receivers}
+        return not absent_receivers or len(uncertain_domains.union(record.disk_loss_domains)) == 1
+
+    def _try_binding(self, record: GrantRecord) -> None:
+        try:
+            info = self._bind_stored_run(record)
+        except PartMissError:
+            return
+        except WedgelineError as error:
+            self._state.grants.problems[record.frame_set_id] = str(error)
+            return
+        logger.info("created a run from its stored descriptor", extra={"event": "run_recovered", "run": info.name})
+
+    def _bind_stored_run(self, record: GrantRecord) -> control.RunInfo:
+        """Raise `PartMissError` while the objects are being described or read."""
+        grant, primaries = record.grant, self._state.list_active_receivers()
+        finish_address, descriptor_addresses = (grant.run_id, grant.finish_id), [(key, 0) for key in grant.run_ids]
+        pointers = self._find_pointers([finish_address, *descriptor_addresses])
+        if descriptor_addresses[0] not in pointers:
+            self._require_final_loss(record)
+            return self._issuer.create_granted_run(record, self._describe_unnamed_run(grant), primaries)
+        parts = [PackedPart(pointer, 0, 0, 1) for pointer in pointers.values()]
+        payloads = dict(zip(pointers, self._state.part_cache.get_payloads(parts, primaries), strict=True))
+        finish_payload = payloads.pop(finish_address, None)
+        descriptors = [decode_descriptor(payload) for payload in payloads.values()]
+        info, *stages = (descriptor.to_run_info() for descriptor in descriptors)
+        if len(stages) < len(info.stage_names):
+            self._require_final_loss(record)
+        creation = control.CreateRun(
+            info.run_id,
+            info.name,
+            info.processor,
+            info.wedge_size,
+            info.metadata_json,
+            info.attachments,
+            info.expected_frame_count,
+            on_gap=info.on_gap,
+            group_by=info.group_by,
+            stages=[
+                control.NewStage(
+                    stage.run_id,
+                    stage.name.removeprefix(control.format_stage_run_name(info.name, "")),
+                    stage.processor or "",
+                    stage.metadata_json,
+                    stage.attachments,
+                )
+                for stage in stages
+            ],
+            reserved_frame_set_id=grant.frame_set_id,
+            creation_time=descriptors[0].creation_time,
+            descriptors=[pointers[address] for address in payloads],
+            has_granted_ids=True,
+        )
+        if finish_payload is None:
+            return self._issuer.create_granted_run(record, creation, primaries)
+        stored = decode_finish(finish_payload)
+        finish = Finish(
+            stored.frame_count,
+            stopped_early=True,
+            may_lack_last_frames=stored.frame_count is None,
+            abandons_partitions=True,
+            until_next_sender=True,
+        )
+        return self._issuer.create_granted_run(record, creation, primaries, finish, stored.reason)
+
+    def _require_final_loss(self, record: GrantRecord) -> None:
+        """Raise `UnavailableError` while the gateway or a receiver may still supply a descriptor that none lists."""
+        if not (record.is_revoked and self._locations.may_abandon_parts and self._are_inventories_complete(record)):
+            raise UnavailableError(
+                "no receiver that is up has their descriptor; start the gateway, and start every receiver with all "
+                "its disks or retire it with `wedgeline drain NAME --dead`"
+            )
+
+    def _describe_unnamed_run(self, grant: control.FrameSetGrant) -> control.CreateRun:
+        pointers = self._find_pointers([(grant.run_id, object_id) for object_id in grant.attachment_ids])
+        return control.CreateRun(
+            grant.run_id,
+            f"unnamed-{grant.frame_set_id:x}",
+            None,
+            UNNAMED_WEDGE_SIZE,
+            b"{}",
+            {f"unnamed-{index}": pointer for index, pointer in enumerate(pointers.values())},
+            reserved_frame_set_id=grant.frame_set_id,
+            has_granted_ids=True,
+        )
+
+    def _find_pointers(self, addresses: list[Address]) -> dict[Address, ObjectPointer]:
+        """Return the pointers of the `addresses` that a receiver lists. Raise `PartMissError` until all are known."""
+        receivers = [receiver for receiver in self._locations.receivers.values() if receiver.is_readable]
+        listed_addresses = []
+        for address in addresses:
+            origin, number = split_object_id(address[1])
+            series = Series(address[0], origin)
+            if any(number in receiver.inventory.get(series, ()) for receiver in receivers):
+                listed_addresses.append(address)
+                if address not in self._pointers:
+                    bitmaps.add_numbers(self._undescribed_objects, series, BitMap([number]))
+        if not all(map(self._pointers.__contains__, listed_addresses)):
+            raise PartMissError
+        return {address: self._pointers[address] for address in listed_addresses}
