@@ -116,15 +116,15 @@ def test_idle_series_do_not_keep_a_new_one_from_being_saved(shared_cluster, clie
 
 @pytest.mark.parametrize("role", ["receiver", "coordinator"])
 def test_overflow_becomes_gaps_and_memory_stays_bounded(cluster, start_gateway, detector, role):
+    if role == "coordinator":  # The gateway then gets no grant.
+        signal_nodes(cluster, role, signal.SIGSTOP)
     gateway, series = start_gateway(cluster, "--buffer", "32MiB"), create_series(1000, **LARGE_IMAGES)
     following = create_series(0, series_id=2)
     memory_before = get_peak_memory(gateway)
+    detector.send_messages(series.encode_start(pixel_mask=None))
     if role == "receiver":
-        detector.send_messages(series.encode_start(pixel_mask=None))
         gateway.wait_for_events("run_created")
-    signal_nodes(cluster, role, signal.SIGSTOP)
-    if role == "coordinator":
-        detector.send_messages(series.encode_start(pixel_mask=None))
+        signal_nodes(cluster, role, signal.SIGSTOP)
     detector.send_messages(*map(series.encode_image, range(1000)), series.encode_end())
     detector.send_series(following)
     detector.send_messages(b"a malformed message, whose report shows that the gateway has read the others")
@@ -145,13 +145,13 @@ def test_overflow_becomes_gaps_and_memory_stays_bounded(cluster, start_gateway, 
 
 @pytest.mark.parametrize(("role", "row_count"), [("receiver", 512), ("coordinator", 512), ("receiver", 256)])
 def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, start_gateway, detector, role, row_count):
+    if role == "coordinator":  # The gateway then gets no grant.
+        signal_nodes(cluster, role, signal.SIGSTOP)
     gateway = start_gateway(
         cluster, "--buffer", f"{row_count // 16}MiB", "--wedge-size", 20, "--exclude-gaps"
     )  # 47 images fit.
     series = create_series(100, shape=(row_count, 512), compression=None)
     receiver_names = [entry.name for entry in cluster.config.receivers]
-    if role == "coordinator":
-        signal_nodes(cluster, role, signal.SIGSTOP)
     detector.send_messages(series.encode_start(pixel_mask=None))
     if role == "receiver":
         gateway.wait_for_events("run_created")
@@ -177,9 +177,9 @@ def test_overflow_gives_up_a_broken_wedge_to_keep_the_next_one_whole(cluster, st
 
 
 def test_dropped_images_are_excluded_while_the_series_runs(cluster, start_gateway, detector):
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)  # The gateway then gets no grant.
     gateway = start_gateway(cluster, "--buffer", "4MiB", "--wedge-size", 20, "--exclude-gaps")
     series = create_series(100, **LARGE_IMAGES)
-    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
     detector.send_messages(series.encode_start(pixel_mask=None), *map(series.encode_image, range(20)), b"malformed")
     gateway.wait_for_events("rejected_message")
     signal_nodes(cluster, "coordinator", signal.SIGCONT)
@@ -191,8 +191,8 @@ def test_dropped_images_are_excluded_while_the_series_runs(cluster, start_gatewa
 
 
 def test_second_interrupt_ends_the_wait_for_the_cluster(cluster, start_gateway, detector):
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)  # The gateway then gets no grant.
     gateway = start_gateway(cluster)
-    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
     detector.send_series(create_series(12))
     gateway.wait_for_events("stalled")
     wait_until(lambda: gateway.list_events("unsaved") or gateway.process.send_signal(signal.SIGINT))
@@ -232,8 +232,8 @@ def test_no_gap_when_a_receiver_and_the_coordinator_are_killed(cluster, start_ga
 
 
 def test_sigterm_during_an_outage_lists_the_unsaved_frames(cluster, start_gateway, detector):
+    signal_nodes(cluster, "coordinator", signal.SIGSTOP)  # The gateway then gets no grant.
     gateway = start_gateway(cluster, "--shutdown-timeout", "1s")
-    signal_nodes(cluster, "coordinator", signal.SIGSTOP)
     detector.send_series(create_series(12))
     gateway.wait_for_events("stalled")
     gateway.stop(expected_status=1)
