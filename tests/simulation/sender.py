@@ -56,11 +56,13 @@ class Sender(Process):
         self._membership_version = None
         self.start_task(self._run_sender())
 
+    def _open_session(self, key):
+        return self._call_registry(control.OpenSession(key, self.run.run_id, self.partition))
+
     def _run_sender(self):
         membership = yield from self._registry.get_membership()
         key = f"key-{next(self.scheduler.identifiers)}"
-        request = control.OpenSession(key, self.run.run_id, self.partition)
-        opened = yield from self._call_registry(request)
+        opened = yield from self._open_session(key)
         if isinstance(opened, Failure):
             self.crash()
             return

@@ -43,14 +43,14 @@ class Store(Process):
         self._session_states, self._receiver_states, self._packed_ids = {}, {}, set()
         self._lease_tokens = {}  # Of the latest stored lease, by run id and wedge index.
 
-    def _list_records(self, record_type, revision=None):
+    def list_records(self, record_type, revision=None):
         values = (revision or self.data.revisions[-1])[1]
         prefix = record_type.format_key()
         return [schema.decode_stored(value, record_type) for key, value in values.items() if key.startswith(prefix)]
 
     @property
     def has_archive_record(self):
-        return bool(self._list_records(schema.ArchiveRecord))
+        return bool(self.list_records(schema.ArchiveRecord))
 
     def has_resolved_repeats(self, session_id):
         """Whether the session has a final report, and the inventories confirmed or ruled out each reported repeat."""
@@ -58,7 +58,7 @@ class Store(Process):
             record.session_id == session_id
             and (record.state == schema.SessionState.ENDED or record.has_final_report)
             and not record.has_unconfirmed_repeats
-            for record in self._list_records(schema.SessionRecord)
+            for record in self.list_records(schema.SessionRecord)
         )
 
     def receive_request(self, send_reply, request):
@@ -104,7 +104,7 @@ class Store(Process):
                 self._observe_results(run_id, [wedge_index])
 
     def has_parent(self, stage):
-        runs = [record.info for record in self._list_records(schema.RunRecord)]
+        runs = [record.info for record in self.list_records(schema.RunRecord)]
         return any(run.run_id == stage.parent_run_id and run.processor for run in runs)
 
     def _observe_results(self, run_id, wedge_indexes):

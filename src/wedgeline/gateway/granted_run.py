@@ -38,7 +38,7 @@ class GrantedRun(Run):
 
     def call_when_bound(self, callback: Callable[[], None]) -> None:
         """`callback` must not block."""
-        self.binding.add_done_callback(lambda call: isinstance(call.result(), control.RunInfo) and callback())
+        self.binding.add_done_callback(lambda call: callback() if isinstance(call.result(), control.RunInfo) else None)
 
     def store_finish(self, finish: SeriesFinish) -> None:
         """Sync `finish` on two receivers. Only the first call has an effect, because an address has one content."""

@@ -69,11 +69,17 @@ class OrphanCollector:
         if orphans := BitMap(
             number
             for number in numbers
-            if first_id + number in issued_ids and not self._is_in_use(series.collection_id, first_id + number)
+            if (first_id + number in issued_ids and not self._is_in_use(series.collection_id, first_id + number))
+            or self._is_replaced_descriptor(series.collection_id, first_id + number)
         ):
             locations.add_orphans(series, orphans)
             state.batches.put_record(OrphanRecord(*series, bitmaps.serialize_bitmap(locations.orphans[series])))
             state.batches.end_group()
+
+    def _is_replaced_descriptor(self, collection_id: int, object_id: int) -> bool:
+        """Return whether the coordinator has since stored the descriptor again, as it does for a name with a suffix."""
+        run = self._state.runs.get(collection_id)
+        return bool(run and run.record.descriptor and object_id < run.record.descriptor.object_id)
 
     def _is_in_use(self, collection_id: int, object_id: int) -> bool:
         return object_id in self._scheduler.leases or self._packer.has_job(collection_id)
