@@ -16,10 +16,10 @@ from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
 from wedgeline.formats.image_format import ImageFormat, convert_geometry
 from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
-from wedgeline.gateway.earlier_runs import NO_TIMEOUT, get_series_key, list_gateway_runs, shares_endpoint
+from wedgeline.gateway.earlier_runs import get_series_key, list_gateway_runs, shares_endpoint
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import SeriesStart
-from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile
 from wedgeline.gateway.sls.matching import Acquisition, may_repeat_numbers
 from wedgeline.gateway.sls.messages import AcquisitionInfo

@@ -1,0 +1,187 @@
+"""Series that start while the registry is down, from the frame sets that it has granted in advance."""
+
+import signal
+import urllib.request
+from functools import partial
+
+import pytest
+
+import wedgeline
+from tests.support import allocate_port, wait_until
+from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways
+from tests.support.registry_loss import export_cluster, open_directory, read_frames
+from tests.support.resets import reset_registry
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
+
+LARGE_IMAGES = {"shape": (512, 512), "compression": None}  # 524 kB each, which stay in their readers.
+
+
+@pytest.fixture
+def detector():
+    with Detector() as detector:
+        yield detector
+
+
+@pytest.fixture
+def start_gateway(cluster, detector, tmp_path):
+    with manage_gateways(tmp_path) as start:
+        yield lambda *arguments, **options: start(cluster, detector.endpoint, *arguments, **options)
+
+
+def kill_registry(cluster, gateway):
+    gateway.wait_for_events("granted")
+    for node in cluster.get_nodes():
+        if node.role in ("coordinator", "etcd"):
+            cluster.signal_node(node.name, signal.SIGKILL)
+
+
+def wait_for_declared_count(run):
+    def get_final_status():
+        status = run.get_status()
+        return status.is_finished and not status.is_frame_count_uncertain and not status.sender_count and status
+
+    return wait_until(get_final_status, timeout=120)
+
+
+def test_next_64_series_are_saved_and_the_65th_waits_in_the_buffer(cluster, start_gateway, detector, tmp_path):
+    """The saved series are twice the buffer, and so are their start messages."""
+    (geometry_path := tmp_path / "detector.geom").write_text("clen = 0.12")
+    options = "--buffer", "16MiB", "--reorder-timeout", "0.05s", "--attach", f"geometry={geometry_path}"
+    gateway = start_gateway(*options, "--stage", "index=indexer")
+    series_list = [create_series(1, series_id=index, **LARGE_IMAGES) for index in range(MAX_SPARE_GRANT_COUNT + 1)]
+    starts = [series.encode_start(pixel_mask=None, padding=bytes(1 << 19)) for series in series_list]
+    kill_registry(cluster, gateway)
+    for index, (series, start) in enumerate(zip(series_list, starts, strict=True)):
+        if index >= 8:
+            gateway.wait_for_events("saved_without_registry", index - 7)
+        detector.send_messages(start, series.encode_image(0), series.encode_end())
+    gateway.wait_for_events("saved_without_registry", MAX_SPARE_GRANT_COUNT)
+    gateway.wait_for_events("stalled", len(gateway.list_events("stalled")) + 1)
+    assert len(gateway.list_events("saved_without_registry")) == MAX_SPARE_GRANT_COUNT
+    assert not gateway.list_events("run_created")
+    cluster.start_registry_nodes()
+    with wedgeline.connect(cluster.config_path) as client:
+        runs = gateway.wait_for_finished_runs(client, len(series_list))
+        assert len(runs) == len(series_list)
+        for series, start in zip(series_list, starts, strict=True):
+            run = runs[str(series.series_id)]
+            assert_images(run, series, [0])
+            assert wait_for_declared_count(run).frame_count == 1
+            for each in (run, client.get_run(f"{run.name}.index")):
+                assert dict(each.attachments) == {"geometry": b"clen = 0.12", START_ATTACHMENT: start}
+        assert len(client.list_runs()) == 2 * len(series_list)
+    gateway.stop()
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
+def test_series_outlive_the_gateway_and_a_receiver(cluster, start_gateway, detector, stop_signal):
+    """No gateway runs when the registry returns. The first name is taken, and the last series is stopped early."""
+    gateway = start_gateway("--stage", "index=indexer", "--shutdown-timeout", "1s")
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run(f"{gateway.prefix}-1", None)
+    series_list = [create_series(20, series_id=series_id, **LARGE_IMAGES) for series_id in (1, 2, 3)]
+    kill_registry(cluster, gateway)
+    detector.send_series(series_list[0])
+    gateway.wait_for_events("saved_without_registry")
+    cluster.signal_node("receiver-0", signal.SIGKILL)
+    detector.send_series(series_list[1])
+    detector.send_series(series_list[2], range(7))
+    gateway.wait_for_events("saved_without_registry", 3)
+    gateway.stop() if stop_signal == signal.SIGTERM else gateway.kill()
+    cluster.start_registry_nodes()
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_until(lambda: len(client.list_runs()) == 7, timeout=120)
+        for suffix, series, image_count in zip(["1.2", "2", "3"], series_list, [20, 20, 7], strict=True):
+            run = client.get_run(f"{gateway.prefix}-{suffix}")
+            status = wait_for_declared_count(run)
+            assert (status.frame_count, status.stages) == (image_count, [f"{run.name}.index"])
+            assert f"saved {image_count} of 20 expected frames" in status.finish_reason
+            assert_images(run, series, range(image_count))
+            assert run.attachments[START_ATTACHMENT] == series.encode_start()
+        assert len(list(client.claim_wedge(gateway.prefix, timeout=60).iter_frames())) in (7, 20)
+
+
+def test_joined_reader_saves_its_images_without_the_registry(cluster, start_gateway, detector):
+    address, series = f"127.0.0.1:{allocate_port()}", create_series(40, **LARGE_IMAGES)
+    leader, follower = start_gateway("--listen", address), start_gateway("--join", address)
+    kill_registry(cluster, leader)
+    detector.send_series(series)
+    assert leader.wait_for_events("saved_without_registry")[0]["saved_frame_count"] == 40
+    follower.kill()
+    leader.kill()
+    cluster.start_registry_nodes()
+    with wedgeline.connect(cluster.config_path) as client:
+        (run,) = wait_until(client.list_runs, timeout=120)
+        assert wait_for_declared_count(run).frame_count == 40
+        assert_images(run, series, range(40))
+        assert run.metadata["is_unordered"]
+
+
+def save_first_half(cluster, start_gateway, detector, series):
+    """Return a gateway that was killed after it had saved five images without the registry."""
+    gateway = start_gateway("--metrics-port", port := allocate_port())
+    kill_registry(cluster, gateway)
+    detector.send_messages(series.encode_start(), *map(series.encode_image, range(5)))
+    wait_until(lambda: b"saved_frames_total 5.0" in urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read())
+    gateway.kill()
+    return gateway
+
+
+def test_successor_continues_the_run_that_a_killed_gateway_never_bound(cluster, start_gateway, detector):
+    gateway = save_first_half(cluster, start_gateway, detector, series := create_series(10))
+    successor = start_gateway(prefix=gateway.prefix)
+    detector.send_messages(*map(series.encode_image, range(5, 10)), series.encode_end())
+    successor.wait_for_events("stalled")
+    cluster.start_registry_nodes()
+    successor.wait_for_events("run_finished")
+    with wedgeline.connect(cluster.config_path) as client:
+        (run,) = client.list_runs()
+        assert_images(run, series, range(10))
+        assert (wait_for_declared_count(run).frame_count, run.processor) == (10, gateway.prefix)
+
+
+def test_series_that_is_split_between_two_runs_is_reported(create_cluster, detector, tmp_path):
+    """The receivers with the first half are paused while the successor looks for its run."""
+    cluster, series = create_cluster(receiver_count=2), create_series(10)
+    with manage_gateways(tmp_path) as start_gateway:
+        gateway = save_first_half(cluster, partial(start_gateway, cluster, detector.endpoint), detector, series)
+        for receiver in cluster.config.receivers:
+            cluster.signal_node(receiver.name, signal.SIGSTOP)
+        cluster.start_registry_nodes()
+        successor = start_gateway(cluster, detector.endpoint, prefix=gateway.prefix)
+        detector.send_messages(*map(series.encode_image, range(5, 10)), series.encode_end())
+        detector.send_series(create_series(1, series_id=2))
+        successor.wait_for_events("missing_start")
+        for receiver in cluster.config.receivers:
+            cluster.signal_node(receiver.name, signal.SIGCONT)
+        first_name = successor.wait_for_events("split_series")[0]["run"]
+        with wedgeline.connect(cluster.config_path) as client:
+            first = client.get_run(first_name)
+            (second,) = (run for run in client.list_runs() if run.processor is None)
+            assert (
+                f"the series is split, and continues in run {second.name}"
+                in wait_for_declared_count(first).finish_reason
+            )
+            assert_images(first, series, range(5))
+            assert (list_gaps(first), wait_for_declared_count(second).saved_frame_count) == ([(5, 9)], 5)
+
+
+def test_export_after_a_reset_finds_series_that_the_registry_never_knew(cluster, start_gateway, detector, tmp_path):
+    """The second series asks for the name of an existing run, which must not make that one look deleted."""
+    gateway = start_gateway()
+    series_list = [create_series(5, series_id=1, series_unique_id=unique_id) for unique_id in "ab"]
+    detector.send_series(series_list[0])
+    gateway.wait_for_events("run_finished")
+    kill_registry(cluster, gateway)
+    detector.send_series(series_list[1])
+    gateway.wait_for_events("saved_without_registry")
+    gateway.kill()
+    reset_registry(cluster)
+    runs = export_cluster(cluster, tmp_path / "export")["runs"]
+    assert len(runs) == 2 and not any(run["is_deleted"] for run in runs.values())
+    for name, series in zip(sorted(runs), series_list, strict=True):
+        assert read_frames(tmp_path / "export" / name) == {index: series.encode_image(index) for index in range(5)}
+        assert open_directory(tmp_path / "export" / name).read_attachments() == {
+            START_ATTACHMENT: series.encode_start()
+        }
