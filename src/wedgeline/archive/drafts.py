@@ -21,6 +21,7 @@ from wedgeline.archive.wedge_store import WedgeStore
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.export_layout import DRAFT_SUFFIX, ExportLayout, get_draft_path
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
+from wedgeline.formats.nxmx import get_template
 from wedgeline.formats.wedge_comparison import find_difference
 from wedgeline.formats.wedge_file import (
     CORRUPTION_ERRORS,
@@ -63,9 +64,9 @@ def take_draft(
                 contents = write_wedge_file(
                     outline, name, frame_numbers, frames, store.record_start, store.origin, omits_payloads=True
                 )
-            problem = (
-                find_difference(temporary_path, outline) if contents.rows == expected_rows else "its frames differ"
-            )
+            problem = "its frames differ"
+            if contents.rows == expected_rows:
+                problem = find_difference(temporary_path, outline, get_template(contents.channels, store.record_start))
             stored_contents = read_stored_contents(temporary_path)
             if not (stored_contents and encode_contents(stored_contents) == encode_contents(contents)):
                 problem = problem or "its frame map describes other contents"

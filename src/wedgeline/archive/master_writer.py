@@ -5,6 +5,7 @@ split export. It names only primary paths, which stay valid when a wedge gets an
 """
 
 import contextlib
+import os
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -29,7 +30,7 @@ from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
 from wedgeline.formats.hdf5 import create_file, create_group, h5py, replace_nul, write_field
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.master_file import NOT_EXPORTED_REASON, OTHER_FORMAT_REASON, read_frame_lists
-from wedgeline.formats.nxmx import Channel, get_array_types, write_entry, write_times
+from wedgeline.formats.nxmx import Channel, create_entry_file, get_array_types, write_entry, write_times
 from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
@@ -95,7 +96,7 @@ class MasterWriter:
 
     def _replace_master(self, staging: Staging) -> MasterContents:
         contents, temporary_path = self.describe_contents(), staging.get_temporary_path(self.layout.master_path)
-        with create_file(temporary_path) as file:
+        with create_entry_file(temporary_path, contents.channels, self.start, is_master=True) as file:
             self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
         self._write_images(temporary_path, contents)
         with create_file(temporary_path, "r+") as file:
@@ -176,7 +177,8 @@ class MasterWriter:
         for wedge_index, summary in self.summaries.items():
             # The name is relative, so that the directory can be moved.
             file_name = self.layout.get_wedge_path(wedge_index).name
-            group[get_link_path(wedge_index)] = h5py.ExternalLink(file_name, summary.root_path)
+            link_name = get_link_path(wedge_index).encode()
+            group.id.links.create_external(link_name, os.fsencode(file_name), summary.root_path.encode())
 
     def _list_image_wedges(self, contents: MasterContents) -> dict[int, range]:
         """Return the frame numbers of each wedge file that has the run's channels."""

@@ -27,13 +27,20 @@ TILE_SIZE = 128
 # In the file format of HDF5 1.10, the superblock, the object headers and the chunk indexes have checksums. In the
 # default format, a flipped bit in a data type, a filter mask or a chunk address gives wrong pixels without an error.
 LIBRARY_VERSIONS = ("v110", "v110")
+TEXT_DTYPE = h5py.string_dtype()
+_SCALAR_SPACE = h5py.h5s.create_simple(())
 MAX_COMPACT_SIZE = 1024  # Bytes. A numeric field up to this size is stored in its object header.
 
 
 @contextmanager
-def create_file(path: Path | BinaryIO, mode: str = "w") -> Iterator[h5py.File]:
-    """Open `path` for writing. A write error, which h5py reports as one of two types, becomes a `StorageError`."""
+def create_file(path: Path | BinaryIO, mode: str = "w", content: bytes = b"") -> Iterator[h5py.File]:
+    """Open `path` for writing. A write error, which h5py reports as one of two types, becomes a `StorageError`.
+
+    With `content` and the mode "r+", the file is new, and starts as a copy of that HDF5 file.
+    """
     try:
+        if content:
+            (path.write_bytes if isinstance(path, Path) else path.write)(content)
         with h5py.File(path, mode, libver=LIBRARY_VERSIONS, rdcc_nbytes=0, locking=False) as file:
             yield file
     except (OSError, RuntimeError) as error:
@@ -49,37 +56,56 @@ def get_tile_shape(image_shape: tuple[int, ...]) -> tuple[int, ...]:
 
 def create_group(parent: h5py.Group, name: str, nexus_class: str) -> h5py.Group:
     group = parent.require_group(name)
-    group.attrs["NX_class"] = nexus_class
+    write_attributes(group, NX_class=nexus_class)
     return group
 
 
+def write_attributes(item: h5py.Group | h5py.Dataset, **values: Any) -> None:
+    """Do what `item.attrs.update` does for text and numbers, in a third of its time."""
+    _write_attributes(item.id, values)
+
+
+def _write_attributes(object_id: Any, values: dict[str, Any]) -> None:
+    for name, value in values.items():
+        if h5py.h5a.exists(object_id, name.encode()):
+            h5py.h5a.delete(object_id, name.encode())
+        array = np.asarray(value, TEXT_DTYPE if isinstance(value, str) else None, order="C")
+        attribute_id = h5py.h5a.create(object_id, name.encode(), _create_file_type(array.dtype), _get_space(array))
+        attribute_id.write(array, _create_memory_type(array.dtype))
+
+
 def write_field(group: h5py.Group, name: str, value: Any, units: str | None = None, **attributes: Any) -> None:
-    """Write `value` where a checksum covers it, unless it is text, for which HDF5 has none.
+    """Write the text or the numbers `value`. A checksum covers numbers. HDF5 has none for text.
 
     Nothing is written for None, because an absent field is better than an invented value.
     """
     if value is None:
         return
-    if isinstance(value, str):
-        dataset = group.create_dataset(name, data=replace_nul(value))
-    elif (array := np.asarray(value, order="C")).dtype.hasobject:
-        dataset = group.create_dataset(name, data=array)
-    elif array.nbytes > MAX_COMPACT_SIZE:
-        dataset = group.create_dataset(name, data=array, chunks=array.shape, fletcher32=True)
-    else:
-        dataset = _create_compact_dataset(group, name, array)
-    dataset.attrs.update(attributes | ({"units": units} if units else {}))
-
-
-def _create_compact_dataset(group: h5py.Group, name: str, array: "np.ndarray[Any, Any]") -> h5py.Dataset:
-    """h5py's `create_dataset` cannot give a scalar the compact layout."""
+    is_text = isinstance(value, str)
+    array = np.asarray(replace_nul(value), TEXT_DTYPE) if is_text else np.asarray(value, order="C")
+    if array.dtype.hasobject and not is_text:
+        raise TypeError(f"the field {name} has the value {value!r:.100}, expected text or numbers")
+    # h5py's `create_dataset` takes three times as long, and cannot give a scalar the compact layout.
     properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
-    properties.set_layout(h5py.h5d.COMPACT)
     properties.set_obj_track_times(False)
-    data_type, space = h5py.h5t.py_create(array.dtype, logical=True), h5py.h5s.create_simple(array.shape)
+    if array.nbytes > MAX_COMPACT_SIZE:
+        properties.set_chunk(array.shape)
+        properties.set_fletcher32()
+    elif not is_text:
+        properties.set_layout(h5py.h5d.COMPACT)
+    data_type, space = _create_file_type(array.dtype), _get_space(array)
     dataset_id = h5py.h5d.create(group.id, name.encode(), data_type, space, dcpl=properties)
-    dataset_id.write(h5py.h5s.ALL, h5py.h5s.ALL, array)
-    return h5py.Dataset(dataset_id)
+    dataset_id.write(h5py.h5s.ALL, h5py.h5s.ALL, array, _create_memory_type(array.dtype))
+    _write_attributes(dataset_id, attributes | ({"units": units} if units else {}))
+
+
+def _get_space(array: "np.ndarray[Any, Any]") -> h5py.h5s.SpaceID:
+    return h5py.h5s.create_simple(array.shape) if array.shape else _SCALAR_SPACE
+
+
+@functools.lru_cache(maxsize=32)
+def _create_file_type(dtype: "np.dtype[Any]") -> h5py.h5t.TypeID:
+    return h5py.h5t.py_create(dtype, logical=True)
 
 
 def read_field(file: h5py.File, path: str, dtype: "np.dtype[Any]") -> "np.ndarray[Any, Any]":

@@ -12,7 +12,7 @@ from pathlib import Path
 from wedgeline.formats.frame_metadata import METADATA_PATH
 from wedgeline.formats.hdf5 import create_file, h5py
 from wedgeline.formats.link_stamp import append_stamp
-from wedgeline.formats.nxmx import Channel, get_channel_path, write_entry, write_times
+from wedgeline.formats.nxmx import Channel, create_entry_file, get_channel_path, write_entry, write_times
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
 
@@ -42,7 +42,7 @@ def write_geometry_link_file(
     with h5py.File(record_path, "r", locking=False) as file:
         has_metadata = METADATA_PATH in file
     channel_paths = list(map(get_channel_path, range(len(channels))))
-    with create_file(path) as file:
+    with create_entry_file(path, channels, start) as file:
         for channel_path in channel_paths:  # `write_entry` must not set attributes through the links.
             file.create_group(channel_path)
         write_entry(file, run_name, channels, start)

@@ -55,8 +55,15 @@ from wedgeline.formats.frame_metadata import (
     read_metadata,
     write_metadata,
 )
-from wedgeline.formats.hdf5 import create_file, create_group, escape_name, h5py, read_field, write_field
-from wedgeline.formats.nxmx import Channel, get_array_types, get_channel_path, write_entry, write_times
+from wedgeline.formats.hdf5 import create_group, escape_name, h5py, read_field, write_attributes, write_field
+from wedgeline.formats.nxmx import (
+    Channel,
+    create_entry_file,
+    get_array_types,
+    get_channel_path,
+    write_entry,
+    write_times,
+)
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.records import ROW_FIELDS, Row, compute_checksum, pack_rows
 
@@ -210,7 +217,7 @@ def write_wedge_file(
     datasets: list[h5py.Dataset] = []
     rows, frame_cuts, times = [], [], []
     collector = MetadataCollector(len(frame_numbers))
-    with create_file(path) as file:
+    with create_entry_file(path, channels, start) as file:
         remainders, writer = RemainderWriter(file, omits_payloads), None if omits_payloads else ChunkWriter()
         for frame in parsed_frames:
             number, payload, checksum, image, _ = frame
@@ -250,7 +257,8 @@ def write_wedge_file(
             file[f"{origin.group_path}/entry"] = h5py.SoftLink("/entry")
         write_metadata(file, contents.frame_count, {0: contents.metadata})
         group = create_group(file, FRAMES_PATH, "NXcollection")
-        group.attrs.update(
+        write_attributes(
+            group,
             format_version=FORMAT_VERSION,
             first_frame=contents.first_frame,
             frame_count=contents.frame_count,
