@@ -13,6 +13,7 @@ import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
+from typing import Literal
 
 import cyclopts
 import numpy as np
@@ -21,20 +22,25 @@ import wedgeline
 from benchmarks.commands import start_command
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids, start_cluster
 from benchmarks.roofline import BLOCK_SIZE, allocate_block
+from benchmarks.wedge_files import create_jungfrau_format
 from wedgeline.archive.results import ResultExporter
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.hdf5 import h5py
+from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.formats.result_file import read_index
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.synthetic.detector import Detector, Schedule
-from wedgeline.synthetic.frames import ImageKind
+from wedgeline.synthetic.frames import FrameSettings
+from wedgeline.synthetic.images import ImageSource
+from wedgeline.synthetic.integration import IntegrationSettings
 
 WEDGE_SIZE = 100
 SLOT_COUNT = 8
 SAMPLE_COUNT = 5
 DEFAULT_DIRECTORY = Path("/var/tmp")
+ImageKind = Literal["photons", "raw", "jungfrau"]
 app = cyclopts.App(help=__doc__)
 
 
@@ -65,9 +71,28 @@ def start_archivers(cluster, client, name, archiver_count=1, slot_count=SLOT_COU
         yield directory, get_archiver_cpu_seconds
 
 
+class JungfrauSource(ImageSource):
+    """The modelled photon counts as a stack of 8 modules, whose geometry has a panel for each of the 64 chips."""
+
+    def __init__(self, metadata):
+        super().__init__(FrameSettings.from_metadata(metadata), IntegrationSettings.from_metadata(metadata))
+        self.image_format = create_jungfrau_format()
+        self._encoder = ImageEncoder(self.image_format)
+
+    def compute_variant(self, index):
+        return [image[:2048, :2048].reshape(8, 512, 1024).astype("i2") for image in super().compute_variant(index)]
+
+
+def create_stream(client, frame_count, frame_size, images, **options):
+    if images != "jungfrau":
+        return Stream.create(client, frame_count, frame_size, images=images, **options)
+    stream = Stream.create(client, frame_count, images="photons", image_format=create_jungfrau_format(), **options)
+    stream.detector.source = JungfrauSource(stream.run.metadata)
+    return stream
+
+
 def send_run(client, frame_count, frame_size, images=None, **options):
-    stream = Stream.create(client, frame_count, frame_size, images=images, **options)
-    stream.send_frames()
+    (stream := create_stream(client, frame_count, frame_size, images, **options)).send_frames()
     return stream
 
 
@@ -239,7 +264,7 @@ def measure_short_runs(
         start_archivers(cluster, client, "archive") as (archive, get_archiver_cpu_seconds),
         ThreadPoolExecutor(8) as executor,
     ):
-        template = Stream.create(client, frame_count, frame_size, images=images)
+        template = create_stream(client, frame_count, frame_size, images)
         options = {"metadata": template.run.metadata, "image_format": template.run.image_format}
 
         def send_short_run(name):

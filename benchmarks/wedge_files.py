@@ -24,9 +24,10 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.wedge_file import write_wedge_file
+from wedgeline.jungfrau.geometry import create_geometry
 from wedgeline.synthetic.diffraction import PIXEL_SIZE, DiffractionModel
 from wedgeline.worker.command import create_command_processor
-from wedgeline.worker.program_input import rewrite_images
+from wedgeline.worker.program_input import list_panels, rewrite_images
 from wedgeline.worker.wedge import Wedge
 
 SHAPE = (2164, 2068)
@@ -56,14 +57,14 @@ def write_plain_file(path, frames):
             file.write(payload)
 
 
-def write_scratch_file(path, frames, start, needs_tiles):
+def write_scratch_file(path, frames, start):
     contents = write_wedge_file(path, "run", range(len(frames)), frames, start)
-    rewrite_images(path, contents.channels, start, needs_tiles)
+    rewrite_images(path, contents.channels, start, list_panels(start, []))
 
 
-def compare_files(label, path, frames, start, images, repeats, needs_tiles=False):
+def compare_files(label, path, frames, start, images, repeats):
     """The first round warms the caches of a process, and is not counted."""
-    durations = {write_plain_file: [], partial(write_scratch_file, start=start, needs_tiles=needs_tiles): []}
+    durations = {write_plain_file: [], partial(write_scratch_file, start=start): []}
     for _ in range(1 + repeats):
         for write_file, seconds in durations.items():
             path.unlink(missing_ok=True)
@@ -87,19 +88,25 @@ def files(directory: Path = Path("/var/tmp"), frame_count: int = 100, repeats: i
     model = DiffractionModel(SHAPE)
     photons = [model.add_crystal(model.compute_blank(index), index) for index in range(DISTINCT_IMAGE_COUNT)]
     raw_values = [model.convert_to_adc(image, index) for index, image in enumerate(photons)]
-    start = load_start_message({"start.cbor": model.image_format.encode_start()})
-    encoder = ImageEncoder(model.image_format)
+    stacks = [image[:2048, :2048].reshape(8, 512, 1024).astype("i2") for image in photons]
     with tempfile.TemporaryDirectory(dir=directory) as name:
-        for label, images, encode_image, needs_tiles in (
-            ("photon counts", photons, encoder.encode_image, False),
-            ("the same from a detector", photons, partial(encode_like_detector, encoder), False),
-            ("raw values", raw_values, encoder.encode_image, False),
-            ("uncompressed", photons, ImageEncoder(ImageFormat(SHAPE, "u2", None)).encode_image, False),
-            ("photon counts in tiles", photons, encoder.encode_image, True),
+        for label, images, image_format, is_from_detector in (
+            ("photon counts", photons, model.image_format, False),
+            ("the same from a detector", photons, model.image_format, True),
+            ("raw values", raw_values, model.image_format, False),
+            ("uncompressed", photons, ImageFormat(SHAPE, "u2", None), False),
+            ("4 panels", photons, split_into_modules(model.image_format, 4), False),
+            ("JUNGFRAU 4M, 64 panels", stacks, create_jungfrau_format(), False),
         ):
-            count = frame_count // 5 if needs_tiles else frame_count
-            frames = [(number, encode_image(number, images[number % len(images)])) for number in range(count)]
-            compare_files(label, Path(name, "wedge.h5"), frames, start, images, repeats, needs_tiles)
+            encoder, start = ImageEncoder(image_format), load_start_message({"start.cbor": image_format.encode_start()})
+            encode_image = partial(encode_like_detector, encoder) if is_from_detector else encoder.encode_image
+            frames = [(number, encode_image(number, images[number % len(images)])) for number in range(frame_count)]
+            compare_files(label, Path(name, "wedge.h5"), frames, start, images, repeats)
+
+
+def create_jungfrau_format():
+    shape, geometry = (8, 512, 1024), create_geometry(4, 2, wavelength=1.0, distance=0.1)
+    return ImageFormat(shape, "i2", pixel_mask=np.random.default_rng(0).random(shape) < 1e-3, geometry=geometry)
 
 
 def split_into_modules(image_format, module_count):

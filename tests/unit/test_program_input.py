@@ -22,6 +22,7 @@ from wedgeline.worker.command import create_command_processor
 from wedgeline.worker.program_input import rewrite_images
 from wedgeline.worker.wedge import Wedge
 
+UNALIGNED_PANELS = [(range(1), range(1))] * 2
 SHAPE = (200, 300)
 SERIES = SyntheticSeries(1, SHAPE)
 # The dtype, the fields of the start message, valid values and invalid values.
@@ -105,6 +106,10 @@ def test_crystfel_finds_a_peak_only_in_valid_pixels(tmp_path, monkeypatch, value
     assert b"\nnum_peaks = %d\n" % peak_count in stream
 
 
+def format_panel(name, min_fs, max_fs):
+    return f"{name}/min_ss = 0\n{name}/max_ss = 199\n{name}/min_fs = {min_fs}\n{name}/max_fs = {max_fs}\n".encode()
+
+
 @pytest.mark.parametrize(
     ("geometry", "modules", "chunk_shape"),
     [
@@ -113,8 +118,10 @@ def test_crystfel_finds_a_peak_only_in_valid_pixels(tmp_path, monkeypatch, value
         (
             b"",
             [{"corner": [0, 0, 0], "data_origin": [row, 0], "data_size": [100, 300]} for row in (0, 100)],
-            (128, 128),
+            (100, 300),
         ),
+        (format_panel("a", 0, 149) + format_panel("b", 150, 299), None, (200, 150)),
+        (format_panel("a", 0, 148) + format_panel("b", 149, 299), None, (128, 128)),
     ],
 )
 def test_images_of_several_panels_have_one_chunk_for_each_tile(tmp_path, geometry, modules, chunk_shape):
@@ -143,7 +150,7 @@ def test_tiles_have_the_pixels_of_every_layout(tmp_path, compression, shape, dty
     image, path = np.random.default_rng(0).poisson(5, shape).astype(dtype), tmp_path / "wedge.h5"
     payload = SERIES.encode_image(0, data={"threshold_1": encode_array(image, compression)})
     channels = write_wedge_file(path, "run", range(2), [(1, payload)], None).channels
-    rewrite_images(path, channels, None, needs_tiles=True)
+    rewrite_images(path, channels, None, UNALIGNED_PANELS)
     with h5py.File(path) as file:
         images = file["/entry/data/data"]
         assert images.fletcher32 and max(images.chunks) <= 128
@@ -155,4 +162,4 @@ def test_damaged_image_is_not_rewritten_with_a_new_checksum(tmp_path):
     channels = write_wedge_file(path, "run", range(1), [(0, payload)], None).channels
     path.write_bytes(path.read_bytes().replace(b"\1\0" * 1000, b"\2\0" * 1000, 1))
     with pytest.raises(StorageError, match=r"image 0 of .* differs from what was written"):
-        rewrite_images(path, channels, None, needs_tiles=True)
+        rewrite_images(path, channels, None, UNALIGNED_PANELS)

@@ -26,7 +26,7 @@ from wedgeline.formats.wedge_file import write_wedge_file
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE, validate_name, validate_range
 from wedgeline.protocol.records import format_numbers
 from wedgeline.worker.command_line import PLACEHOLDER_PATTERN, split_command
-from wedgeline.worker.program_input import has_several_panels, rewrite_images
+from wedgeline.worker.program_input import list_panels, rewrite_images
 from wedgeline.worker.program_output import apply_report, convert_dials_output, convert_stream
 from wedgeline.worker.program_run import (
     CommandError,
@@ -212,7 +212,7 @@ def _write_input(
     for channel in contents.channels:
         require_pixel_mask(start, channel.name, channel.shape)
     attachments = (wedge.attachments[name] for name in wedge.attachments if ATTACHMENT_PREFIX + name in placeholders)
-    rewrite_images(input_path, contents.channels, start, has_several_panels(start, attachments))
+    rewrite_images(input_path, contents.channels, start, list_panels(start, attachments))
     geometry_path = directory / "detector.geom"
     if "geometry" in placeholders:
         if not contents.channels:

@@ -6,12 +6,14 @@ The frames can then no longer be restored from that file, so exports and the arc
   image. Both DIALS and CrystFEL also read the limits as integers, so the limits are rounded outward, which masks no
   valid value, and the marker covers the invalid values between a limit and its rounded value.
 - The images of a detector with several panels get one chunk for each tile. CrystFEL reads each panel through a new
-  dataset handle, so it decompresses every chunk that the panel overlaps.
+  dataset handle, so it decompresses every chunk that the panel overlaps. Panels on a grid are the tiles.
 """
 
 import itertools
+import math
 import re
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -30,22 +32,53 @@ from wedgeline.formats.stream_v2 import StartMessage
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-_CRYSTFEL_PANEL = re.compile(rb"^[ \t]*(?!bad)[^\s;/]+/min_fs[ \t]*=", re.M)
+_PANEL_BOUND = re.compile(rb"^[ \t]*(?!bad)([^\s;/]+)/(m(?:in|ax)_[fs]s)[ \t]*=[ \t]*([0-9]{0,9})", re.M)
+
+Region = tuple[range, range]  # The rows and the columns of a panel.
 
 
-def has_several_panels(start: StartMessage | None, attachments: Iterable[bytes]) -> bool:
-    """`attachments` are those that the program reads, of which one may be a CrystFEL geometry."""
-    panel_counts = [len(_CRYSTFEL_PANEL.findall(content)) for content in attachments if b"/min_fs" in content]
-    return max([len(start.modules) if start else 0, *panel_counts]) > 1
+def list_panels(start: StartMessage | None, attachments: Iterable[bytes]) -> list[Region]:
+    """Return the panels of a CrystFEL geometry among the program's `attachments`, or else the detector's modules.
+
+    They decide only how fast the program reads, so a bound that cannot be parsed is taken as 0.
+    """
+    panel_lists = [_parse_panels(content) for content in attachments if b"/min_fs" in content]
+    modules = []
+    for module in start.modules if start else ():
+        (row, column), (height, width) = ((0, 0, *(each or ()))[-2:] for each in (module.data_origin, module.data_size))
+        modules.append((range(row, row + height), range(column, column + width)))
+    return next((panels for panels in panel_lists if len(panels) > 1), modules)
 
 
-def rewrite_images(path: Path, channels: list[Channel], start: StartMessage | None, needs_tiles: bool) -> None:
+def _parse_panels(geometry: bytes) -> list[Region]:
+    panels: defaultdict[bytes, Counter[bytes]] = defaultdict(Counter)
+    for name, key, value in _PANEL_BOUND.findall(geometry):
+        panels[name][key] = int(value or 0)
+    return [
+        (range(bounds[b"min_ss"], bounds[b"max_ss"] + 1), range(bounds[b"min_fs"], bounds[b"max_fs"] + 1))
+        for bounds in panels.values()
+    ]
+
+
+def _choose_tile_shape(image_shape: tuple[int, ...], panels: Sequence[Region]) -> tuple[int, ...]:
+    """Return the largest tile that no panel cuts, unless that has fewer pixels than the default tile."""
+    default_shape = get_tile_shape(image_shape)
+    sizes = [
+        math.gcd(size, *(bound for panel in panels for bound in (panel[axis].start, panel[axis].stop)))
+        for axis, size in enumerate(image_shape[-2:])
+    ]
+    return (*default_shape[:-2], *sizes) if math.prod(sizes) >= math.prod(default_shape) else default_shape
+
+
+def rewrite_images(path: Path, channels: list[Channel], start: StartMessage | None, panels: Sequence[Region]) -> None:
+    needs_tiles = len(panels) > 1
     if not (needs_tiles or any(np.dtype(channel.dtype).kind == "f" for channel in channels)):
         return
     with create_file(path, "r+") as file:
         for index, channel in enumerate(channels):
             if needs_tiles or np.dtype(channel.dtype).kind == "f":
-                _rewrite_dataset(file, get_channel_path(index), channel, start)
+                tile_shape = _choose_tile_shape(channel.shape, panels)
+                _rewrite_dataset(file, get_channel_path(index), channel, start, tile_shape)
         if channels and (dtype := np.dtype(channels[0].dtype)).kind == "f":
             for name, limit in zip(
                 ("underload_value", "saturation_value"), get_integer_limits(start, dtype), strict=True
@@ -54,10 +87,11 @@ def rewrite_images(path: Path, channels: list[Channel], start: StartMessage | No
                 file[DETECTOR_PATH][name] = float(limit)
 
 
-def _rewrite_dataset(file: h5py.File, path: str, channel: Channel, start: StartMessage | None) -> None:
+def _rewrite_dataset(
+    file: h5py.File, path: str, channel: Channel, start: StartMessage | None, tile_shape: tuple[int, ...]
+) -> None:
     source = file[path]
     is_float = source.dtype.kind == "f"
-    tile_shape = get_tile_shape(channel.shape)
     target = file.create_dataset(
         None,
         source.shape,

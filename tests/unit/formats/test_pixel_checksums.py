@@ -50,7 +50,7 @@ def test_checksum_equals_that_of_the_hdf5_filter(size):
 def test_flipped_bit_gives_the_right_pixels_or_an_error(tmp_path, compression, needs_tiles):
     """The offsets are the first bytes of the datasets' headers, of the chunk indexes and of a chunk, and a sample."""
     contents, start = write_images(path := tmp_path / "wedge.h5", compression)
-    rewrite_images(path, contents.channels, start, needs_tiles)
+    rewrite_images(path, contents.channels, start, [(range(1), range(1))] * 2 if needs_tiles else [])
     data, generator = path.read_bytes(), random.Random(0)
     expected = read_pixels(data)
     with h5py.File(path) as file:
