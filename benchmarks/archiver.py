@@ -22,7 +22,6 @@ import wedgeline
 from benchmarks.commands import start_command
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids, start_cluster
 from benchmarks.roofline import BLOCK_SIZE, allocate_block
-from benchmarks.wedge_files import create_jungfrau_format
 from wedgeline.archive.results import ResultExporter
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.formats.export_layout import ExportLayout
@@ -30,6 +29,7 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.formats.result_file import read_index
 from wedgeline.formats.wedge_file import iter_intact_frames
+from wedgeline.jungfrau.geometry import create_geometry
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.synthetic.detector import Detector, Schedule
 from wedgeline.synthetic.frames import FrameSettings
@@ -69,6 +69,12 @@ def start_archivers(cluster, client, name, archiver_count=1, slot_count=SLOT_COU
             lambda: (archive := client.get_status().archive) and archive.slot_count >= archiver_count * slot_count
         )
         yield directory, get_archiver_cpu_seconds
+
+
+def create_jungfrau_format():
+    shape, geometry = (8, 512, 1024), create_geometry(4, 2, wavelength=1.0, distance=0.1)
+    pixel_mask = np.random.default_rng(0).random(shape) < 1e-3
+    return wedgeline.ImageFormat(shape, "i2", pixel_mask=pixel_mask, geometry=geometry)
 
 
 class JungfrauSource(ImageSource):

@@ -18,13 +18,13 @@ import hdf5plugin
 import msgspec
 import numpy as np
 
+from benchmarks.archiver import create_jungfrau_format
 from wedgeline import Frame, ImageFormat, Module
 from wedgeline.formats.compression import get_filter
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.wedge_file import write_wedge_file
-from wedgeline.jungfrau.geometry import create_geometry
 from wedgeline.synthetic.diffraction import PIXEL_SIZE, DiffractionModel
 from wedgeline.worker.command import create_command_processor
 from wedgeline.worker.program_input import list_panels, rewrite_images
@@ -102,11 +102,6 @@ def files(directory: Path = Path("/var/tmp"), frame_count: int = 100, repeats: i
             encode_image = partial(encode_like_detector, encoder) if is_from_detector else encoder.encode_image
             frames = [(number, encode_image(number, images[number % len(images)])) for number in range(frame_count)]
             compare_files(label, Path(name, "wedge.h5"), frames, start, images, repeats)
-
-
-def create_jungfrau_format():
-    shape, geometry = (8, 512, 1024), create_geometry(4, 2, wavelength=1.0, distance=0.1)
-    return ImageFormat(shape, "i2", pixel_mask=np.random.default_rng(0).random(shape) < 1e-3, geometry=geometry)
 
 
 def split_into_modules(image_format, module_count):

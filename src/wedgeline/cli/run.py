@@ -1,9 +1,8 @@
 """`wedgeline run`: list and control runs."""
 
-import multiprocessing
 import warnings
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -25,8 +24,6 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOU
 from wedgeline.units import format_count, format_size
 
 CONCURRENT_REQUEST_COUNT = 64  # Each reply waits for one etcd transaction, which concurrent requests share.
-PARALLEL_VERIFICATION_SIZE = 1 << 30  # Below this many bytes, starting processes costs more than it saves.
-VERIFICATION_PROCESS_COUNT = 8
 
 app = App(name="run")
 
@@ -332,14 +329,15 @@ def delete_run(
     force
         Skip that check, and delete even if a sender is open. This cannot be undone.
     """
+    from wedgeline.cli.read_back import create_file_mapper
+
     with Client(load_config(cluster)) as client:
         named_run = client.get_run(run, timeout)
-        is_large = not force and named_run.get_status(0, timeout).saved_bytes > PARALLEL_VERIFICATION_SIZE
-        executor = ProcessPoolExecutor(VERIFICATION_PROCESS_COUNT, multiprocessing.get_context("spawn"))
-        try:
-            named_run.delete(force, timeout, executor.map if is_large else map)
-        finally:
-            executor.shutdown(cancel_futures=True)
+        if force:
+            named_run.delete(force, timeout)
+        else:
+            with create_file_mapper(named_run.get_status(0, timeout)) as map_files:
+                named_run.delete(force, timeout, map_files)
         print(f"run {run} is deleted")
 
 

@@ -1,8 +1,10 @@
 """Reads the recorded exports of a run from the disk, to find out what they still hold."""
 
 import contextlib
+import itertools
 import os
 import socket
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
@@ -54,6 +56,7 @@ from wedgeline.protocol.status import RunStatus
 from wedgeline.storage.disk_reader import DiskReader, evict_file
 
 MAX_LISTED_PROBLEM_COUNT = 3
+TABLE_FRAME_COUNT = 10_000
 
 # `map`, or the `map` of a process pool. Threads would not help: h5py holds one lock for every call into HDF5.
 FileMapper = Callable[[Callable[[int], set[Row] | str], Iterable[int]], Iterator[set[Row] | str]]
@@ -325,7 +328,7 @@ class ExportAudit:
                         evict_file(path)
                     if contents := read_contents(path):
                         rows = {stub.row for stub in contents.stubs.values()}
-                        missing_frames -= self._match_rows(location, index, rows)
+                        missing_frames -= next(self._match_wedges(location, [(index, rows)]))[2]
                 if missing_frames.range_cardinality(index * location.wedge_size, (index + 1) * location.wedge_size):
                     self._problems.append(describe_unusable_wedge(location, index))
         return frames - missing_frames
@@ -378,9 +381,9 @@ class ExportAudit:
                 self._problems.append(problem)
                 continue
             read_rows = partial(_read_rows_or_error, get_layout(location), requires_start)
-            for index, rows in zip(wedge_indexes, self._map_files(read_rows, list(wedge_indexes)), strict=True):
-                if rows and not isinstance(rows, str):
-                    found_frames |= self._match_rows(location, index, rows)
+            wedges = zip(wedge_indexes, self._map_files(read_rows, list(wedge_indexes)), strict=True)
+            for index, rows, matching_frames in self._match_wedges(location, wedges):
+                found_frames |= matching_frames
                 wedge_frames = frames & BitMap(range(index * wedge_size, (index + 1) * wedge_size))
                 if wedge_frames - verified_frames - found_frames:
                     if isinstance(rows, str):
@@ -402,18 +405,30 @@ class ExportAudit:
                 send_reports(self._registry, [report])
         return verified_frames
 
-    def _match_rows(self, location: control.FrameLocation, wedge_index: int, rows: set[Row]) -> BitMap:
-        """Return the frames of one wedge whose saved size and checksum are among `rows`."""
-        first_frame = wedge_index * location.wedge_size
-        request = control.GetFrameTable(
-            self._run.run_id,
-            first_frame,
-            location.wedge_size,
-            awaits_reports=False,
-        )
-        table = self._registry.call(request, control.FrameTable, self._timeout).table
-        saved_rows = select_trusted_rows(location, unpack_rows(table))
-        return BitMap(row[0] for row in restore_lost_rows(saved_rows, rows) if row in rows)
+    def _match_wedges(
+        self, location: control.FrameLocation, wedges: Iterable[tuple[int, set[Row] | str]]
+    ) -> Iterator[tuple[int, set[Row] | str, BitMap]]:
+        """Add to each wedge the frames whose saved size and checksum are among its rows. A text is an error.
+
+        Neighboring wedges share one table of the registry, which is fetched after their files were read.
+        """
+        wedge_size = location.wedge_size
+        for _, group in itertools.groupby(wedges, lambda wedge: wedge[0] // max(TABLE_FRAME_COUNT // wedge_size, 1)):
+            page = list(group)
+            file_rows = {index: rows for index, rows in page if rows and not isinstance(rows, str)}
+            saved_rows: defaultdict[int, list[Row]] = defaultdict(list)
+            if file_rows:
+                first_frame, stop_frame = min(file_rows) * wedge_size, (max(file_rows) + 1) * wedge_size
+                request = control.GetFrameTable(
+                    self._run.run_id, first_frame, stop_frame - first_frame, awaits_reports=False
+                )
+                table = self._registry.call(request, control.FrameTable, self._timeout).table
+                for row in select_trusted_rows(location, unpack_rows(table)):
+                    saved_rows[row[0] // wedge_size].append(row)
+            for index, rows_or_error in page:
+                rows = file_rows.get(index, set())
+                matching_rows = rows.intersection(restore_lost_rows(saved_rows[index], rows))
+                yield index, rows_or_error, BitMap([row[0] for row in matching_rows])
 
     def _verify_results(
         self,

@@ -5,6 +5,7 @@ from the record files, and is replaced freely. docs/archive.md lists both kinds.
 """
 
 import contextlib
+import functools
 import os
 import re
 import shutil
@@ -29,6 +30,13 @@ DRAFT_SUFFIX = ".draft"
 
 def get_wedge_file_name(run_name: str, wedge_index: int) -> str:
     return f"{run_name}_data_{wedge_index:06d}.h5"
+
+
+@functools.lru_cache(maxsize=16)
+def _get_wedge_paths(directory: Path, run_name: str, wedge_index: int) -> tuple[Path, Path]:
+    """Return the primary path and the data directory. A job asks for them 25 times, and `Path` is slow to build."""
+    name = get_wedge_file_name(run_name, wedge_index)
+    return directory / name, directory.joinpath(DATA_DIRECTORY_NAME, name.removesuffix(WEDGE_SUFFIX))
 
 
 def get_export_file_names(run: RunInfo, is_in_archive: bool) -> tuple[str, int]:
@@ -139,11 +147,11 @@ class ExportLayout:
 
     def get_wedge_path(self, wedge_index: int) -> Path:
         """Return the wedge's *primary path*, which results name. It is a record file or a link file."""
-        return self.path / get_wedge_file_name(self.data_name or self.run_name, wedge_index)
+        return _get_wedge_paths(self.path, self.data_name or self.run_name, wedge_index)[0]
 
     def get_data_directory(self, wedge_index: int) -> Path:
         """Return the directory of the wedge's other record files."""
-        return self.path / DATA_DIRECTORY_NAME / self.get_wedge_path(wedge_index).name.removesuffix(WEDGE_SUFFIX)
+        return _get_wedge_paths(self.path, self.data_name or self.run_name, wedge_index)[1]
 
     def list_data_paths(self, wedge_index: int) -> list[Path]:
         """Return the files in the wedge's data directory, newest first."""

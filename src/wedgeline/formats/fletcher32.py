@@ -35,22 +35,19 @@ class ChunkWriter:
     def __init__(self) -> None:
         self._buffer, self._address = memoryview(b""), 0
 
-    @functools.cached_property
-    def _kernel(self) -> Callable[..., int]:
-        return _load_kernel(True)  # Not in `__init__`, because a file without images needs no kernel.
-
     def write_chunk(self, dataset_id: "h5py.h5d.DatasetID", start: tuple[int, ...], chunk: bytes | memoryview) -> None:
         """`start` is the index of the chunk's first element."""
         size = len(chunk)
         if len(self._buffer) < size + FLETCHER32.size:
             self._buffer = np.empty(2 * size + FLETCHER32.size, "u1").data  # Only the pages in use cost memory.
             self._address = get_address(self._buffer)
-        sums = self._kernel(get_address(chunk), size // 2, self._address)
+        sums = _load_kernel(True)(get_address(chunk), size // 2, self._address)
         copied_size = size - size % 2
         self._buffer[copied_size : size + FLETCHER32.size] = bytes(chunk[copied_size:]) + _encode_sums(chunk, sums)
         dataset_id.write_direct_chunk(start, self._buffer[: size + FLETCHER32.size])
 
 
+@functools.cache
 def _load_kernel(copies_words: bool) -> Callable[..., int]:
     from wedgeline.formats.kernels import compiler, fletcher32
 

@@ -11,9 +11,10 @@ import msgspec
 
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
+from wedgeline.formats.part_reader import PartReader
 from wedgeline.formats.result_file import ExportedResult, format_checksum
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import ObjectPointer, decode_bitmap
+from wedgeline.protocol.records import decode_bitmap
 
 MAGIC = b"WDGLRES1"
 FOOTER = struct.Struct("<Q8s")  # The size of the index in bytes, and `MAGIC`.
@@ -70,6 +71,7 @@ class ResultBatches:
     """The union of the batches at `paths`, for the run that was created at `creation_time`."""
 
     def __init__(self, paths: Iterable[Path], creation_time: float) -> None:
+        self._reader = PartReader()
         # The copies are keyed by wedge index.
         self._copies: defaultdict[int, list[tuple[Path, ExportedResult]]] = defaultdict(list)
         for path in paths:
@@ -78,10 +80,12 @@ class ResultBatches:
 
     def _iter_intact_copies(self, wedge_index: int) -> Iterator[tuple[ExportedResult, bytes]]:
         for path, entry in sorted(self._copies.get(wedge_index, ()), key=lambda copy: -copy[1].token):
-            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-                file.seek(entry.offset)
-                if format_checksum(payload := file.read(entry.size)) == entry.checksum:
-                    yield entry, payload
+            try:
+                payload = self._reader.read_part(path, entry.offset, entry.size)
+            except FileNotFoundError:
+                continue
+            if payload is not None and format_checksum(payload) == entry.checksum:
+                yield entry, payload
 
     def list_entries(self) -> list[ExportedResult]:
         """Return what `iter_results` yields if no payload is corrupt, without reading one."""
@@ -98,6 +102,6 @@ class ResultBatches:
         """Return the payload that matches the registry's checksum, or None if no batch has it."""
         pointer = result.pointer
         for entry, payload in self._iter_intact_copies(result.wedge_index):
-            if ObjectPointer.create(pointer.collection_id, entry.token, payload) == pointer:
+            if entry.token == pointer.object_id and pointer.matches_payload(payload):
                 return payload
         return None

@@ -9,8 +9,9 @@ from pyroaring import BitMap
 
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import verify_json_checksum
+from wedgeline.formats.part_reader import PartReader
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import ObjectPointer, Payload, compute_checksum, decode_bitmap
+from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
@@ -101,6 +102,7 @@ class ResultFile:
 
     def __init__(self, path: Path, creation_time: float, group: str | None = None) -> None:
         self.path = path if get_index_path(path).exists() else get_backup_path(path)
+        self._reader = PartReader()
         self._index_path = get_index_path(self.path)
         self.index = index = read_index(self.path)
         parts = index.results if index and index.creation_time == creation_time and index.group == group else []
@@ -118,18 +120,11 @@ class ResultFile:
         """Return the bytes that came from `result`, or None if they are absent or damaged."""
         pointer = result.pointer
         part = self._parts.get((result.wedge_index, pointer.object_id))
-        if not (self.index and part) or (data := self._read_bytes(part)) is None:
+        if not (self.index and part) or (data := self._reader.read_part(self.path, part.offset, part.size)) is None:
             return None
         if self.index.format == "raw" and self.index.group is None:
-            return data if ObjectPointer.create(pointer.collection_id, pointer.object_id, data) == pointer else None
+            return data if pointer.matches_payload(data) else None
         return data if format_checksum(data) == part.checksum else None
-
-    def _read_bytes(self, part: ExportedResult) -> bytes | None:
-        if not 0 <= part.offset <= part.offset + part.size <= self.path.stat().st_size:
-            return None
-        with self.path.open("rb") as file:
-            file.seek(part.offset)
-            return file.read(part.size)
 
     def has_intact_result(self, result: AcceptedResult, frame_count: int | None = None) -> bool:
         """Return whether the file has the bytes of `result`, and an index entry with the registry's values.

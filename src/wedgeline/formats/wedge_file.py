@@ -65,7 +65,7 @@ from wedgeline.formats.nxmx import (
     write_times,
 )
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
-from wedgeline.protocol.records import ROW_FIELDS, Row, compute_checksum, pack_rows
+from wedgeline.protocol.records import ROW, ROW_FIELDS, Row, compute_checksum
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -134,7 +134,7 @@ class WedgeContents:
 
     def compute_rows_checksum(self) -> int:
         """Return a value that depends only on the numbers and the bytes of the frames."""
-        return compute_checksum(pack_rows(self.rows))
+        return compute_checksum(self.index.view("u1").reshape(-1, INDEX_DTYPE.itemsize)[:, : ROW.size].tobytes())
 
     def lacks_start_message(self, start: StartMessage | None) -> bool:
         """Whether the images were written without the mask and the geometry of `start`, which was unreachable."""

@@ -1,0 +1,29 @@
+"""Reads many small parts of files, without opening a file for each."""
+
+import os
+import weakref
+from pathlib import Path
+from typing import BinaryIO
+
+
+class PartReader:
+    """Keeps the file of the last read open, until another file is read or the reader is collected. Not thread-safe."""
+
+    def __init__(self) -> None:
+        self._files: dict[Path, BinaryIO] = {}
+        weakref.finalize(self, _close_files, self._files)
+
+    def read_part(self, path: Path, offset: int, size: int) -> bytes | None:
+        """Return None unless the file has all of the `size` bytes at `offset`, which may be any numbers."""
+        if (file := self._files.get(path)) is None:
+            _close_files(self._files)
+            file = self._files[path] = path.open("rb")
+        if not 0 <= offset <= offset + size <= os.fstat(file.fileno()).st_size:
+            return None
+        file.seek(offset)
+        return file.read(size)
+
+
+def _close_files(files: dict[Path, BinaryIO]) -> None:
+    while files:
+        files.popitem()[1].close()
