@@ -14,10 +14,10 @@ MAX_PEAK_COUNT = 8192  # The search of an image ends at this many peaks.
 class PeakfinderParameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # A hit has at least this many peaks.
     min_peak_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_PEAK_COUNT)] = 10
-    # A strong pixel exceeds its background by this many standard deviations.
-    min_snr: Annotated[float, msgspec.Meta(ge=1, le=100)] = 3.25
-    # A peak has at least this many strong pixels among the 3 x 3 around its maximum.
-    min_pixel_count: Annotated[int, msgspec.Meta(ge=1, le=9)] = 2
+    # A peak exceeds its background by this many standard deviations.
+    min_snr: Annotated[float, msgspec.Meta(ge=1, le=100)] = 5.0
+    # With 1, a single pixel can be a peak.
+    min_pixel_count: Annotated[int, msgspec.Meta(ge=1, le=2)] = 2
     # The pixel value of one photon.
     gain: Annotated[float, msgspec.Meta(ge=1e-9, le=1e9)] = 1.0
 

@@ -90,8 +90,7 @@ def find_hits(wedge: Wedge) -> bytes:
     try:
         payload = wedge.attachments.get(START_ATTACHMENT)
         start = _EMPTY_START if payload is None else parse_cached_start(payload)
-        if start.fields.get("pixel_encoding") == "jungfrau_raw":
-            raise InvalidRequestError("the run has raw JUNGFRAU values and no calibration")
+        pixel_validity.require_photon_counts(start)
     except (InvalidRequestError, ProtocolError) as error:
         results = [FrameResult(number, True, None, None, str(error)) for number in wedge.frame_numbers]
     else:

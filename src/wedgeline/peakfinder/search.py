@@ -80,7 +80,7 @@ class PeakSearch:
         self._mask_row_size = 0 if pixel_mask is None else self._mask.shape[1]
         self.unmasked_pixel_count = math.prod(shape) - (0 if pixel_mask is None else int(np.count_nonzero(pixel_mask)))
         stride = search_kernel.get_buffer_stride(shape[-1])
-        row_steps, column_steps = search_kernel.compute_line_steps()
+        row_steps, column_steps = search_kernel.compute_ray_steps()
         self._arrays = (
             _convert_limits(*valid_range, self._kernel_dtype),
             _create_ring_buffer(stride),

@@ -3,13 +3,17 @@
 Rules:
 - The background of a tile of 32 x 32 pixels is the mean of its pixels. Its variance comes from the differences of pairs
   of pixels that are two rows apart, so that a gradient or the edge of a shadow does not count as noise. Both are
-  measured again without the pixels above the threshold, up to `MAX_MEASUREMENT_COUNT` times.
-- The threshold is `level + snr * sigma + gain * snr² / 4`. For photon counts, that is a distance of `snr` standard
-  deviations after the square-root transform, which stays true where a pixel has far less than one photon.
-- A candidate exceeds its tile's threshold, and is the maximum of the 5 x 5 pixels around it.
-- A candidate's own level comes from the brightest straight line through it, where a line is as bright as its darker
-  half. A powder ring, a streak or the edge of a shadow continues on both sides. A neighboring peak lies on one.
-- A peak is a candidate with `min_pixel_count` pixels above its own threshold among the 3 x 3 around it.
+  measured again without the pixels that could be the maximum of a peak, up to `MAX_MEASUREMENT_COUNT` times.
+- A sum of pixels is *significant* at `snr` if it exceeds its background by `snr * sigma + gain * snr² / 6`. The second
+  term is the skew of the Poisson distribution, which dominates where a pixel has less than one photon.
+- The maximum of a peak is the largest of the 5 x 5 pixels around it, and holds at least half of the excess that makes
+  two pixels significant at `min_snr`.
+- A *narrow* peak has a neighbor with which its maximum is significant at `min_snr`. That neighbor must also be
+  significant by itself, and in a *wide* peak the sum of all eight, at `NEIGHBOR_SNR_FACTOR * min_snr`. So a hot pixel
+  is no peak.
+- A peak must pass these tests against the brightest ray that starts at its maximum, where a ray is as bright as its
+  darkest segment. A powder ring, a streak or the lit side of a shadow continues along some ray, even where it ends at
+  that pixel. A neighboring peak does not cover a whole ray.
 
 The kernel reads the panel once, into a ring buffer of floats that fits the second-level cache. Every invalid pixel and
 every position outside the panel is NaN there, so the search needs no bounds check. The arithmetic is in 32 bits and in
@@ -22,7 +26,7 @@ import itertools
 import math
 import operator
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from llvmlite import ir
@@ -35,28 +39,30 @@ TILE_SIZE = 32
 PAIR_DISTANCE = 2  # Rows. Adjacent pixels share charge or light, so their difference would understate the noise.
 MAX_MEASUREMENT_COUNT = 4
 MAXIMUM_RADIUS = 2
-DIRECTION_COUNT = 32
-LINE_DISTANCES = range(3, 13)  # Each half of a line has one pixel at each of these distances from the candidate.
-MIN_HALF_LINE_LENGTH = 3  # A half with fewer valid pixels is ignored.
-# The pixels of a line miss the crest of a narrow ring, so the line's excess over the tile's mean is multiplied by this.
-LINE_FACTOR = 1.5
-MARGIN = LINE_DISTANCES[-1]  # The search of a tile reads up to this many pixels beyond it.
+NEIGHBOR_SNR_FACTOR = 0.55
+RAY_COUNT = 64
+SEGMENT_LENGTH = 3
+RAY_DISTANCES = range(14, 2, -1)  # A ray has one pixel at each of these distances from the maximum, in four segments.
+# The pixels of a ray miss the crest of a narrow ring, so the ray's excess over the tile's mean is multiplied by this.
+RAY_FACTOR = 1.5
+MARGIN = max(RAY_DISTANCES)  # The search of a tile reads up to this many pixels beyond it.
 BUFFER_ROW_COUNT = 2 * TILE_SIZE  # A power of two, and at least `TILE_SIZE + 2 * MARGIN`.
 PADDING = LANE_COUNT  # This many NaNs precede the buffer and follow each of its rows. It is at least `MARGIN`.
 PEAK_SIZE = 8  # A peak is its row and its column, as 32-bit integers.
-_TILE_ROW, _SQUARE_ROW = ir.VectorType(F32, TILE_SIZE), ir.VectorType(F32, 8)
-_INDEXES, _INDEX_SIZE = ir.VectorType(I32, LANE_COUNT), 4
+_TILE_ROW, _EIGHT_FLOATS, _FOUR_FLOATS, _RAYS = (ir.VectorType(F32, count) for count in (TILE_SIZE, 8, 4, RAY_COUNT))
+_INDEXES, _INDEXES_SIZE = ir.VectorType(I32, RAY_COUNT), 4 * RAY_COUNT
+
+_Integer = TypeVar("_Integer", int, Value)
 
 
-def get_buffer_stride(width: int) -> int:
+def get_buffer_stride(width: _Integer) -> _Integer:
     """Return the number of floats from one row of the ring buffer to the next."""
-    return width + -width % TILE_SIZE + PADDING
+    return (width + (TILE_SIZE - 1) & -TILE_SIZE) + PADDING
 
 
-def compute_line_steps() -> NDArray[np.int32]:
-    """Return the row and the column of each pixel of each line, indexed by axis, half, distance and direction."""
-    angles = np.arange(DIRECTION_COUNT) * math.pi / DIRECTION_COUNT
-    distances = np.outer([1, -1], LINE_DISTANCES)[..., None]
+def compute_ray_steps() -> NDArray[np.int32]:
+    """Return the row and the column of each pixel of each ray, indexed by axis, distance and ray."""
+    angles, distances = np.arange(RAY_COUNT) * 2 * math.pi / RAY_COUNT, np.array(RAY_DISTANCES)[:, None]
     return np.asarray(np.rint([distances * np.sin(angles), distances * np.cos(angles)]), np.int32)
 
 
@@ -68,25 +74,27 @@ def _reduce_vector(vector: Value, combine: Callable[[Value, Value], Value]) -> V
 
 
 class _Background(NamedTuple):
+    """The measurement of a tile. Every value is a float."""
+
     mean: Value
     variance: Value
-    threshold: Value  # NaN if `pair_count` is 0.
+    threshold: Value  # The maximum of a peak exceeds it. It is NaN if `pair_count` is 0.
     maximum: Value
-    pair_count: Value  # A float.
+    pair_count: Value
 
 
 class _Search:
     """Generates the steps of the search. `row` and `column` are always positions in the panel."""
 
-    def __init__(self, code: FunctionBuilder, buffer: Value, stride: Value, line_offsets: Value, parameters: Value):
-        self._code, self._line_offsets = code, line_offsets
+    def __init__(self, code: FunctionBuilder, buffer: Value, stride: Value, ray_offsets: Value, parameters: Value):
+        self._code, self._ray_offsets = code, ray_offsets
         self._rows, self._stride = buffer + PADDING * FLOAT_SIZE, stride
         self._min_snr, self._gain, self._min_pixel_count = (
             code.load(parameters + index * FLOAT_SIZE, F32) for index in range(3)
         )
 
-    def _create_vector(self, value: float) -> Variable:
-        return self._code.create_variable(self._code.create_constant(value, FLOATS))
+    def _create_vector(self, value: float, vector_type: ir.VectorType = FLOATS) -> Variable:
+        return self._code.create_variable(self._code.create_constant(value, vector_type))
 
     def _get_index(self, row: Value, column: Value | int) -> Value:
         return (row & BUFFER_ROW_COUNT - 1) * self._stride + column
@@ -94,9 +102,9 @@ class _Search:
     def get_address(self, row: Value, column: Value | int) -> Value:
         return self._rows + self._get_index(row, column) * FLOAT_SIZE
 
-    def _compute_threshold(self, level: Value, variance: Value) -> Value:
-        noise = self._min_snr * self._code.compute_square_root(variance)
-        return level + noise + self._gain * self._min_snr * self._min_snr * 0.25
+    def _compute_margin(self, snr: Value, variance: Value) -> Value:
+        """Return the excess above which a sum with `variance` is significant at `snr`."""
+        return snr * self._code.compute_square_root(variance) + self._gain * snr * snr * (1 / 6)
 
     def measure_tile(self, row: Value, column: Value, limit: Value | None = None) -> _Background:
         """Measure the pairs of valid pixels, and the maximum of all. With `limit`, use only the pairs up to it."""
@@ -113,9 +121,9 @@ class _Search:
                     is_included = difference == difference
                     maximum = code.select_maximum(first, code.select_maximum(second, maximum))
                 else:
-                    larger = code.select_maximum(first, second)
                     is_included = (first <= limits) & (second <= limits)
-                    maximum = code.select_maximum(code.select(is_included, larger, maximum), maximum)
+                    larger = code.select(is_included, code.select_maximum(first, second), maximum)
+                    maximum = code.select_maximum(larger, maximum)
                 terms.append(
                     [code.select(is_included, term, zeros) for term in (first + second, difference * difference, 1)]
                 )
@@ -124,7 +132,7 @@ class _Search:
             maxima.assign(code.select_maximum(maximum, maxima))
         pair_count = _reduce_vector(counts, operator.add)
         mean, variance = (_reduce_vector(total, operator.add) / (pair_count * 2) for total in (sums, squares))
-        threshold = self._compute_threshold(mean, variance)
+        threshold = mean + self._compute_margin(self._min_snr, variance * 2) * 0.5
         return _Background(mean, variance, threshold, _reduce_vector(maxima, code.select_maximum), pair_count)
 
     def clip_background(self, row: Value, column: Value, first_background: _Background) -> _Background:
@@ -142,66 +150,79 @@ class _Search:
         return background
 
     @contextlib.contextmanager
-    def loop_strong_pixels(self, row: Value, column: Value, threshold: Value) -> Iterator[tuple[Value, Value]]:
-        """Yield the row and the column of each pixel of the tile above `threshold`."""
+    def loop_pixels_above(self, row: Value, column: Value, threshold: Value) -> Iterator[tuple[Value, Value]]:
+        """Yield the row and the column of each pixel of the tile that exceeds `threshold`."""
         code, thresholds = self._code, threshold.broadcast(_TILE_ROW)
         with code.loop_range(row, row + TILE_SIZE, 1) as pixel_row:
-            bits = code.create_variable(
-                (code.load(self.get_address(pixel_row, column), _TILE_ROW) > thresholds).pack_bits()
-            )
+            is_above = code.load(self.get_address(pixel_row, column), _TILE_ROW) > thresholds
+            bits = code.create_variable(is_above.pack_bits())
             with code.loop_while(lambda: bits != 0):
                 pixel_column = column + bits.count_trailing_zeros()
                 bits.assign(bits & bits - 1)
                 yield pixel_row, pixel_column
 
-    def _compare_square(self, row: Value, column: Value, radius: int, compare: Callable[[Value], Value]) -> Value:
-        """Return the results of `compare` for the square around a pixel, as bits in row-major order."""
-        bits, size = self._code.create_constant(0), 2 * radius + 1
-        for index in range(size):
-            values = self._code.load(self.get_address(row + (index - radius), column - radius), _SQUARE_ROW)
-            bits |= (compare(values).pack_bits() & (1 << size) - 1) << index * size
-        return bits
-
-    def has_strong_pixels(self, row: Value, column: Value, threshold: Value) -> Value:
-        thresholds = threshold.broadcast(_SQUARE_ROW)
-        bits = self._compare_square(row, column, 1, lambda values: values > thresholds)
-        return bits.count_set_bits().convert(F32) >= self._min_pixel_count
-
     def is_local_maximum(self, row: Value, column: Value) -> Value:
         """Of equal pixels, the first in row-major order is the maximum."""
-        center = self._code.load(self.get_address(row, column), F32).broadcast(_SQUARE_ROW)
-        larger_bits = self._compare_square(row, column, MAXIMUM_RADIUS, lambda values: values > center)
-        equal_bits = self._compare_square(row, column, MAXIMUM_RADIUS, lambda values: values == center)
-        return larger_bits | equal_bits & (1 << (2 * MAXIMUM_RADIUS + 1) ** 2 // 2) - 1 == 0
+        code, size = self._code, 2 * MAXIMUM_RADIUS + 1
+        center, bits = code.load(self.get_address(row, column), F32).broadcast(_EIGHT_FLOATS), code.create_constant(0)
+        for step in range(-MAXIMUM_RADIUS, MAXIMUM_RADIUS + 1):
+            values = code.load(self.get_address(row + step, column - MAXIMUM_RADIUS), _EIGHT_FLOATS)
+            earlier_count = size if step < 0 else 0 if step > 0 else MAXIMUM_RADIUS
+            bits |= (values > center).pack_bits() | (values == center).pack_bits() & (1 << earlier_count) - 1
+        return bits & (1 << size) - 1 == 0
 
-    def _measure_half_lines(self, row: Value, column: Value, offsets: Value) -> Value:
-        """Return the means of `LANE_COUNT` half lines, or infinity for one that is too short."""
-        code, step = self._code, DIRECTION_COUNT * _INDEX_SIZE
+    def is_significant(self, row: Value, column: Value, level: Value, variance: Value) -> Value:
+        """Return whether the 3 x 3 pixels around a maximum are a peak on a background of `level` and `variance`."""
+        code, neighbor_snr = self._code, self._min_snr * NEIGHBOR_SNR_FACTOR
+        upper, middle, lower = (
+            code.load(self.get_address(row + step, column - 1), _FOUR_FLOATS) for step in (-1, 0, 1)
+        )
+        neighbors = upper.shuffle(lower, range(8)).shuffle(middle.shuffle(middle, range(8)), (0, 1, 2, 8, 10, 4, 5, 6))
+        is_valid = neighbors == neighbors
+        excesses = code.select(is_valid, neighbors - level.broadcast(_EIGHT_FLOATS), 0)
+        center, second = middle.get_element(1) - level, _reduce_vector(excesses, code.select_maximum)
+        pair_margin = self._compute_margin(self._min_snr, variance * 2)
+        sum_margin = self._compute_margin(neighbor_snr, variance * is_valid.pack_bits().count_set_bits().convert(F32))
+        is_single = (self._min_pixel_count < 2) & (center > self._compute_margin(self._min_snr, variance))
+        is_narrow = (center + second > pair_margin) & (second > self._compute_margin(neighbor_snr, variance))
+        is_wide = (center * 2 > pair_margin) & (_reduce_vector(excesses, operator.add) > sum_margin)
+        return is_single | is_narrow | is_wide
+
+    def _measure_segments(self, row: Value, column: Value, offsets: Value) -> Value:
+        """Return the mean of one segment of each ray, or minus infinity for one without a valid pixel."""
+        code = self._code
         center_index, buffer_size = (
             value.broadcast(_INDEXES) for value in (self._get_index(row, column), self._stride * BUFFER_ROW_COUNT)
         )
-        center = code.load(self.get_address(row, column), F32).broadcast(FLOATS)
-        sums, counts = self._create_vector(0), self._create_vector(0)
-        with code.loop_range(offsets, offsets + len(LINE_DISTANCES) * step, step) as address:
+        center = code.load(self.get_address(row, column), F32).broadcast(_RAYS)
+        sums, counts = self._create_vector(0, _RAYS), self._create_vector(0, _RAYS)
+        with code.loop_range(offsets, offsets + SEGMENT_LENGTH * _INDEXES_SIZE, _INDEXES_SIZE) as address:
             indexes = center_index + code.load(address, _INDEXES)
             indexes = code.select(indexes < 0, indexes + buffer_size, indexes)
             indexes = code.select(indexes >= buffer_size, indexes - buffer_size, indexes)
             values = code.gather(self._rows, indexes, F32)
             is_valid = values == values
-            # A brighter peak or a hot pixel on the line counts only as much as the candidate.
+            # A brighter peak or a hot pixel on the ray counts only as much as the maximum.
             sums.assign(code.select(is_valid, sums + code.select_minimum(values, center), sums))
             counts.assign(code.select(is_valid, counts + 1, counts))
-        return code.select(counts >= MIN_HALF_LINE_LENGTH, sums / counts, math.inf)
+        return code.select(counts > 0, sums / counts, -math.inf)
 
-    def compute_local_threshold(self, row: Value, column: Value, background: _Background) -> Value:
-        code, half_size = self._code, len(LINE_DISTANCES) * DIRECTION_COUNT * _INDEX_SIZE
-        levels = code.create_variable(background.mean.broadcast(FLOATS))
-        with code.loop_range(0, DIRECTION_COUNT * _INDEX_SIZE, LANE_COUNT * _INDEX_SIZE) as offset:
-            halves = (self._measure_half_lines(row, column, self._line_offsets + offset + o) for o in (0, half_size))
-            lines = code.select_minimum(*halves)
-            levels.assign(code.select((lines > levels) & (lines < math.inf), lines, levels))
-        excess = (_reduce_vector(levels, code.select_maximum) - background.mean) * LINE_FACTOR
-        return self._compute_threshold(background.mean + excess, background.variance + self._gain * excess)
+    def exceeds_rays(self, row: Value, column: Value, background: _Background) -> Value:
+        """Return whether a maximum is a peak on its brightest ray.
+
+        Each further segment can only lower the level of a ray. So a strong peak is accepted after the first segment.
+        """
+        code, offsets = self._code, self._code.create_variable(self._ray_offsets)
+        rays = self._create_vector(math.inf, _RAYS)
+        is_peak = code.create_variable(code.create_constant(0) != 0)
+        with code.loop_forever() as break_if:
+            rays.assign(code.select_minimum(self._measure_segments(row, column, offsets), rays))
+            excess = code.select_maximum(_reduce_vector(rays, code.select_maximum) - background.mean, 0) * RAY_FACTOR
+            variance = background.variance + self._gain * excess
+            is_peak.assign(self.is_significant(row, column, background.mean + excess, variance))
+            offsets.increment(SEGMENT_LENGTH * _INDEXES_SIZE)
+            break_if(is_peak | (offsets == self._ray_offsets + len(RAY_DISTANCES) * _INDEXES_SIZE))
+        return is_peak
 
 
 def search_panel(
@@ -215,7 +236,7 @@ def search_panel(
     convert_row: Value,
     limits: Value,
     buffer: Value,
-    line_offsets: Value,
+    ray_offsets: Value,
     parameters: Value,
     peaks: Value,
     max_peak_count: Value,
@@ -226,21 +247,19 @@ def search_panel(
     - `convert_row` is the address of `row_kernel.convert_row`, which gets `limits` and rows of `pixels` and `mask`.
     - `buffer` has `PADDING + BUFFER_ROW_COUNT * get_buffer_stride(width)` floats, fewer than 2^30. They are NaN before
       the first call, and only calls with the same `width` write them.
-    - `line_offsets` has `row * stride + column` for each step of `compute_line_steps`.
+    - `ray_offsets` has `row * stride + column` for each step of `compute_ray_steps`, as 32-bit integers.
     - `parameters` has `min_snr`, `gain` and `min_pixel_count` as 32-bit floats.
     - The number of valid pairs in the searched tiles is added to the 64-bit integer at `pair_count_address`.
     """
-    stride = (width + (TILE_SIZE - 1) & -TILE_SIZE) + PADDING
-    search = _Search(code, buffer, stride, line_offsets, parameters)
+    search = _Search(code, buffer, get_buffer_stride(width), ray_offsets, parameters)
     peak_count, next_row = code.create_variable(0), code.create_variable(-MARGIN)
     with code.loop_range(0, height, TILE_SIZE) as tile_row:
         with code.loop_range(next_row, tile_row + (TILE_SIZE + MARGIN), 1) as row:
             output = search.get_address(row, 0)
             with code.branch_if_else((row >= 0) & (row < height)) as (is_inside, is_outside):
                 with is_inside:
-                    code.call_function(
-                        convert_row, pixels + row * row_size, width, mask + row * mask_row_size, limits, output
-                    )
+                    row_mask = mask + row * mask_row_size
+                    code.call_function(convert_row, pixels + row * row_size, width, row_mask, limits, output)
                 with is_outside, code.loop_range(0, width, LANE_COUNT) as column:
                     code.store(output + column * FLOAT_SIZE, code.create_constant(math.nan, FLOATS))
         next_row.assign(tile_row + (TILE_SIZE + MARGIN))
@@ -250,14 +269,13 @@ def search_panel(
             with code.branch_if(background.maximum > background.threshold):
                 background = search.clip_background(tile_row, tile_column, background)
                 with (
-                    search.loop_strong_pixels(tile_row, tile_column, background.threshold) as (row, column),
-                    # The local threshold is at least the tile's, so this test only saves time.
-                    code.branch_if(search.has_strong_pixels(row, column, background.threshold)),
+                    search.loop_pixels_above(tile_row, tile_column, background.threshold) as (row, column),
+                    # No ray lowers the background, so this test only saves time.
+                    code.branch_if(search.is_significant(row, column, background.mean, background.variance)),
                     code.branch_if(search.is_local_maximum(row, column)),
+                    code.branch_if(search.exceeds_rays(row, column, background)),
                 ):
-                    threshold = search.compute_local_threshold(row, column, background)
-                    with code.branch_if(search.has_strong_pixels(row, column, threshold)):
-                        code.store(peaks + peak_count * PEAK_SIZE, row | column << 32)
-                        peak_count.increment(1)
-                        code.return_if(peak_count == max_peak_count, peak_count)
+                    code.store(peaks + peak_count * PEAK_SIZE, row | column << 32)
+                    peak_count.increment(1)
+                    code.return_if(peak_count == max_peak_count, peak_count)
     return peak_count

@@ -1,0 +1,251 @@
+"""The built-in hit finder, without a cluster."""
+
+import json
+import math
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import cbor2
+import numpy as np
+import pytest
+
+import wedgeline
+from tests import peakfinder_fuzz
+from tests.support.gateway import read_sample
+from wedgeline.client.lease import Frame
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.image_format import ImageEncoder
+from wedgeline.formats.kernels import compiler
+from wedgeline.formats.peakfinder_parameters import MAX_PEAK_COUNT
+from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
+from wedgeline.formats.pixels import DTYPES
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.peakfinder import processor
+from wedgeline.worker.completeness import verify_declaration
+from wedgeline.worker.wedge import Wedge
+
+SHAPE = (300, 333)
+ROWS, COLUMNS = np.indices(SHAPE)
+SPOTS = [(row, column) for row in (40, 110, 180, 255) for column in (32, 130, 290)]
+GEOMETRY = {"wavelength": 1.0, "distance": 0.05, "pixel_size": 1e-4, "sensor_thickness": 3e-4}
+
+
+def compute_spots(height=40, width=1.0, centers=SPOTS):
+    return sum(
+        height * np.exp(-(np.hypot(ROWS - row, COLUMNS - column) ** 2) / (2 * width**2)) for row, column in centers
+    )
+
+
+def draw_counts(photons, dtype="u2"):
+    return np.random.default_rng(0).poisson(np.broadcast_to(photons, SHAPE)).astype(dtype)
+
+
+def process_payloads(payloads, start=None, **parameters):
+    """Return the wedge and the lines of its result."""
+    wedge = Wedge(
+        run_name="run",
+        wedge_index=0,
+        frame_numbers=range(len(payloads)),
+        iter_frames=lambda: (Frame(*item) for item in enumerate(payloads)),
+        metadata={"peakfinder": parameters},
+        attachments={} if start is None else {"start.cbor": start},
+    )
+    records = [json.loads(line) for line in processor.find_hits(wedge).splitlines()]
+    assert verify_declaration(wedge)
+    assert wedge.hit_frames.get_marked_frames() == {record["frame"] for record in records if record["is_hit"]}
+    return wedge, records
+
+
+def encode_run(image, **options):
+    image_format = wedgeline.ImageFormat(image.shape, image.dtype, **options)
+    return ImageEncoder(image_format).encode_image(0, image), image_format.encode_start()
+
+
+def classify_image(image, parameters=None, **options):
+    payload, start = encode_run(image, **options)
+    return process_payloads([payload], start, **(parameters or {}))[1][0]
+
+
+def test_kernel_agrees_with_the_reference_for_every_dtype_and_target():
+    assert peakfinder_fuzz.run_cases(0, 330) > 1000
+
+
+@pytest.mark.parametrize("dtype", DTYPES.values(), ids=str)
+def test_every_dtype_is_classified_without_a_compilation(dtype, monkeypatch):
+    images = [draw_counts(photons, dtype) for photons in (2, 2 + compute_spots())]
+    runs = [encode_run(image) for image in images]
+    monkeypatch.setattr(compiler, "_compile_kernel", None)
+    wedge, records = process_payloads([payload for payload, _ in runs], runs[0][1])
+    assert records == [
+        {"frame": 0, "is_hit": False, "peak_count": 0, "resolution": None},
+        {"frame": 1, "is_hit": True, "peak_count": 12, "resolution": None},
+    ]
+    assert wedge.counters == {"hits": 1, "unclassified": 0}
+
+
+@pytest.mark.parametrize(
+    ("background", "height", "width"),
+    [(0.01, 12, 0.7), (1, 10, 1.5), (5, 1e4, 0.4), (100, 70, 1), (1e4, 700, 1), (3, 500, 4), (3, 5e4, 7)],
+)
+def test_weak_narrow_and_wide_spots_are_peaks(background, height, width):
+    assert 12 <= classify_image(draw_counts(background + compute_spots(height, width)))["peak_count"] <= 14
+
+
+@pytest.mark.parametrize("marker", [60_000, 65_535])
+def test_saturated_spots_make_a_hit(marker):
+    image = draw_counts(3 + compute_spots(1e6, 2), "u4")
+    assert classify_image(np.where(image > 50_000, marker, image).astype("u2"), saturation_value=50_000)["is_hit"]
+
+
+def test_spots_of_a_dense_lattice_are_peaks():
+    centers = [(row, column) for row in range(100, 196, 8) for column in range(100, 196, 8)]
+    assert classify_image(draw_counts(2 + compute_spots(100, 0.7, centers)))["peak_count"] == 144
+
+
+@pytest.mark.parametrize("background", [0.02, 3, 300])
+@pytest.mark.parametrize("width", [0.7, 2, 6])
+def test_rings_streaks_shadows_and_hot_pixels_are_no_peaks(background, width):
+    radii, noise = np.hypot(ROWS + 100, COLUMNS - 150), math.sqrt(background + 1)
+    photons = background + 100 * noise * np.exp(-(((ROWS - 0.4 * COLUMNS - 100) / width) ** 2) / 2)
+    for radius, height in ((130, 1), (170, 3), (210, 10), (250, 100)):
+        photons += height * noise * np.exp(-(((radii - radius) / width) ** 2) / 2)
+    image = draw_counts(photons * np.where(abs(COLUMNS - 0.3 * ROWS - 100) < 20, 0.05, 1))
+    image[7::61, 9::59] = 20_000
+    assert classify_image(image)["peak_count"] <= 3
+
+
+def test_each_parameter_changes_the_result():
+    image, hot_image = draw_counts(2 + compute_spots()), draw_counts(2)
+    hot_image[7::61, 9::59] = 100
+    assert [classify_image(image, {"min_peak_count": count})["is_hit"] for count in (12, 13)] == [True, False]
+    assert classify_image(image, {"min_snr": 30})["peak_count"] == 0
+    assert [classify_image(hot_image, {"min_pixel_count": count})["peak_count"] for count in (1, 2)] == [30, 0]
+    scaled_images = (draw_counts(photons, "f4") * 41 - 500 for photons in (0.05, 0.05 + compute_spots()))
+    assert [classify_image(image, {"gain": 41})["peak_count"] for image in scaled_images] == [0, 12]
+    assert classify_image(draw_counts(0.05) * 41)["is_hit"]
+
+
+def test_masked_spots_are_no_peaks():
+    assert classify_image(draw_counts(2 + compute_spots()), pixel_mask=COLUMNS > 280)["peak_count"] == 8
+
+
+def test_lost_rows_lower_the_number_of_peaks_that_a_hit_needs():
+    image = draw_counts(2 + compute_spots(), "i2")
+    assert not classify_image(image, pixel_mask=ROWS >= 220)["is_hit"]
+    image[220:] = -32_768
+    assert classify_image(image) == {"frame": 0, "is_hit": True, "peak_count": 9, "resolution": None}
+
+
+def test_search_ends_at_the_peak_limit_with_a_hit():
+    image = np.zeros((3, 900, 900), "u2")
+    image[:, ::12, ::12] = image[:, 1::12, ::12] = 1000
+    record = classify_image(image, {"min_peak_count": MAX_PEAK_COUNT})
+    assert (record["is_hit"], record["peak_count"]) == (True, MAX_PEAK_COUNT)
+
+
+def change_start(start, **fields):
+    return cbor2.dumps(cbor2.loads(start) | fields)
+
+
+BLANK_PAYLOAD, START = encode_run(draw_counts(2))
+
+
+@pytest.mark.parametrize(
+    ("payload", "start", "reason"),
+    [
+        (b"opaque", START, "not a Stream V2 image"),
+        (BLANK_PAYLOAD[:-2000] + b"\xff" * 2000, START, "bslz4 data"),
+        (*encode_run(np.where(ROWS > 140, 65_535, draw_counts(2)).astype("u2")), "could be searched"),
+        (*encode_run(draw_counts(2), pixel_mask=ROWS > 140), "could be searched"),
+        (*encode_run(np.full(SHAPE, math.nan)), "only 0 pixels"),
+        (*encode_run(draw_counts(2), underload_value=1e6), "only 0 pixels"),
+        (*encode_run(np.zeros((1, 500), "u2")), "only 0 pixels"),
+        (*encode_run(np.zeros((4, 70_000), "u1")), "70000 columns"),
+        (BLANK_PAYLOAD, change_start(START, **{ENCODING_FIELD: RAW_JUNGFRAU_ENCODING}), "raw JUNGFRAU"),
+        (BLANK_PAYLOAD, change_start(START, pixel_mask={"default": b"1"}), "pixel_mask"),
+        (BLANK_PAYLOAD, START[:-1], "not a Stream V2 start"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_frame_that_cannot_be_classified_is_kept_as_a_hit(payload, start, reason):
+    wedge, (record,) = process_payloads([payload], start)
+    assert record["is_hit"] and reason in record["unclassified_reason"]
+    assert wedge.counters == {"hits": 0, "unclassified": 1}
+
+
+def test_frames_of_one_run_may_differ_in_shape_and_dtype():
+    image = draw_counts(2 + compute_spots())
+    payloads = [encode_run(variant)[0] for variant in (image, image[:150], image.astype("f4"), image)]
+    assert [record["peak_count"] for record in process_payloads(payloads)[1]] == [12, 6, 12, 12]
+
+
+def compute_expected_resolution(radii):
+    """`radii` are in pixels."""
+    radius = sorted(radii)[math.ceil(0.8 * len(radii)) - 1]
+    return pytest.approx(1 / (2 * math.sin(math.atan(radius / 500) / 2)), abs=0.006)
+
+
+def test_resolution_encloses_four_fifths_of_the_peaks():
+    geometry = wedgeline.Geometry(**GEOMETRY, beam_center=(100.5, 20.5))
+    record = classify_image(draw_counts(2 + compute_spots(4000)), geometry=geometry)
+    assert record["resolution"] == compute_expected_resolution([math.dist(spot, (20, 100)) for spot in SPOTS])
+
+
+@pytest.mark.parametrize("is_stack", [True, False])
+def test_resolution_follows_the_position_of_each_module(is_stack):
+    image = np.stack([draw_counts(2), draw_counts(2 + compute_spots(4000))])
+    regions = [{} if is_stack else {"data_origin": (row, 0), "data_size": SHAPE} for row in (0, SHAPE[0])]
+    modules = [
+        wedgeline.Module((0, 0, 0), **regions[0]),
+        wedgeline.Module((0.01, 0.02, 0), (0, 1, 0), (1, 0, 0), **regions[1]),
+    ]
+    geometry = wedgeline.Geometry(**GEOMETRY, modules=modules)
+    record = classify_image(image if is_stack else np.concatenate(image), geometry=geometry)
+    radii = [math.hypot(100.5 + row, 200.5 + column) for row, column in SPOTS]
+    assert record["resolution"] == compute_expected_resolution(radii)
+
+
+@pytest.mark.parametrize("fields", [{"detector_translation": [0, 0, 120]}, {"incident_wavelength": None}])
+def test_impossible_or_incomplete_geometry_costs_only_the_resolution(fields):
+    geometry = wedgeline.Geometry(**GEOMETRY, beam_center=(100, 20))
+    payload, start = encode_run(draw_counts(2 + compute_spots()), geometry=geometry)
+    expected_record = {"frame": 0, "is_hit": True, "peak_count": 12, "resolution": None}
+    assert process_payloads([payload], change_start(start, **fields))[1] == [expected_record]
+
+
+def test_real_eiger_image_without_diffraction_is_no_hit():
+    (record,) = process_payloads([read_sample("image")], read_sample("start"))[1]
+    assert record == {"frame": 0, "is_hit": False, "peak_count": 2, "resolution": 1.53}
+
+
+@pytest.mark.parametrize(
+    ("metadata", "message"),
+    [
+        ({"peakfinder": {"min_snr": 0}}, r"Expected `float` >= 1.0 - at `\$.min_snr`"),
+        ({"peakfinder": {"min_peak_count": "10"}}, "Expected `int`, got `str`"),
+        ({"peakfinder": "{min_snr: 6}"}, "expected a JSON object"),
+        ({"is_ambiguous": True}, "is_ambiguous is reserved"),
+        ({"note": "x" * 10_000}, "the size of metadata"),
+    ],
+)
+def test_gateway_refuses_invalid_metadata_before_it_starts(metadata, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        GatewaySettings(endpoints=["tcp://127.0.0.1:1"], processor="peakfinder", metadata=metadata)
+
+
+def test_version_changes_with_the_source_and_not_with_its_location(tmp_path):
+    package = shutil.copytree(Path(wedgeline.__file__).parent, tmp_path / "wedgeline")
+    script = """
+from pathlib import Path
+from wedgeline.peakfinder import processor, search_kernel
+path = Path(search_kernel.__file__)
+assert path.is_relative_to(Path.cwd())
+path.write_text(path.read_text().replace("RAY_FACTOR = 1.5", "RAY_FACTOR = 1.6"))
+print(processor.__version__, processor.compute_source_digest())
+"""
+    environment = os.environ | {"PYTHONPATH": str(package.parent)}
+    output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=environment, text=True)
+    assert output.split()[0] == processor.__version__ != output.split()[1]
