@@ -2,6 +2,8 @@
 
 The detector never waits, each run has gaps, and one receiver is lost for good. At the end every frame is read back from
 the archive's files, and every result is recomputed. Each receiver is a network namespace, so this needs root.
+
+The commands `raster` and `soak` are shifts of thousands of short runs (`short_runs.py`), and do not need root.
 """
 
 import contextlib
@@ -26,6 +28,7 @@ import numpy as np
 import wedgeline
 from benchmarks.harness import Stream
 from benchmarks.scale_model.network import create_namespaces, limit_link
+from benchmarks.short_runs import run_raster_shift, run_soak
 from wedgeline.cluster import layout
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.wedge_file import iter_intact_frames
@@ -271,4 +274,7 @@ def run_benchmark(
 
 
 if __name__ == "__main__":
-    cyclopts.run(run_benchmark)
+    app = cyclopts.App(default_command=run_benchmark)
+    app.command(run_raster_shift, name="raster")
+    app.command(run_soak, name="soak")
+    app()
