@@ -162,7 +162,9 @@ def check_run(client, plan, archive_directory):
     run = client.get_run(plan.name)
     wait_until_archived(run)
     files = ExportLayout(archive_directory / plan.name, plan.name)
-    paths = map(files.get_wedge_path, files.list_wedge_indexes())
+    # A short last wedge that was archived before the finish has its frames below data/.
+    paths = (files.list_data_paths(index) or [files.get_wedge_path(index)] for index in files.list_wedge_indexes())
+    paths = itertools.chain.from_iterable(paths)
     numbers, digests = [], collections.defaultdict(xxhash.xxh3_64)
     for number, payload in itertools.chain.from_iterable(map(iter_intact_frames, paths)):
         assert payload == plan.create_frame(number), f"frame {number} of run {plan.name} differs in the archive"
@@ -332,7 +334,7 @@ def run_soak(
             wait_until_archived(run)
             assert run.get_status(0).saved_frame_count == plan.frame_count, f"run {plan.name} lacks frames"
             run.delete(timeout=TIMEOUT)
-            shutil.rmtree(archive / plan.name)
+            shutil.rmtree(archive / plan.name, ignore_errors=True)  # The scrub can still be in it.
 
         acquisitions, deletions = collections.deque(), collections.deque()
         with record_samples(client, services, output_directory) as samples:

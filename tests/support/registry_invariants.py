@@ -5,6 +5,7 @@ from typing import Any
 
 from pyroaring import BitMap
 
+from tests.support.index_invariants import check_indexes
 from wedgeline.protocol.records import ObjectPointer
 from wedgeline.registry import bitmaps
 from wedgeline.registry.machine import StateMachine
@@ -35,6 +36,7 @@ def check_invariants(machine: StateMachine) -> None:
         assert _is_subset(inventory, locations.required), "only required records are assessed"
     for series, numbers in locations.required.items():
         assert not numbers.intersect(locations.get_droppable_records(series)), "no required record has the target none"
+    check_indexes(machine)
 
 
 def _is_subset(inventory: Inventory, other: Inventory) -> bool:

@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -14,50 +13,59 @@ from wedgeline.cli.frame_numbers import parse_frame_numbers
 from wedgeline.cli.status import GAP_LIMIT, get_exit_status
 from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic, print_table
 from wedgeline.client.client import Client
-from wedgeline.client.run import Run
 from wedgeline.config import load_config
-from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.errors import InvalidRequestError
 from wedgeline.health.run_rules import has_unreadable_data
+from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps
-from wedgeline.protocol.status import RunStatus
+from wedgeline.protocol.status import RunRow, RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_count, format_size
 
-CONCURRENT_REQUEST_COUNT = 64  # Each reply waits for one etcd transaction, which concurrent requests share.
-
 app = App(name="run")
+
+
+def _fetch_rows(client: Client, timeout: float) -> list[RunRow]:
+    rows: list[RunRow] = []
+    request = control.ListRunRows()
+    while page := client.registry.call(request, control.RunRowList, timeout).rows:
+        rows += page
+        request = control.ListRunRows(page[-1].run_id)
+    return rows
+
+
+def _fetch_statuses(client: Client, timeout: float) -> list[RunStatus]:
+    statuses: list[RunStatus] = []
+    request = control.ListRunStatuses(0, GAP_LIMIT)
+    while (page := client.registry.call(request, control.RunStatusList, timeout)).statuses:
+        statuses += page.statuses
+        request = control.ListRunStatuses(page.last_run_id, GAP_LIMIT)
+    return statuses
 
 
 @app.command(name="list")
 def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
     """List every run, oldest first."""
-
-    def fetch_status(run: Run) -> RunStatus | None:
-        try:
-            return run.get_status(GAP_LIMIT, timeout)
-        except RunNotFoundError:
-            return None  # Deleted since it was listed.
-
-    with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as executor, Client(load_config(cluster)) as client:
-        statuses = [status for status in executor.map(fetch_status, client.list_runs(timeout)) if status]
-    if json:
-        print_json({"runs": statuses})
-        return
+    with Client(load_config(cluster)) as client:
+        if json:
+            print_json({"runs": _fetch_statuses(client, timeout)})
+            return
+        run_rows = _fetch_rows(client, timeout)
     rows = [
         (
-            status.name,
-            format_time(status.creation_time),
-            status.findings[0].title.lower(),
-            f"{status.saved_frame_count:,}",
-            f"{status.blocking_frame_count:,}",
-            format_size(status.saved_bytes),
-            f"{status.completed_wedge_count:,}/{status.wedge_count - status.skipped_wedge_count:,}",
-            "yes" if status.is_exported and status.saved_frame_count else "no",
-            str(status.priority),
-            status.processor or "-",
-            "yes" if status.is_archived else "no",
+            row.name,
+            format_time(row.creation_time),
+            row.title.lower(),
+            f"{row.saved_frame_count:,}",
+            f"{row.blocking_frame_count:,}",
+            format_size(row.saved_bytes),
+            f"{row.completed_wedge_count:,}/{row.unskipped_wedge_count:,}",
+            "yes" if row.is_exported and row.saved_frame_count else "no",
+            str(row.priority),
+            row.processor or "-",
+            "yes" if row.is_archived else "no",
         )
-        for status in statuses
+        for row in run_rows
     ]
     header = (
         "RUN",

@@ -30,7 +30,7 @@ from wedgeline.protocol.limits import (
 from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
 from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable, Series
-from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunStatus, WedgeEvent
+from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunRow, RunStatus, WedgeEvent
 
 EMPTY_BITMAP = BitMap().serialize()
 
@@ -308,6 +308,28 @@ class ListRuns(Message, frozen=True):
     """Reply: `RunList`, oldest first: one page, which is empty after the last run."""
 
     after_run_id: Identifier = 0
+
+
+class ListRunRows(Message, frozen=True):
+    """Reply: `RunRowList`, in pages as for `ListRuns`."""
+
+    after_run_id: Identifier = 0
+
+
+class RunRowList(Message, frozen=True):
+    rows: list[RunRow]
+
+
+class ListRunStatuses(Message, frozen=True):
+    """Reply: `RunStatusList`, in pages as for `ListRuns`."""
+
+    after_run_id: Identifier
+    gap_limit: Count
+
+
+class RunStatusList(Message, frozen=True):
+    statuses: list[RunStatus]
+    last_run_id: int  # The next page begins after this id.
 
 
 class SearchRuns(Message, frozen=True):
@@ -1213,6 +1235,8 @@ WorkerRequest = (
     | GetRun
     | ListRuns
     | SearchRuns
+    | ListRunRows
+    | ListRunStatuses
     | GetFrameTable
     | ClaimWedge
     | CancelClaim
@@ -1278,6 +1302,8 @@ Reply = (
     | GrantList
     | RunList
     | RunSearchResult
+    | RunRowList
+    | RunStatusList
     | ExcludedFrames
     | SessionOpened
     | ReportReceipt

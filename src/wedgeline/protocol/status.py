@@ -239,6 +239,42 @@ class RunStatus(msgspec.Struct, kw_only=True):
     awaiting_parent_wedge_count: int = 0
 
 
+class RunRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The part of a `RunStatus` that `wedgeline run list` prints."""
+
+    run_id: int
+    name: str
+    creation_time: float
+    title: str  # This is the title of the first finding.
+    saved_frame_count: int
+    blocking_frame_count: int
+    saved_bytes: int
+    completed_wedge_count: int
+    unskipped_wedge_count: int
+    is_exported: bool
+    priority: int
+    processor: str | None
+    is_archived: bool
+
+    @classmethod
+    def create(cls, run_id: int, status: RunStatus) -> "RunRow":
+        return cls(
+            run_id,
+            status.name,
+            status.creation_time,
+            status.findings[0].title,
+            status.saved_frame_count,
+            status.blocking_frame_count,
+            status.saved_bytes,
+            status.completed_wedge_count,
+            status.wedge_count - status.skipped_wedge_count,
+            status.is_exported,
+            status.priority,
+            status.processor,
+            status.is_archived,
+        )
+
+
 class ReceiverHealth(msgspec.Struct, frozen=True, kw_only=True):
     """What a receiver says about itself."""
 

@@ -39,6 +39,7 @@ class BatchQueue:
         self._operation_limit = operation_limit
         self._size_limit = size_limit
         self._closed: deque[Batch] = deque()
+        self.written_ids: set[int] = set()  # `ChangeFeed` takes the `first_id` of each written record from this set.
         self._open_batch(Position(last_position.epoch, last_position.batch + 1))
 
     def _open_batch(self, position: Position) -> None:
@@ -61,6 +62,7 @@ class BatchQueue:
             self._close_batch()
         self._open.writes[key] = value = encode_stored(record)
         self._open.byte_count += len(value)
+        self.written_ids.add(record.first_id)
 
     def delete_key(self, key: bytes) -> None:
         if not self._is_under_deleted_prefix(key):

@@ -1,12 +1,12 @@
 """Bitmap algebra whose Python cost does not depend on the number of frames."""
 
 import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
-from pyroaring import BitMap
+from pyroaring import BitMap, BitMap64
 
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import iter_ranges
@@ -54,6 +54,12 @@ def serialize_bitmap(numbers: BitMap) -> bytes:
 
 def take_lowest(numbers: BitMap, count: int) -> BitMap:
     return numbers.copy() if len(numbers) <= count else numbers & create_range(0, numbers[count])
+
+
+def iter_from(identifiers: BitMap64, first: int) -> Iterator[int]:
+    """Yield the `identifiers` from `first` on, in ascending order."""
+    if identifiers and first <= identifiers.max():
+        yield from identifiers.iter_equal_or_larger(first)
 
 
 def find_range_bounds(numbers: BitMap) -> tuple[BitMap, BitMap]:

@@ -289,16 +289,12 @@ class Coordinator:
     async def _compact_store(self) -> None:
         """A successor loads at a later revision than any that this coordinator has written, so this is always safe."""
         while True:
-            await asyncio.sleep(max(COMPACTION_INTERVAL, self._count_wedge_keys() / COMPACTION_KEYS_PER_SECOND))
+            await asyncio.sleep(max(COMPACTION_INTERVAL, self._core.stored_key_count / COMPACTION_KEYS_PER_SECOND))
             if self._core.is_active:
                 try:
                     await self._store.compact_history(self._core.revision)
                 except UnavailableError as error:
                     logger.warning("etcd compaction failed", extra={"error": str(error)})
-
-    def _count_wedge_keys(self) -> int:
-        machine = self._core.machine
-        return sum(len(run.wedges) for run in machine.state.runs.values()) if machine else 0
 
     # Receivers
 
@@ -340,13 +336,14 @@ class Coordinator:
         }
         if core.machine and core.is_active:
             state = core.machine.state
+            undrained_runs = state.run_index.list_all_undrained_runs()
             metrics |= {
                 "runs": len(state.runs),
                 "sender_sessions": len(core.machine.sessions.active),
                 "leases": len(core.machine.scheduler.leases),
                 "waiting_claims": len(state.parked.list_claims(None)),
-                "backlog_wedges": sum(run.backlog_wedge_count for run in state.runs.values()),
-                "failing_wedges": sum(len(run.failing) for run in state.runs.values()),
+                "backlog_wedges": sum(run.backlog_wedge_count for run in undrained_runs),
+                "failing_wedges": sum(len(run.failing) for run in undrained_runs),
                 "receivers_up": sum(receiver.is_readable for receiver in state.locations.receivers.values()),
                 "under_replicated_records": sum(map(len, state.locations.under_replicated.values())),
                 "lost_records": sum(map(len, state.locations.lost.values())),

@@ -180,6 +180,10 @@ class CoordinatorCore:
         return self.phase == Phase.ACTIVE and not self._is_suspended and self.halt_reason is None
 
     @property
+    def stored_key_count(self) -> int:
+        return self._digest.key_count
+
+    @property
     def _active_machine(self) -> StateMachine | None:
         return self.machine if self.phase == Phase.ACTIVE else None
 

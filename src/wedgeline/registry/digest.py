@@ -34,6 +34,7 @@ class RecordDigest:
         self._hashes: dict[bytes, dict[bytes, int]] = {}  # The hashes are keyed by group, and then by record key.
         self._sum = 0
         self._offset = 0
+        self.key_count = 0
         self._damaged_keys: set[bytes] = set()
 
     @property
@@ -54,6 +55,7 @@ class RecordDigest:
             if not key.startswith(group_prefix):  # Nearly every key of a large batch is in the previous key's group.
                 hashes = self._hashes.setdefault(group := _get_group(key), {})
                 group_prefix = group + b"/"
+            self.key_count += (value is not None) - (key in hashes)
             self._sum -= hashes.pop(key, 0)
             if value is not None:
                 hashes[key] = record_hash = hash_record(key, value)

@@ -57,6 +57,7 @@ from wedgeline.registry.runs.lease_updates import LeaseUpdater
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State, StoreStatus
+from wedgeline.registry.status.catalog import RunCatalog
 from wedgeline.registry.status.observer import Observer
 from wedgeline.registry.status.overview import Overview
 from wedgeline.registry.status.queries import RunQueries
@@ -68,8 +69,8 @@ RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
 MAX_PARKED_CALL_COUNT = 4096  # One client may have this many parked calls.
 MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of unconfirmed answers.
-# A claim costs CLAIM_BASE_COST, GRANT_COST for each grant, and one for each undrained run. Parked claims past the limit
-# wait for the next `run_timers` or `resume_claims`.
+# A claim costs CLAIM_BASE_COST, GRANT_COST for each grant, and one for each run that it examines. Parked claims past
+# the limit wait for the next `run_timers` or `resume_claims`.
 CLAIM_BASE_COST = 16
 GRANT_COST = 2
 CLAIM_COST_LIMIT = 5000
@@ -80,6 +81,8 @@ QueryRequest = (
     control.GetClusterStatus
     | control.GetRunStatus
     | control.SearchRuns
+    | control.ListRunRows
+    | control.ListRunStatuses
     | control.GetGaps
     | control.GetWedgeMap
     | control.GetWedgeHistory
@@ -150,7 +153,8 @@ class StateMachine:
         reporter = RunReporter(state, self._observer, scheduler, sessions)
         queries = RunQueries(state, sessions, reporter, self._sealer)
         deleter = Deleter(state, sessions, scheduler, guard, discards)
-        self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler)
+        self.catalog = catalog = RunCatalog(state, reporter, self._observer)
+        self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler, catalog)
         self._timer_failures = store_status.timer_failures
         self._timer_tasks: dict[str, Callable[[], None]] = {
             "the expiry of clients": self._expire_clients,
@@ -166,7 +170,10 @@ class StateMachine:
             "packing": self._packer.start_jobs,
             "the storing of run descriptors": self._descriptors.start_writes,
             "the search for lost results": state.lost_results.advance_searches,
+            "the indexing of runs": state.run_index.apply_changes,
+            "the planning of the archive": archive.update_plans,
             "the sampling of status": self._observer.sample_state,
+            "the listing of runs": catalog.advance_catalog,
         }
         self._handlers: dict[type, Handler] = {
             control.GetRegistryIdentity: lambda _call, _request: control.RegistryIdentity(
@@ -221,6 +228,8 @@ class StateMachine:
             control.GetWedgeMap: queries.get_wedge_map,
             control.GetRequiredRecords: queries.get_required_records,
             control.SearchRuns: overview.search_runs,
+            control.ListRunRows: catalog.list_run_rows,
+            control.ListRunStatuses: queries.list_run_statuses,
             control.GetClusterStatus: overview.get_cluster_status,
             control.DrainReceiver: self._receivers.drain_receiver,
             control.AcceptDisks: self._receivers.accept_disks,
@@ -308,6 +317,7 @@ class StateMachine:
         state.history.finish_load()
         self.sessions.finish_load()
         self._derive_states()
+        state.changes.restart_subscriptions()
         # Each holder has lost its connection, which only the previous coordinator could have seen.
         holder_ids = (lease.terms.client_id for lease in self.scheduler.leases.values())
         self._grace_periods = dict.fromkeys(holder_ids, GracePeriod(state.clock.service))
@@ -482,11 +492,11 @@ class StateMachine:
         if not isinstance(call.request, control.ClaimWedge):
             self._run_handler(call)
         elif self._claim_cost < CLAIM_COST_LIMIT or call.topic not in self._served_topics:
-            topic, lease_count = call.topic, len(self.scheduler.leases)
+            topic, lease_count, run_count = call.topic, len(self.scheduler.leases), self._claims.examined_run_count
             self._run_handler(call)
             if call.topic is None:
                 self._served_topics.add(topic)
-                self._claim_cost += CLAIM_BASE_COST + len(self.state.list_undrained_runs(call.request.processor))
+                self._claim_cost += CLAIM_BASE_COST + self._claims.examined_run_count - run_count
                 self._claim_cost += GRANT_COST * (len(self.scheduler.leases) - lease_count)
 
     def _run_handler(self, call: PendingCall) -> None:

@@ -9,6 +9,7 @@ Nothing that a job packs can change meanwhile: a saved row and a completed wedge
 and no summary is rewritten. The state is the sum of the summaries, in order, and of the keys that remain.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -67,6 +68,8 @@ class Packer:
         # `_loaded_parts` and `_loaded_results` are kept until `finish_page`.
         self._loaded_parts: list[schema.PackedPart] = []
         self._loaded_results: list[tuple[RecordSet, int]] = []
+        self._subscription = state.changes.create_subscription()
+        self._changed_ids: dict[int, None] = {}  # These collections may have a full part.
         self._retry_time = 0.0
         self._loss_scan_time = 0.0
 
@@ -76,20 +79,41 @@ class Packer:
     def start_jobs(self) -> None:
         state = self._state
         self._replace_lost_parts()
-        for collection_id, change_time in list(state.change_times.items()):
-            if len(self._jobs) >= MAX_JOB_COUNT or state.clock.service < self._retry_time:
-                return
-            if collection_id in self._jobs:
-                continue
-            idle_seconds = state.clock.service - change_time
-            if run := state.runs.get(collection_id):
-                is_idle = self._is_idle(idle_seconds, run.is_drained, run.parts, state.settings.part_wedge_count)
-                self._pack_wedges(run, is_idle)
-            else:
-                frame_set, full_count = state.frame_sets[collection_id], state.settings.part_frame_count
-                self._pack_frames(
-                    frame_set, self._is_idle(idle_seconds, frame_set.is_closed, frame_set.parts, full_count)
-                )
+        for frame_set in filter(None, map(state.frame_sets.get, self._subscription.take_changes())):
+            self._add_changed_ids([frame_set.frame_set_id, *frame_set.run_ids])
+        if state.clock.service < self._retry_time:
+            return
+        times, idle_time = state.change_times, state.clock.service - state.settings.pack_delay
+        idle_ids = itertools.takewhile(lambda collection_id: times[collection_id] <= idle_time, times)
+        examined_ids = []
+        for collection_id in itertools.chain(self._changed_ids, idle_ids):
+            if len(self._jobs) >= MAX_JOB_COUNT:
+                break
+            if collection_id in times and collection_id not in self._jobs:
+                self._pack_collection(collection_id, state.clock.service - times[collection_id])
+            examined_ids.append(collection_id)
+        for collection_id in examined_ids:
+            self._changed_ids.pop(collection_id, None)
+            if collection_id in times and not self._has_tail(collection_id):
+                del times[collection_id]
+
+    def _add_changed_ids(self, collection_ids: list[int]) -> None:
+        self._changed_ids.update(dict.fromkeys(filter(self._state.change_times.__contains__, collection_ids)))
+
+    def _has_tail(self, collection_id: int) -> bool:
+        run = self._state.runs.get(collection_id)
+        return bool(run.committed if run else self._state.frame_sets[collection_id].log.sections)
+
+    def _pack_collection(self, collection_id: int, idle_seconds: float) -> None:
+        state = self._state
+        if not self._has_tail(collection_id):
+            return
+        if run := state.runs.get(collection_id):
+            is_idle = self._is_idle(idle_seconds, run.is_drained, run.parts, state.settings.part_wedge_count)
+            self._pack_wedges(run, is_idle)
+        else:
+            frame_set, full_count = state.frame_sets[collection_id], state.settings.part_frame_count
+            self._pack_frames(frame_set, self._is_idle(idle_seconds, frame_set.is_closed, frame_set.parts, full_count))
 
     def _is_idle(self, idle_seconds: float, is_final: bool, parts: PartIndex, full_entry_count: int) -> bool:
         delay = self._state.settings.pack_delay
@@ -108,6 +132,7 @@ class Packer:
             state.part_cache.store_payload(pointer, job.payload)  # Workers and readers are seldom far behind.
         else:
             self._retry_time = state.clock.service + RETRY_DELAY
+            self._add_changed_ids([pointer.collection_id])
 
     def _start_job(
         self,
@@ -157,9 +182,7 @@ class Packer:
 
     def _pack_wedges(self, run: Run, is_idle: bool) -> None:
         part_wedge_count = self._state.settings.part_wedge_count
-        if not run.committed:
-            del self._state.change_times[run.run_id]
-        elif is_idle or len(run.committed) >= part_wedge_count:
+        if is_idle or len(run.committed) >= part_wedge_count:
             wedges = run.committed[:part_wedge_count]
             indexes = [wedge.wedge_index for wedge in wedges]
             content = PackedWedges(indexes, [msgspec.Raw(msgspec.msgpack.encode(wedge)) for wedge in wedges])
@@ -223,9 +246,6 @@ class Packer:
     # Frame sets
 
     def _pack_frames(self, frame_set: FrameSet, is_idle: bool) -> None:
-        if not frame_set.log.sections:
-            del self._state.change_times[frame_set.frame_set_id]
-            return
         sections = []
         size = key_count = 0
         for section in frame_set.log.sections:

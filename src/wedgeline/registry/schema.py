@@ -102,6 +102,12 @@ class Record(msgspec.Struct, array_like=True, gc=False):
         values: tuple[Any, ...] = msgspec.structs.astuple(self)
         return self.format_key(*values[: self.KEY_FIELD_COUNT])
 
+    @property
+    def first_id(self) -> int:
+        """The first field. In a record that belongs to a run or a frame set, that is the id of this collection."""
+        identifier: int = getattr(self, self.__struct_fields__[0])
+        return identifier
+
 
 class EpochRecord(Record):
     KIND = "epoch"

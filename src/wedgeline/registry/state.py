@@ -1,10 +1,11 @@
 """The state that the parts of the state machine share, and the changes that more than one of them makes."""
 
-from collections import Counter
+from collections import Counter, OrderedDict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
-from pyroaring import BitMap
+from pyroaring import BitMap, BitMap64
 
 from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.control import FailedFrames, RunInfo
@@ -12,6 +13,7 @@ from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
+from wedgeline.registry.changes import ChangeFeed
 from wedgeline.registry.clock import Clock
 from wedgeline.registry.damaged_records import DamagedRecords
 from wedgeline.registry.history import History
@@ -32,6 +34,7 @@ from wedgeline.registry.model.row_recovery import RowRecovery
 from wedgeline.registry.model.run import Run, count_inline_bytes
 from wedgeline.registry.parking import ParkedCalls, TopicKind
 from wedgeline.registry.quota import QuotaUsage
+from wedgeline.registry.run_index import RunIndex
 from wedgeline.registry.schema import (
     FrameLogRecord,
     FrameSetRecord,
@@ -84,18 +87,18 @@ class State:
         self.next_id = head.position.epoch << ID_COUNTER_BITS
         self.runs: dict[int, Run] = {}
         self.runs_by_name: dict[str, Run] = {}
-        # The runs are keyed by processor and run id. Drained runs may still be among them.
-        self._undrained_runs: dict[str | None, dict[int, Run]] = {}
+        self.run_ids = BitMap64()  # These are the keys of `runs`, in ascending order.
         self.undescribed_run_ids: set[int] = set()  # The coordinator has yet to store the descriptors of these runs.
         self.frame_sets: dict[int, FrameSet] = {}
         self.grants = GrantTable(batches)
+        self.changes = ChangeFeed(batches.written_ids, self.runs, self.frame_sets)
+        self.run_index = RunIndex(self.changes, self.runs)
         self.tombstones: set[int] = set()
         self.deleted_id_bound = 0  # The highest id whose tombstone was removed.
         self.damaged_records = DamagedRecords()
         self.membership = Membership(0, [], head.registry_id)
-        self.locations = Locations(head.first_intact_epoch)
+        self.locations = Locations(self.changes.collection_ids, head.first_intact_epoch)
         self.copies = FileCopies()
-        self.changed_run_ids: set[int] = set()  # These runs have changed since the archive last planned its work.
         # These frame sets have changed since the states of all their wedges were last derived.
         self.changed_frame_set_ids: set[int] = set()
         # These runs, keyed by id, have an empty wedge that is not skipped yet.
@@ -105,13 +108,17 @@ class State:
         self.lost_results = LostResults(clock, self.locations, self.runs)
         self.parked = ParkedCalls()
         self.connection_counts: Counter[str] = Counter()  # The counts are keyed by client id.
-        # This maps a collection id to the time of its last frame or result that is not packed.
-        self.change_times: dict[int, float] = {}
+        # This maps a collection id to the time of its last frame or result that is not packed, oldest first.
+        self.change_times: OrderedDict[int, float] = OrderedDict()
         self.inline_bytes = 0  # The inline results that are not packed have this many bytes.
 
     def allocate_id(self) -> int:
         self.next_id += 1
         return self.next_id - 1
+
+    def record_unpacked_change(self, collection_id: int) -> None:
+        self.change_times[collection_id] = self.clock.service
+        self.change_times.move_to_end(collection_id)
 
     def get_run(self, key: int | str) -> Run:
         run = self.runs_by_name.get(key) if isinstance(key, str) else self.runs.get(key)
@@ -140,6 +147,7 @@ class State:
         )
         frame_set.run_ids.append(run.run_id)
         self.grants.newest_run_id = max(self.grants.newest_run_id, run.run_id)
+        self.run_ids.add(run.run_id)
         run.idle_start_time = self.clock.service
         self.locations.require_metadata(run.info.attachments.values(), self.batches.position)
         if record.descriptor:
@@ -171,32 +179,24 @@ class State:
             stage.idle_start_time = self.clock.service
             self.notify_run_waiters(stage)
         del self.runs[run.run_id], self.runs_by_name[run.info.name]
-        self._undrained_runs.get(run.info.processor, {}).pop(run.run_id, None)
+        self.run_ids.remove(run.run_id)
+        self.run_index.remove_run(run)
         run.frame_set.run_ids.remove(run.run_id)
         self.undescribed_run_ids.discard(run.run_id)
-        self.changed_run_ids.discard(run.run_id)
-        self.changed_run_ids.update(run.frame_set.run_ids)
+        self.changes.collection_ids.add(run.frame_set.frame_set_id)
+        self.changes.distribute_changes()
         self.changed_frame_set_ids.add(run.frame_set.frame_set_id)
+
+    def iter_runs(self, after_run_id: int) -> Iterator[Run]:
+        """Yield the runs with a higher id than `after_run_id`, oldest first."""
+        return map(self.runs.__getitem__, bitmaps.iter_from(self.run_ids, after_run_id + 1))
 
     def list_runs(self, frame_set: FrameSet) -> list[Run]:
         return [self.runs[run_id] for run_id in frame_set.run_ids]
 
-    def list_undrained_runs(self, processor: str | None) -> list[Run]:
-        runs_by_id = self._undrained_runs.get(processor, {})
-        runs = [run for run in runs_by_id.values() if not run.is_drained]
-        if not runs:
-            self._undrained_runs.pop(processor, None)
-        elif len(runs) < len(runs_by_id):
-            self._undrained_runs[processor] = {run.run_id: run for run in runs}
-        return runs
-
-    def list_all_undrained_runs(self) -> list[Run]:
-        return [run for processor in list(self._undrained_runs) for run in self.list_undrained_runs(processor)]
-
     def notify_run_waiters(self, run: Run) -> None:
         """Wake the calls that a change to `run` may let through."""
-        self._undrained_runs.setdefault(run.info.processor, {})[run.run_id] = run
-        self.changed_run_ids.add(run.run_id)
+        self.changes.collection_ids.add(run.run_id)
         if not self.parked.by_topic:
             return
         self.parked.notify_topic(TopicKind.RESULT, run.run_id)
@@ -235,7 +235,7 @@ class State:
         ]
         numbers = bitmaps.compute_union(numbers for numbers, _ in changes)
         frame_set.log.restore_record(record, numbers, sum(new_bytes for _, new_bytes in changes))
-        self.change_times[record.frame_set_id] = self.clock.service
+        self.record_unpacked_change(record.frame_set_id)
 
     def save_recovered_rows(self, descriptions: list[RecordTable]) -> None:
         """Append to the frame log the rows that `row_recovery` has asked a receiver for."""
@@ -246,7 +246,7 @@ class State:
                 frame_set.rows.put_rows(rows, numbers)
                 frame_set.log.append_report(self.batches, {series.origin: rows.tobytes()}, [], numbers, 0)
                 self.batches.end_group()
-                self.change_times[series.collection_id] = self.clock.service
+                self.record_unpacked_change(series.collection_id)
 
     def save_frames(self, frame_set: FrameSet, session_id: int, rows: Rows, failures: list[FailedFrames]) -> None:
         """Make sorted, unique rows durable, and release the wedges that they fill."""
@@ -257,9 +257,8 @@ class State:
         repeats = bitmaps.convert_to_bitmap(rows["number"]) & frame_set.saved
         numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
-        self.change_times[frame_set.frame_set_id] = self.clock.service
+        self.record_unpacked_change(frame_set.frame_set_id)
         if len(rows):
-            self.changed_run_ids.update(frame_set.run_ids)
             frame_set.last_frame_time = self.clock.service
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
             frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
@@ -281,7 +280,6 @@ class State:
             self.locations.retain_frames(frame_set.frame_set_id, repeats)
             copies.released.update_numbers(self.batches, removed=repeats)
             copies.discarded.update_numbers(self.batches, removed=repeats)
-            self.changed_run_ids.update(frame_set.run_ids)
 
     def retain_unreported_repeats(self, series: Series, numbers: BitMap) -> None:
         """Retain those of the saved `numbers` that a receiver lists in `series`, but that another session requires.
@@ -298,7 +296,6 @@ class State:
     def release_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
         self.copies.get_frame_copies(frame_set.frame_set_id).released.update_numbers(self.batches, numbers)
         self.locations.release_frames(frame_set.frame_set_id, numbers)
-        self.changed_run_ids.update(frame_set.run_ids)
 
     def restore_releases(self, frame_set: FrameSet) -> None:
         copies = self.copies.get_frame_copies(frame_set.frame_set_id)
@@ -317,6 +314,7 @@ class State:
 
     def update_wedges(self, run: Run, first_frame: int, last_frame: int) -> None:
         """Call after a change to this inclusive range of frames. It writes nothing."""
+        self.changes.collection_ids.add(run.run_id)
         if not run.backlog_wedge_count:
             run.idle_start_time = self.clock.service
         if wedge_count := run.update_wedges(first_frame, last_frame):

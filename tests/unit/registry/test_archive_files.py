@@ -37,6 +37,15 @@ def report_files(client, run, frames=(), absent_frames=()):
     client.call(control.ReportFiles(run.run_id, location.directory_id, *bitmaps))
 
 
+def create_run_with_directory(admin, archiver):
+    """Return a finished run of 20 frames, of which the archive has the directory and no wedge."""
+    run = admin.create_run()
+    archiver.commit_job(archiver.claim_job())
+    admin.save_frames(run, range(20))
+    admin.finish_run(run)
+    return run
+
+
 # Identity
 
 
@@ -48,10 +57,9 @@ def test_path_without_a_marker_gets_one_only_once(admin):
 
 
 def test_job_on_another_file_system_releases_nothing(harness, admin):
-    run = create_finished_run(admin)
-    overfill_receivers(harness)
     mounted, unmounted = ModelArchiver(harness), ModelArchiver(harness, files=ModelFiles("under the mount point"))
-    mounted.commit_job(mounted.claim_job())
+    run = create_run_with_directory(admin, mounted)
+    overfill_receivers(harness)
     with pytest.raises(StaleTokenError, match="another marker"):
         unmounted.commit_job(unmounted.claim_wedge())
     assert get_counts(admin, run) == (0, 0, 0), "recorded in a directory with another marker"
@@ -147,18 +155,47 @@ def test_master_is_due_after_a_wedge_whichever_job_wrote_it(harness, admin, has_
 
 def test_master_that_was_written_during_a_wedge_job_is_not_current(harness, admin):
     run, first, second = create_finished_run(admin, frame_count=10), ModelArchiver(harness), ModelArchiver(harness)
+    wedge_job = second.claim_wedge()
     commit = first.write_files(first.claim_job())
-    second.commit_job(second.claim_wedge())
+    second.commit_job(wedge_job)
     first.client.call(commit)
     assert (get_counts(admin, run)[0], admin.get_status(run).is_archived) == (10, False)
 
 
-def test_run_jobs_of_many_runs_leave_slots_to_releases_that_lag(harness, admin):
+@pytest.mark.parametrize("is_space_short", [False, True])
+def test_wedges_of_many_runs_precede_their_run_jobs(harness, admin, is_space_short):
     for index in range(3):
         create_finished_run(admin, f"run-{index}")
+    if is_space_short:
+        overfill_receivers(harness)
+    jobs = [ModelArchiver(harness).claim_job() for _ in range(9)]
+    assert list(map(type, jobs)) == [control.WedgeJob] * 6 + [control.RunJob] * 3
+
+
+def test_releases_precede_the_run_jobs_of_runs_whose_wedges_are_archived(harness, admin):
+    archiver = ModelArchiver(harness)
+    for index in range(3):
+        admin.finish_run(admin.create_run(f"empty-{index}"))
+    run = create_finished_run(admin)
     overfill_receivers(harness)
-    jobs = [ModelArchiver(harness).claim_job() for _ in range(3)]
-    assert list(map(type, jobs)) == [control.RunJob, control.WedgeJob, control.WedgeJob]
+    for _ in range(2):
+        archiver.commit_job(archiver.claim_job())
+    assert (get_counts(admin, run)[1], archiver.run_job_count) == (20, 0)
+
+
+def test_backlog_of_short_runs_takes_one_run_job_for_each(harness, admin):
+    runs = [create_finished_run(admin, f"run-{index}", frame_count=10) for index in range(5)]
+    archiver = ModelArchiver(harness)
+    archiver.complete_jobs()
+    assert all(admin.get_status(run).is_archived for run in runs) and archiver.run_job_count == len(runs)
+
+
+def test_long_backlog_gets_a_master_file_after_its_first_wedge(harness, admin):
+    run, archiver = create_finished_run(admin, frame_count=100), ModelArchiver(harness)
+    archiver.commit_job(archiver.claim_job())
+    harness.advance_time(0.2)
+    archiver.commit_job(archiver.claim_job())
+    assert archiver.files.masters[run.run_id][1] == list(range(10))
 
 
 # Losses
@@ -182,8 +219,7 @@ def test_reported_loss_is_critical_until_the_file_is_back(harness, admin):
 
 
 def test_report_cannot_mark_a_frame_on_the_receivers_as_archived(harness, admin):
-    run, archiver = create_finished_run(admin), ModelArchiver(harness)
-    archiver.commit_job(archiver.claim_job())
+    run = create_run_with_directory(admin, ModelArchiver(harness))
     report_files(admin, run, frames=range(20))
     assert get_counts(admin, run) == (0, 0, 0)
 

@@ -71,7 +71,6 @@ class Destinations:
                 state.batches.end_group()
         paths = [path, *(known for known in archive.paths if known.path != path.path)][:MAX_PATH_COUNT]
         self._save_record(replace(archive, paths=paths, is_present=True, is_forgotten=False))
-        state.changed_run_ids.update(state.runs)
 
     def forget_archive(self, path: control.HostPath) -> None:
         if archive := self.find_archive(path):
@@ -168,7 +167,6 @@ class Destinations:
         lost_frames = ((absent_frames - frames) & copies.released.numbers) - copies.discarded.numbers
         if lost_frames and directory.archive_id:
             self._loss_reports.append(_LossReport(state.batches.position, directory, lost_frames, False))
-        state.changed_run_ids.update(frame_set.run_ids)
         # An export into a directory of the archive verifies the same files. It cannot know that the archive is mounted.
         for other in copies.list_archive_directories() if directory.export_path and frames else ():
             paths = [location.directory.path for location in copies.locate_directory(other)]
@@ -224,7 +222,6 @@ class Destinations:
         for directory in copies.list_archive_directories():
             if directory.run_id == run.run_id and directory.lacks_objects:
                 self._save_record(replace(directory, lacks_objects=False))
-        self._state.changed_run_ids.update(run.frame_set.run_ids)
 
     def report_scrub(self, _: PendingCall, request: control.ReportScrub) -> control.Reply:
         run, now = self._state.get_run(request.run_id), self._state.clock.service
@@ -235,7 +232,6 @@ class Destinations:
             is_unreadable = max(times.values()) < now - SCRUB_VALIDITY_SECONDS
             if is_unreadable != directory.is_unreadable:
                 self._save_record(replace(directory, is_unreadable=is_unreadable))
-                self._state.changed_run_ids.update(run.frame_set.run_ids)
         return control.Done()
 
     # Queries

@@ -154,7 +154,6 @@ class Jobs:
             directory.version = replace(directory.version, result_count=INCOMPLETE_RESULT_COUNT)
             state.batches.put_record(directory)
             state.batches.end_group()
-            state.changed_run_ids.add(run.run_id)
 
     def commit_job(self, job: Job, request: control.CommitArchiveJob, ends_in_release: bool) -> bool:
         """Return False if an immediate repeat of the job would be of no use. A `PartMissError` permits a repeat."""

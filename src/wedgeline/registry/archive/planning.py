@@ -1,9 +1,13 @@
 """Which jobs are due, and in which order. Everything here follows from the stored state, so a takeover loses nothing.
 
-The archive's order: run jobs, releases, new wedges, repairs, and the scrub. While releases
-lag or several run jobs fail, those get only one slot ahead of the wedges: after an upgrade, every run
-has one. Run jobs that have failed follow the others, and are last before the scrub if they do not precede the wedges.
+The archive's order puts what frees space before derived files: releases, the run jobs of frame sets without new wedges,
+new wedges, repairs, the other run jobs, and the scrub. While several run jobs fail, only one precedes the wedges: after
+an upgrade, every run has one. Run jobs that have failed follow the others, and are last before the scrub if they do not
+precede the wedges.
 
+- A frame set is planned again only when it has changed (`changes`), and the next job is taken from an index (`plans`).
+  After a takeover or a change of the archive, all frame sets are planned in bounded steps, newest first.
+- Once a frame set has a wedge in the archive, its run jobs precede its new wedges, so a long backlog has a master file.
 - A wedge waits while its worker writes a draft. So does the next wedge of each such worker. A longer backlog is
   archived at once, and workers then read it from the archive. Releases wait for neither.
 - A *repair* is a wedge that a run's directory lacks, although another directory of this archive has it, or
@@ -15,12 +19,12 @@ has one. Run jobs that have failed follow the others, and are last before the sc
 """
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec.structs import replace
-from pyroaring import BitMap
+from pyroaring import BitMap, BitMap64
 
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import SCRUB_PAUSE_FACTOR
@@ -28,10 +32,13 @@ from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.archive.generations import has_current_files, is_archived
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
-from wedgeline.registry.retention.policy import Retention, WedgePlan
+from wedgeline.registry.retention.plans import Plan, PlanIndex, WorkKind
+from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.state import State
 
 PLANNING_INTERVAL = 0.1
+PASS_INTERVAL = 0.04
+PASS_STEP_SIZE = 100  # A pass over all frame sets plans this many in each `PASS_INTERVAL`.
 # While a run changes, the pause between its run jobs is at least this long, and at least `RUN_JOB_PAUSE_FACTOR` times
 # the duration of the last job.
 RUN_JOB_INTERVAL = 10.0
@@ -57,15 +64,19 @@ def _has_same_files(first: Run, second: Run) -> bool:
     return names == (second.info.file_run_name, second.info.file_wedge_size)
 
 
+def _iter_wedge_jobs(owner: Run, wedge_indexes: BitMap) -> Iterator[JobKey]:
+    due_wedges = wedge_indexes - owner.drafting - owner.ready[: len(owner.drafting)]
+    return (JobKey(owner.run_id, index) for index in due_wedges)
+
+
 class Planner:
     def __init__(self, state: State, retention: Retention) -> None:
         self._state = state
         self._retention = retention
-        self.plans: dict[int, WedgePlan] = {}  # `plans` and `_repairs` are keyed by frame set id.
-        self._repairs: dict[int, BitMap] = {}
-        self._copy_wedges: dict[int, BitMap] = {}  # This maps a run id to the wedges that need a copy job.
-        self._outdated_run_ids: set[int] = set()
-        self.unarchived_run_ids: set[int] = set()
+        self.plans = PlanIndex()
+        self._subscription = state.changes.create_subscription()
+        self._archives = state.copies.describe_archives()  # The plans were made for these archives.
+        self._archived_frame_set_ids = BitMap64()  # The present archive has a frame of each of these.
         # This maps a run id and an export id to the earliest start of the next run job.
         self._run_job_times: dict[tuple[int, int], float] = {}
         self._suspects: dict[JobKey, None] = {}
@@ -73,61 +84,60 @@ class Planner:
         self._failed_run_keys: dict[JobKey, None] = {}
         scrub_time = state.clock.service + state.settings.scrub_interval
         self._scrubs = Scrub(self._advance_run_cursor, scrub_time), Scrub(self._advance_wedge_cursor, scrub_time)
-        self._next_planning_time = 0.0
+        self._next_planning_time = self._next_pass_time = 0.0
         # This maps an export id to the wedges that the present pass of that export does not try again.
         self.ended_wedges: dict[int, BitMap] = {}
 
     # The archive
 
-    def update_plans(self, archive: schema.ArchiveRecord) -> None:
-        state = self._state
-        if state.clock.monotonic < self._next_planning_time:
-            return
-        self._next_planning_time = state.clock.monotonic + PLANNING_INTERVAL
-        frame_set_ids = {
-            key for key, plan in self.plans.items() if plan.is_volatile or plan.run.run_id not in state.runs
-        }
-        for run in filter(None, map(state.runs.get, state.changed_run_ids)):
-            frame_set_ids.add(run.info.frame_set_id)
-        state.changed_run_ids.clear()
-        for frame_set_id in sorted(frame_set_ids | self._repairs.keys() - state.frame_sets.keys()):
-            self.plans.pop(frame_set_id, None)
-            self._repairs.pop(frame_set_id, None)
-            if frame_set := state.frame_sets.get(frame_set_id):
-                self._plan_frame_set(frame_set, archive)
-        self._add_repeat_suspects()
-        self._copy_wedges = {key: wedges for key, wedges in self._copy_wedges.items() if key in state.runs}
-        self._outdated_run_ids &= state.runs.keys()
-        self.unarchived_run_ids &= state.runs.keys()
-        self._suspects = {key: None for key in self._suspects if key.run_id in state.runs}
-        self._failed_run_keys = {key: None for key in self._failed_run_keys if key.run_id in state.runs}
-        self._run_job_times = {key: time for key, time in self._run_job_times.items() if time > state.clock.service}
+    @property
+    def unplanned_count(self) -> int:
+        """The number of frame sets that the present pass has yet to plan."""
+        return len(self._subscription.unvisited_ids)
 
-    def _plan_frame_set(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> None:
+    def update_plans(self) -> None:
+        state, archive = self._state, self._state.copies.archive
+        if (archives := state.copies.describe_archives()) != self._archives:
+            self._archives, self.plans, self._archived_frame_set_ids = archives, PlanIndex(), BitMap64()
+            self._subscription.request_full_pass()
+            self._next_planning_time = self._next_pass_time = 0.0
+        now = state.clock.monotonic
+        is_pass_due = now >= self._next_pass_time
+        if now < self._next_planning_time and not (is_pass_due and self.unplanned_count):
+            return
+        self._next_planning_time = now + PLANNING_INTERVAL
+        for frame_set_id in self._subscription.take_changes(PASS_STEP_SIZE * is_pass_due if archive else None):
+            self.plans.remove_plan(frame_set_id)
+            self._archived_frame_set_ids.discard(frame_set_id)
+            if archive and (frame_set := state.frame_sets.get(frame_set_id)):
+                self.plans.add_plan(plan := self.create_plan(frame_set, archive))
+                if plan.has_archived_frames:
+                    self._archived_frame_set_ids.add(frame_set_id)
+        if archive:
+            self._add_repeat_suspects()
+        if is_pass_due:
+            self._next_pass_time = now + PASS_INTERVAL
+            self._suspects = {key: None for key in self._suspects if key.run_id in state.runs}
+            self._failed_run_keys = {key: None for key in self._failed_run_keys if key.run_id in state.runs}
+            self._run_job_times = {key: time for key, time in self._run_job_times.items() if time > state.clock.service}
+
+    def create_plan(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> Plan:
         state, plan = self._state, self._retention.plan_wedges(frame_set, archive)
-        if plan.has_work:
-            self.plans[frame_set.frame_set_id] = plan
-        repairs = bitmaps.find_overlapping_blocks(
-            self.find_absent_frames(self.get_owner(frame_set), archive), plan.run.info.file_wedge_size
+        copies = state.copies.get_frame_copies(frame_set.frame_set_id)
+        plan.repair_wedges = bitmaps.find_overlapping_blocks(
+            self.find_absent_frames(plan.run, archive), plan.run.info.file_wedge_size
         )
-        bitmaps.add_numbers(self._repairs, frame_set.frame_set_id, repairs)
-        for run in state.list_runs(frame_set):
-            self._copy_wedges.pop(run.run_id, None)
-            if not _has_same_files(run, self.get_owner(frame_set)) and self.list_sharing_runs(run)[0] is run:
+        for run in sorted(state.list_runs(frame_set), key=lambda run: run.run_id):
+            if not _has_same_files(run, plan.run) and self.list_sharing_runs(run)[0] is run:
                 wedges = bitmaps.find_overlapping_blocks(
                     self.find_absent_frames(run, archive), run.info.file_wedge_size
                 )
-                bitmaps.add_numbers(self._copy_wedges, run.run_id, wedges)
-            directory = state.copies.get_frame_copies(frame_set.frame_set_id).find_directory(
-                run.info, archive.archive_id
-            )
-            self._outdated_run_ids.discard(run.run_id)
-            is_current = directory and directory.generation and has_current_files(state, run, directory)
-            if not is_current:
-                self._outdated_run_ids.add(run.run_id)
-            self.unarchived_run_ids.discard(run.run_id)
-            if frame_set.saved and not is_archived(state, run):
-                self.unarchived_run_ids.add(run.run_id)
+                bitmaps.add_numbers(plan.copy_wedges, run.run_id, wedges)
+            directory = copies.find_directory(run.info, archive.archive_id)
+            if not (directory and directory.generation and has_current_files(state, run, directory)):
+                plan.outdated_run_ids.append(run.run_id)
+            plan.unarchived_run_count += bool(frame_set.saved) and not is_archived(state, run)
+        return plan
 
     def get_owner(self, frame_set: FrameSet) -> Run:
         return self._state.runs[min(frame_set.run_ids)]
@@ -161,7 +171,8 @@ class Planner:
         return frames
 
     def needs_repair(self, frame_set: FrameSet, archive: schema.ArchiveRecord, numbers: BitMap) -> bool:
-        return frame_set.frame_set_id in self._repairs and numbers.intersect(
+        plan = self.plans.plans.get(frame_set.frame_set_id)
+        return bool(plan and plan.repair_wedges) and numbers.intersect(
             self.find_absent_frames(self.get_owner(frame_set), archive)
         )
 
@@ -179,29 +190,29 @@ class Planner:
                     self.add_suspects(self.get_owner(frame_set), frames & archived_frames)
 
     def iter_archive_jobs(
-        self, archive: schema.ArchiveRecord, needs_release: bool, plans: dict[int, WedgePlan], run_jobs_fail: bool
+        self, archive: schema.ArchiveRecord, needs_release: bool, run_jobs_fail: bool, omitted_run_ids: Collection[int]
     ) -> Iterator[JobKey]:
-        state = self._state
-        failed_keys = self._failed_run_keys
-        run_keys = (key for key in self._iter_run_jobs() if key not in failed_keys)
+        """A key may be yielded twice. The jobs of `omitted_run_ids` are omitted only among the releases."""
+        state, plans, failed_keys = self._state, self.plans, self._failed_run_keys
+        if needs_release:
+            yield from itertools.starmap(JobKey, self._retention.iter_release_jobs(plans, omitted_run_ids))
         retry_keys = [
             key
             for key in failed_keys
             if key.run_id in state.runs and (key in self._suspects or self._is_run_job_due(key.run_id))
         ]
-        is_limited = run_jobs_fail or (needs_release and self._retention.is_lagging)
-        yield from itertools.islice(itertools.chain(run_keys, sorted(retry_keys)), 1 if is_limited else None)
-        if needs_release:
-            yield from itertools.starmap(JobKey, self._retention.iter_release_jobs(plans.values()))
-        new_wedges = {key: plan.unarchived_wedges for key, plan in plans.items()}
-        for frame_set_id, wedge_indexes in [*sorted(new_wedges.items()), *sorted(self._repairs.items())]:
-            if frame_set := state.frame_sets.get(frame_set_id):
-                owner = self.get_owner(frame_set)
-                due_wedges = wedge_indexes - owner.drafting - owner.ready[: len(owner.drafting)]
-                yield from (JobKey(owner.run_id, index) for index in due_wedges)
-        yield from run_keys
-        for run_id in sorted(self._copy_wedges.keys() & state.runs.keys()):
-            yield from (JobKey(run_id, index) for index in self._copy_wedges[run_id])
+        run_keys = self._iter_run_jobs(plans.iter_plans(WorkKind.RUN_FILES_WITHOUT_NEW_WEDGES))
+        yield from itertools.islice(itertools.chain(run_keys, sorted(retry_keys)), 1 if run_jobs_fail else None)
+        for plan in self._retention.iter_new_wedge_plans(plans, archive):
+            if plan.has_archived_frames and not run_jobs_fail:
+                yield from self._iter_run_jobs([plan])
+            yield from _iter_wedge_jobs(plan.run, plan.unarchived_wedges)
+        for plan in plans.iter_plans(WorkKind.REPAIRS):
+            yield from _iter_wedge_jobs(plan.run, plan.repair_wedges)
+        yield from self._iter_run_jobs(plans.iter_plans(WorkKind.RUN_FILES))
+        for plan in plans.iter_plans(WorkKind.COPIES):
+            for run_id, wedge_indexes in plan.copy_wedges.items():
+                yield from (JobKey(run_id, index) for index in wedge_indexes if run_id in state.runs)
         yield from (key for key in self._suspects if key.run_id in state.runs and key not in failed_keys)
         yield from retry_keys
         for scrub in self._scrubs:
@@ -214,31 +225,35 @@ class Planner:
                 if archive != previous:
                     state.batches.put_record(archive)
 
-    def _iter_run_jobs(self) -> Iterator[JobKey]:
-        return (JobKey(run_id, None) for run_id in sorted(self._outdated_run_ids) if self._is_run_job_due(run_id))
+    def _iter_run_jobs(self, plans: Iterable[Plan]) -> Iterator[JobKey]:
+        """Omit the jobs that have failed."""
+        keys = (JobKey(run_id, None) for plan in plans for run_id in plan.outdated_run_ids)
+        return (key for key in keys if key not in self._failed_run_keys and self._is_run_job_due(key.run_id))
 
     def _is_run_job_due(self, run_id: int) -> bool:
-        if run_id not in self._outdated_run_ids or (run := self._state.runs.get(run_id)) is None:
+        run = self._state.runs.get(run_id)
+        plan = self.plans.plans.get(run.info.frame_set_id) if run else None
+        if run is None or plan is None or run_id not in plan.outdated_run_ids:
             return False
-        return (run_id, 0) not in self._run_job_times or (run.is_drained and not self._has_wedge_jobs(run))
+        is_paused = self._run_job_times.get((run_id, 0), 0.0) > self._state.clock.service
+        return not is_paused or (run.is_drained and not self._has_wedge_jobs(run))
 
     def _has_wedge_jobs(self, run: Run) -> bool:
-        plan, run_ids = self.plans.get(run.info.frame_set_id), run.frame_set.run_ids
-        has_suspects = any(key.run_id in run_ids and key.wedge_index is not None for key in self._suspects)
-        has_copy_jobs = any(run_id in self._copy_wedges for run_id in run.frame_set.run_ids)
-        has_repairs = run.info.frame_set_id in self._repairs
-        return bool(plan and plan.unarchived_wedges) or has_repairs or has_suspects or has_copy_jobs
+        plan, run_ids = self.plans.plans.get(run.info.frame_set_id), run.frame_set.run_ids
+        if plan and (plan.unarchived_wedges or plan.repair_wedges or plan.copy_wedges):
+            return True
+        return any(key.run_id in run_ids and key.wedge_index is not None for key in self._suspects)
 
     def _advance_run_cursor(self, archive: schema.ArchiveRecord) -> JobKey | None:
-        run_id = min(self._state.runs, key=lambda run_id: (run_id <= archive.scrubbed_run_id, run_id), default=0)
-        archive.scrubbed_run_id = run_id
-        return JobKey(run_id, None) if run_id else None
+        runs = itertools.chain(self._state.iter_runs(archive.scrubbed_run_id), self._state.iter_runs(0))
+        archive.scrubbed_run_id = next((run.run_id for run in runs), 0)
+        return JobKey(archive.scrubbed_run_id, None) if archive.scrubbed_run_id else None
 
     def _advance_wedge_cursor(self, archive: schema.ArchiveRecord) -> JobKey | None:
         """A wedge with frames that are yet to be archived is skipped, because its job would archive them early."""
         state, (last_id, last_index) = self._state, archive.scrubbed_wedge
-        later_ids = sorted(key for key, frame_set in state.frame_sets.items() if key >= last_id and frame_set.run_ids)
-        for frame_set_id in later_ids:
+        later_ids = bitmaps.iter_from(self._archived_frame_set_ids, last_id)
+        for frame_set_id in filter(state.frame_sets.__contains__, later_ids):
             frame_set, copies = state.frame_sets[frame_set_id], state.copies.get_frame_copies(frame_set_id)
             owner, frames = self.get_owner(frame_set), copies.find_archived_frames(archive.archive_id)
             pending_frames = frame_set.saved - frames - copies.released.numbers - copies.discarded.numbers
@@ -298,14 +313,9 @@ class Planner:
             if key == scrub.key:
                 pause = SCRUB_PAUSE_FACTOR * min(duration, scrub.job_seconds)  # One stalled job must not stop it.
                 scrub.key, scrub.job_seconds, scrub.due_time = None, duration, max(scrub.due_time, now + pause)
-        is_copy = key.wedge_index is not None and run is not self.get_owner(run.frame_set)
-        if not is_copy and (plan := self.plans.get(frame_set_id)):
+        if plan := self.plans.remove_plan(frame_set_id):
             plan.remove_job(run.run_id, key.wedge_index)
-        if key.wedge_index is None:
-            self._outdated_run_ids.discard(run.run_id)
-        else:
-            bitmaps.remove_numbers(self._copy_wedges, run.run_id, BitMap([key.wedge_index]))
-            if not is_copy:
-                bitmaps.remove_numbers(self._repairs, frame_set_id, BitMap([key.wedge_index]))
+            self.plans.add_plan(plan)
+        self._subscription.changed_ids.add(frame_set_id)
         if not self._has_wedge_jobs(run):
             self._next_planning_time = 0.0

@@ -166,6 +166,9 @@ class ArchiveScheduler:
 
     # Grants
 
+    def update_plans(self) -> None:
+        self._planner.update_plans()
+
     def claim_job(self, call: PendingCall, request: control.ClaimArchiveJob) -> control.Reply | Topic:
         settings, clock = request.settings, self._state.clock
         slot = Slot(None, clock.service + ARCHIVE_LEASE_DURATION)
@@ -175,7 +178,7 @@ class ArchiveScheduler:
             if request.marker_conflict:
                 self._marker_conflicts[call.client_id] = MarkerConflict(request.marker_conflict, slot.deadline)
             self._save_marker_conflict()
-            self._planner.update_plans(archive)
+            self._planner.update_plans()
             needs_release = settings.options.may_release and self._retention.is_space_short
             keys = self._iter_archive_jobs(archive, needs_release and not self._has_stopped())
             topic = Topic(TopicKind.ARCHIVE, str(settings.options.may_release))
@@ -194,7 +197,7 @@ class ArchiveScheduler:
                 key in self._failures and self._failures[key].retry_time > clock.service
             ):
                 if key.wedge_index is None:
-                    needs_release &= self._retention.needs_object_release(self._planner.plans.values())
+                    needs_release &= self._retention.needs_object_release(self._planner.plans)
                 try:
                     slot.job = self._jobs.create_job(key, needs_release, is_in_archive)
                 except PartMissError:
@@ -225,10 +228,9 @@ class ArchiveScheduler:
         failure_counts = Counter(key.run_id for key, failure in self._failures.items() if failure.error)
         run_jobs_fail = sum(key.wedge_index is None for key, failure in self._failures.items() if failure.error) > 1
         if run_ids := {run_id for run_id, count in failure_counts.items() if count >= STOPPED_WEDGE_COUNT}:
-            plans = {key: plan for key, plan in self._planner.plans.items() if plan.run.run_id not in run_ids}
-            keys = self._planner.iter_archive_jobs(archive, needs_release, plans, run_jobs_fail)
+            keys = self._planner.iter_archive_jobs(archive, needs_release, run_jobs_fail, run_ids)
             yield from (key for key in keys if key.run_id not in run_ids)
-        yield from self._planner.iter_archive_jobs(archive, needs_release, self._planner.plans, run_jobs_fail)
+        yield from self._planner.iter_archive_jobs(archive, needs_release, run_jobs_fail, ())
 
     def _iter_export_jobs(self, settings: control.ExportSettings) -> Iterator[JobKey]:
         run = self._state.get_run(settings.run_id)
@@ -380,18 +382,18 @@ class ArchiveScheduler:
         archive = self._state.copies.archive
         if archive is None:
             return None
-        self._planner.update_plans(archive)
+        self._planner.update_plans()
         progress_time = min([self._progress_time, *(job.start_time for job in self._stalled_jobs.values())])
         return ArchiveStatus(
             directory=archive.paths[0].format_path(),
             keeps_only_hits=archive.keeps_only_hits,
             releases_frames=archive.releases_frames,
             slot_count=len(self._list_archivers()),
-            backlog_frame_count=sum(plan.backlog_frame_count for plan in self._planner.plans.values()),
-            unarchived_run_count=len(self._planner.unarchived_run_ids),
+            backlog_frame_count=self._planner.plans.backlog_frame_count,
+            unarchived_run_count=self._planner.plans.unarchived_run_count + self._planner.unplanned_count,
             deleted_run_job_count=sum(key.run_id not in self._state.runs for key in self._list_leased_keys()),
             stalled_seconds=self._state.clock.service - progress_time,
             error=self._get_error(),
             is_release_due=self._retention.is_space_short,
-            release_obstacle=self._retention.describe_obstacle(self._planner.plans.values()),
+            release_obstacle=self._retention.describe_obstacle(self._planner.plans),
         )

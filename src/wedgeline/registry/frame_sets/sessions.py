@@ -240,13 +240,11 @@ class Sessions:
 
     @property
     def adoption_series(self) -> dict[Series, None]:
-        """The series that may have frames to adopt. One scan of the inventories serves all sessions that have ended."""
+        """The series that may have frames to adopt. They include each series of a frame set whose session has ended."""
         frame_set_ids, self._freed_frame_set_ids = self._freed_frame_set_ids, set()
         for receiver in self._state.locations.receivers.values() if frame_set_ids else ():
-            if not frame_set_ids.isdisjoint(receiver.collection_ids):
-                self._adoption_series.update(
-                    (series, None) for series in receiver.inventory if series.collection_id in frame_set_ids
-                )
+            for frame_set_id in sorted(frame_set_ids):
+                self._adoption_series.update(dict.fromkeys(receiver.inventory.list_series(frame_set_id)))
         return self._adoption_series
 
     @adoption_series.setter

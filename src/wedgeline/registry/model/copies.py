@@ -184,6 +184,12 @@ class FrameCopies:
                 return self.locate_directory(record)[0].directory.format_path()
         return None
 
+    @property
+    def is_damaged(self) -> bool:
+        """Whether the archive lacks or may lack a released record."""
+        has_lost_frames = bool(self.released.numbers and self.find_lost_frames())
+        return has_lost_frames or any(each.lacks_objects or each.is_unreadable for each in self.directories.values())
+
     def find_lost_frames(self) -> BitMap:
         """Return the released frames that a later read found in no archive file."""
         return (self.released.numbers - self.discarded.numbers) - self.find_archived_frames()
@@ -210,13 +216,11 @@ class FileCopies:
     def list_directories(self, archive_id: int) -> list[schema.DirectoryRecord]:
         return [record for each in self._frame_copies.values() for record in each.list_archive_directories(archive_id)]
 
-    def list_damaged_frame_sets(self) -> list[int]:
-        """Return the ids of the frame sets with a released record that the archive lacks or may lack."""
+    def describe_archives(self) -> list[tuple[object, ...]]:
+        """Return the fields of the archives on which the plan and the status of every frame set depend."""
         return [
-            frame_set_id
-            for frame_set_id, copies in self._frame_copies.items()
-            if (copies.released.numbers and copies.find_lost_frames())
-            or any(record.lacks_objects or record.is_unreadable for record in copies.directories.values())
+            (key, each.is_present, each.is_forgotten, each.keeps_only_hits, *(path.path for path in each.paths))
+            for key, each in self.archives.items()
         ]
 
     def list_result_files(self, run: RunInfo) -> list[HostPath]:

@@ -36,6 +36,27 @@ class Liveness(enum.Enum):
     DOWN = enum.auto()
 
 
+class IndexedInventory(dict[Series, BitMap]):
+    """An inventory that finds the series of a collection without a scan. Change it only by assignment and `del`."""
+
+    def __init__(self) -> None:
+        self.series_by_collection: dict[int, list[Series]] = {}
+
+    def __setitem__(self, series: Series, numbers: BitMap) -> None:
+        if series not in self:
+            self.series_by_collection.setdefault(series.collection_id, []).append(series)
+        super().__setitem__(series, numbers)
+
+    def __delitem__(self, series: Series) -> None:
+        super().__delitem__(series)
+        self.series_by_collection[series.collection_id].remove(series)
+        if not self.series_by_collection[series.collection_id]:
+            del self.series_by_collection[series.collection_id]
+
+    def list_series(self, collection_id: int) -> list[Series]:
+        return list(self.series_by_collection.get(collection_id, ()))
+
+
 @dataclass(eq=False)
 class Receiver:
     info: ReceiverInfo
@@ -50,7 +71,7 @@ class Receiver:
     # This maps the id of each new disk in `disk_refusal` to its mount point.
     refused_disks: dict[str, str] = field(default_factory=dict)
     boot_id: str = ""
-    inventory: Inventory = field(default_factory=dict)
+    inventory: IndexedInventory = field(default_factory=IndexedInventory)
     # These copies are out of `inventory`, from a `Drop` until the next message.
     dropping: Inventory = field(default_factory=dict)
     # This holds all records of the last `Drop` tasks, quarantined copies included, until the next message.
@@ -66,10 +87,9 @@ class Receiver:
     # After this many further complete messages, one is known to have been built after the latest loss.
     awaited_message_count: int = 0
     has_inventory: bool = False  # A stream has been completed in this epoch.
-    collection_ids: set[int] = field(default_factory=set)  # These are the ids of the collections in `inventory`.
     stream_key: str = ""
     next_sequence: int = 0
-    staged_inventory: Inventory | None = None  # This holds an inventory stream that is not complete yet.
+    staged_inventory: IndexedInventory | None = None  # This holds an inventory stream that is not complete yet.
     # This position comes from the receiver's last complete message.
     applied_position: Position = field(default_factory=Position)
     connection_id: int | None = None
@@ -104,9 +124,10 @@ class Receiver:
     def abandon_absent_disks(self) -> None:
         self.abandoned_disk_ids = self.known_disks.keys() - self.present_disk_ids
 
-    def list_collection_ids(self) -> set[int]:
-        """Return the collections of which it holds a record, whether it can read that or not."""
-        return self.collection_ids.union(series.collection_id for series in self.quarantined)
+    def select_held_collections(self, collection_ids: set[int]) -> set[int]:
+        """Return the `collection_ids` of which it holds a record, whether it can read that or not."""
+        other_ids = {series.collection_id for series in (*self.quarantined, *self.dropping)}
+        return (self.inventory.series_by_collection.keys() & collection_ids) | (other_ids & collection_ids)
 
     @property
     def is_up(self) -> bool:
@@ -192,8 +213,10 @@ def find_second_copies(series: Series, numbers: BitMap, receivers: Iterable[Rece
 
 
 class Locations(ReplicaPolicy):
-    def __init__(self, first_intact_epoch: int = 1) -> None:
+    def __init__(self, changed_collection_ids: set[int], first_intact_epoch: int = 1) -> None:
+        """`changed_collection_ids` gets the id of each collection whose lost records change."""
         super().__init__()
+        self._changed_collection_ids = changed_collection_ids
         self._first_intact_id = first_intact_epoch << ID_COUNTER_BITS
         self.receivers: dict[str, Receiver] = {}
         self.unsettled: Inventory = {}
@@ -222,6 +245,7 @@ class Locations(ReplicaPolicy):
         """These required records were acknowledged again, so older inventories no longer show that they are lost."""
         if numbers:
             bitmaps.remove_numbers(self.lost, series, numbers)
+            self._changed_collection_ids.add(series.collection_id)
             self._record_target_change(series, numbers, position)
 
     def _record_target_change(self, series: Series, numbers: BitMap, position: Position | None) -> None:
@@ -245,7 +269,7 @@ class Locations(ReplicaPolicy):
 
     def release_frames(self, frame_set_id: int, numbers: BitMap) -> None:
         for receiver in self.receivers.values():
-            for series in receiver.inventory | receiver.quarantined:
+            for series in (*receiver.inventory.list_series(frame_set_id), *receiver.quarantined):
                 if series.collection_id == frame_set_id and series.holds_frames:
                     frames = numbers & self.required.get(series, BitMap()) if self.predates_restore(series) else numbers
                     bitmaps.add_numbers(receiver.released_copies, series, receiver.select_stored(series, frames))
@@ -399,12 +423,14 @@ class Locations(ReplicaPolicy):
             bitmaps.add_numbers(self.droppable, series, held & droppable)
             bitmaps.add_numbers(self.unclaimed, series, held - droppable)
         if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
-            lost_count = len(self.lost.get(series, ()))
+            previously_lost = BitMap(self.lost.get(series, ()))
             outcomes = self._assess_records(series, numbers, holders)
             for inventory, members in zip(self.assessments, outcomes, strict=True):
                 bitmaps.remove_numbers(inventory, series, numbers)
                 bitmaps.add_numbers(inventory, series, members)
-            if len(self.lost.get(series, ())) > lost_count:
+            if self.lost.get(series, BitMap()) != previously_lost:
+                self._changed_collection_ids.add(series.collection_id)
+            if len(self.lost.get(series, ())) > len(previously_lost):
                 for receiver in self.receivers.values():
                     receiver.awaited_message_count = 2
 
@@ -494,7 +520,17 @@ class Locations(ReplicaPolicy):
         return sum(len(frames) for series, frames in inventory.items() if series.collection_id == frame_set_id)
 
     def find_lost_frames(self, frame_set_id: int) -> BitMap:
-        frame_series = [series for series in self.list_series(frame_set_id) if series.holds_frames]
-        for series in frame_series:
-            self.assess_series(series)
-        return bitmaps.compute_union(self.lost[series] for series in frame_series if series in self.lost)
+        for series in self.list_series(frame_set_id):
+            if series.holds_frames:
+                self.assess_series(series)
+        return self.get_lost_frames(frame_set_id)
+
+    def get_lost_frames(self, frame_set_id: int) -> BitMap:
+        """Return the frames that the assessments so far have found lost."""
+        lost_series = (series for series in self.list_series(frame_set_id) if series in self.lost)
+        return bitmaps.compute_union(self.lost[series] for series in lost_series if series.holds_frames)
+
+    def list_doubtful_collections(self) -> set[int]:
+        """Return the collections with a record that lacks two copies, or whose copies are yet to be counted."""
+        inventories = (self.under_replicated, self.lost, self._dirty, self._needs_full_assessment)
+        return {series.collection_id for inventory in inventories for series in inventory}

@@ -146,6 +146,11 @@ class PartCache:
             self._byte_count -= len(self._payloads.pop(oldest))
         self._payloads[pointer] = payload
 
+    def forget_parts(self, parts: PartIndex) -> None:
+        for part, _ in parts.entries:
+            self._byte_count -= len(self._payloads.pop(part.pointer, b""))
+            self._failures.pop(part.pointer, None)
+
     def record_failure(self, pointer: ObjectPointer, error: str) -> None:
         self._reading.discard(pointer)
         self._failures[pointer] = (self._clock.monotonic + READ_RETRY_DELAY, error)

@@ -127,6 +127,7 @@ class Run:
         self._counted_short_wedges = BitMap()  # `_omitted_frame_count` covers these completed wedges.
         self._omitted_frame_count = 0
         self.idle_start_time = 0.0  # At this service time, a lease last ended or the backlog began.
+        self.was_drained = False  # `RunIndex` has found it drained at some time in this epoch.
         self.counters: dict[str, int] = {}
         self.groups: dict[str, GroupStatus] = {}
         # This counts the results that distinguish the hits of their wedge from its non-hits.

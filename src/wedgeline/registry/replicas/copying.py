@@ -5,6 +5,7 @@ to the least busy source. After a failed task, that pair of source and target ba
 A target that neither stores a byte nor ends a task for `PROGRESS_TIMEOUT` loses its tasks, and gets no more until then.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -134,16 +135,18 @@ class CopyPlanner:
         for inventory in unclaimed_records:
             yield from inventory.items()
         locations = self._state.locations
-        if not (series_list := list(locations.repairable | locations.metadata_below_target)):
+        if not (series_count := len(locations.repairable) + len(locations.metadata_below_target)):
             return
         for receiver in locations.receivers.values():
             if receiver.liveness == Liveness.SUSPECTED and not receiver.has_inventory:
                 return  # What that receiver holds is unknown since the takeover, and it may be about to return.
-        if self._scan_offsets[target.info.name] >= len(series_list):
+        if self._scan_offsets[target.info.name] >= series_count:
             self._scan_offsets[target.info.name] = 0
         offset = self._scan_offsets[target.info.name]
         scan_count = max(SERIES_SCAN_BUDGET // len(locations.receivers), 1)
-        for series in sorted(series_list[offset : offset + scan_count], key=lambda series: series.holds_frames):
+        all_series = itertools.chain(locations.repairable, locations.metadata_below_target)
+        scanned_series = dict.fromkeys(itertools.islice(all_series, offset, offset + scan_count))
+        for series in sorted(scanned_series, key=lambda series: series.holds_frames):
             locations.assess_series(series)
             yield (
                 series,

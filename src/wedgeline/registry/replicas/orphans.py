@@ -104,7 +104,8 @@ class OrphanCollector:
         if state.clock.service < self._tombstone_scan_time or locations.list_absent_receivers():
             return
         self._tombstone_scan_time = state.clock.service + TOMBSTONE_SECONDS
-        held_ids = (receiver.list_collection_ids() for receiver in locations.receivers.values() if receiver.is_up)
+        receivers = (receiver for receiver in locations.receivers.values() if receiver.is_up)
+        held_ids = (receiver.select_held_collections(self._scanned_tombstones) for receiver in receivers)
         collection_ids = sorted(self._scanned_tombstones.difference(*held_ids))
         if collection_ids:
             state.raise_deleted_id_bound(collection_ids[-1])

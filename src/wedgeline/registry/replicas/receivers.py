@@ -17,7 +17,7 @@ from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import parse_rows
-from wedgeline.registry.model.inventory import Liveness, Receiver
+from wedgeline.registry.model.inventory import IndexedInventory, Liveness, Receiver
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic
 from wedgeline.registry.replicas.identity import (
@@ -138,7 +138,7 @@ class Receivers:
                 self._mark_down(receiver)
             receiver.stream_key = request.stream_key
             receiver.next_sequence = 0
-            receiver.staged_inventory = {}
+            receiver.staged_inventory = IndexedInventory()
             self._apply_hung_records(receiver, None)
             self._keep_possible_repeats(receiver)
         is_in_stream = request.stream_key == receiver.stream_key and request.sequence <= receiver.next_sequence
@@ -297,10 +297,7 @@ class Receivers:
         for series, numbers in added + removed:
             self._locations.mark_dirty(series, numbers)
         for series, _ in added:
-            receiver.collection_ids.add(series.collection_id)
             self._sessions.adoption_series[series] = None
-        if removed:
-            receiver.collection_ids = {series.collection_id for series in inventory}
 
     def _restore_undropped_copies(self, receiver: Receiver) -> None:
         """A complete message reports each accepted `Drop` as a removal, so the receiver has ignored any other."""
@@ -351,7 +348,6 @@ class Receivers:
             previous, receiver.inventory = receiver.inventory, receiver.staged_inventory
             receiver.staged_inventory = None
             self._detect_lost_frames(receiver, previous)
-            receiver.collection_ids = {series.collection_id for series in receiver.inventory}
             receiver.has_inventory = True
         if not receiver.is_up:
             self._state.history.skip_positions()
@@ -393,7 +389,7 @@ class Receivers:
                 receiver.liveness = Liveness.DOWN
                 self._locations.mark_receiver_dirty(receiver)
             elif receiver.is_retired and receiver.inventory:
-                receiver.inventory = {}
+                receiver.inventory = IndexedInventory()
                 receiver.stream_key = ""  # If it returns, it must send its whole inventory.
 
     def drain_receiver(self, _: PendingCall, request: control.DrainReceiver) -> control.Reply | Topic:

@@ -86,7 +86,7 @@ class Reconciler:
 
     def list_deleted_collections(self, receiver: Receiver) -> list[int]:
         """Return the collections with a tombstone of which `receiver` still holds a record."""
-        return sorted(self._state.tombstones & receiver.list_collection_ids())
+        return sorted(receiver.select_held_collections(self._state.tombstones))
 
     def cancel_tasks(self, receiver: Receiver) -> None:
         """Forget the tasks that involve `receiver`, so that their records are planned again."""

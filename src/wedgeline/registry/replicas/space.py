@@ -64,7 +64,7 @@ class SpaceBudget:
 
     def _list_reserving_frame_sets(self) -> list[FrameSet]:
         oldest_time = self._state.clock.service - RESERVATION_TIMEOUT
-        frame_sets = dict.fromkeys(run.frame_set for run in self._state.list_all_undrained_runs())
+        frame_sets = dict.fromkeys(run.frame_set for run in self._state.run_index.list_incomplete_runs())
         return [frame_set for frame_set in frame_sets if frame_set.saved and frame_set.last_frame_time > oldest_time]
 
     def _count_remaining_frames(self, frame_set: FrameSet) -> int | None:

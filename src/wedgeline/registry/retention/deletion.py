@@ -180,10 +180,12 @@ class Deleter:
         self._scheduler.forget_run(run)
         self._verification_ids.pop(run.run_id, None)
         state.remove_run(run)
+        state.part_cache.forget_parts(run.parts)
         self._delete_collection(run.run_id, RUN_RECORD_TYPES)
         if not frame_set.run_ids:
             self._sessions.forget_frame_set(frame_set)
             del state.frame_sets[frame_set.frame_set_id]
+            state.part_cache.forget_parts(frame_set.parts)
             self._delete_collection(frame_set.frame_set_id, FRAME_SET_RECORD_TYPES)
         state.parked.notify_kinds(*TopicKind)
         return control.Done()

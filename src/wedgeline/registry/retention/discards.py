@@ -71,4 +71,3 @@ class DiscardPolicy:
     def cancel_discards(self, frame_set: FrameSet) -> None:
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         copies.discarded.update_numbers(self._state.batches, removed=copies.discarded.numbers - copies.released.numbers)
-        self._state.changed_run_ids.update(frame_set.run_ids)

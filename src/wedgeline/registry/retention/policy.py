@@ -14,7 +14,7 @@ Rules:
 
 import contextlib
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -33,6 +33,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
+from wedgeline.registry.retention.plans import Plan, PlanIndex, WorkKind
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -43,32 +44,6 @@ RELEASE_THRESHOLD = 0.5  # The other half takes the copies of a lost receiver, a
 LAG_THRESHOLD = 0.75  # Above this share of a receiver's space, releases are not keeping up.
 LEASE_GRACE_SECONDS = 10.0  # A worker has normally fetched its wedge this long after the grant.
 RECLAIM_SECONDS = 2.0  # The receivers have reported the space that a release frees this long after the release.
-
-
-@dataclass
-class WedgePlan:
-    """The work on one frame set, in the wedges of its files. `run` is the oldest run over it."""
-
-    run: Run
-    unarchived_wedges: BitMap
-    processed_wedges: BitMap  # Each of `processed_wedges` and `unprocessed_wedges` has a frame that is not released.
-    unprocessed_wedges: BitMap
-    # This maps a run id to the estimated bytes of its results and attachments that may be released.
-    object_bytes: dict[int, int]
-    backlog_frame_count: int
-    is_volatile: bool  # The plan can change without a notification.
-
-    @property
-    def has_work(self) -> bool:
-        return self.is_volatile or bool(self.processed_wedges or self.unprocessed_wedges or self.object_bytes)
-
-    def remove_job(self, run_id: int, wedge_index: int | None) -> None:
-        """Omit a job that has ended, until the plan is made again."""
-        if wedge_index is None:
-            self.object_bytes.pop(run_id, None)
-        else:
-            for wedges in (self.unarchived_wedges, self.processed_wedges, self.unprocessed_wedges):
-                wedges.discard(wedge_index)
 
 
 @dataclass(frozen=True)
@@ -145,40 +120,47 @@ class Retention:
 
     # Plans
 
-    def plan_wedges(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> WedgePlan:
+    def plan_wedges(self, frame_set: FrameSet, archive: schema.ArchiveRecord) -> Plan:
+        """The plan depends only on what `ChangeFeed` follows, and on `FileCopies.describe_archives`."""
         state, runs = self._state, self._state.list_runs(frame_set)
         owner, copies = state.runs[min(frame_set.run_ids)], state.copies.get_frame_copies(frame_set.frame_set_id)
         wedge_size = owner.info.file_wedge_size
         held_frames = frame_set.saved - copies.released.numbers
-        backlog = held_frames - copies.find_archived_frames(archive.archive_id) - copies.discarded.numbers
-        is_volatile = bool(backlog or frame_set.active_sessions)
+        archived_frames = copies.find_archived_frames(archive.archive_id)
+        backlog = held_frames - archived_frames - copies.discarded.numbers
         filling_frames = BitMap()
         if frame_set.active_sessions:  # A wedge that is still filling would be written again for each frame.
             known_frames = frame_set.saved | frame_set.find_final_gaps() | owner.excluded
             covered_wedges = frame_set.find_covered_wedges(known_frames, wedge_size)
             filling_frames = held_frames - bitmaps.expand_blocks(covered_wedges, wedge_size)
-        backlog -= filling_frames | state.locations.find_lost_frames(frame_set.frame_set_id)
+        backlog -= filling_frames | state.locations.get_lost_frames(frame_set.frame_set_id)
         if archive.keeps_only_hits:
             undecided_wedges = bitmaps.find_overlapping_blocks(
                 self._discards.find_undecided_frames(frame_set) & held_frames, wedge_size
             )
             backlog -= bitmaps.expand_blocks(undecided_wedges, wedge_size)
-            if self._guard.find_obstacle(
-                frame_set, bitmaps.expand_blocks(bitmaps.find_overlapping_blocks(backlog, wedge_size), wedge_size)
-            ):
-                backlog = BitMap()  # The discards of these jobs would be refused.
         unprocessed_wedges = bitmaps.find_overlapping_blocks(
             filling_frames | self._select_unprocessed(frame_set, held_frames), wedge_size
         )
-        return WedgePlan(
+        return Plan(
             owner,
             bitmaps.find_overlapping_blocks(backlog, wedge_size),
             bitmaps.find_overlapping_blocks(held_frames, wedge_size) - unprocessed_wedges,
             unprocessed_wedges,
             {run.run_id: byte_count for run in runs if (byte_count := self._estimate_object_bytes(run))},
             len(backlog),
-            is_volatile,
+            bool(archived_frames),
         )
+
+    def iter_new_wedge_plans(self, plans: PlanIndex, archive: schema.ArchiveRecord) -> Iterator[Plan]:
+        """Yield the plans with new wedges, except those whose jobs would have their discards refused now."""
+        if archive.keeps_only_hits and not self._state.locations.has_all_inventories():
+            return
+        for plan in plans.iter_plans(WorkKind.NEW_WEDGES):
+            if not archive.keeps_only_hits or not self._guard.find_obstacle(
+                plan.run.frame_set, bitmaps.expand_blocks(plan.unarchived_wedges, plan.run.info.file_wedge_size)
+            ):
+                yield plan
 
     def _select_unprocessed(self, frame_set: FrameSet, frames: BitMap) -> BitMap:
         """Return the `frames` for which some run has no result, or a result that waits for the first hit."""
@@ -241,32 +223,37 @@ class Retention:
     def _needs_unprocessed_wedges(self) -> bool:
         return self.is_lagging or self._state.clock.service - self._preferred_job_time > RECLAIM_SECONDS
 
-    def needs_object_release(self, plans: Collection[WedgePlan]) -> bool:
-        object_bytes = sum(sum(plan.object_bytes.values()) for plan in plans)
-        return object_bytes > self._state.settings.object_threshold * self._find_fullest_receiver()[1]
+    def needs_object_release(self, plans: PlanIndex) -> bool:
+        return plans.object_bytes > self._state.settings.object_threshold * self._find_fullest_receiver()[1]
 
-    def iter_release_jobs(self, plans: Collection[WedgePlan]) -> Iterator[tuple[int, int | None]]:
+    def iter_release_jobs(
+        self, plans: PlanIndex, omitted_run_ids: Collection[int] = ()
+    ) -> Iterator[tuple[int, int | None]]:
         """Yield the run id and the wedge index of each job that frees space, best first. None stands for a run job."""
-        if not self.is_space_short:
+
+        def iter_plans(kind: WorkKind) -> Iterator[Plan]:
+            return (plan for plan in plans.iter_plans(kind) if plan.run.run_id not in omitted_run_ids)
+
+        if not self.is_space_short or not self._state.locations.has_all_inventories():
             return
-        plans = sorted(
-            (plan for plan in plans if plan.run.run_id in self._state.runs), key=lambda plan: plan.run.run_id
-        )
-        for job in self._iter_preferred_jobs(plans):
+        object_plans = iter_plans(WorkKind.OBJECTS) if self.needs_object_release(plans) else ()
+        for job in self._iter_preferred_jobs(iter_plans(WorkKind.PROCESSED_WEDGES), object_plans):
             self._preferred_job_time = self._state.clock.service
             yield job
-        for plan in plans if self._needs_unprocessed_wedges else ():
+        for plan in iter_plans(WorkKind.UNPROCESSED_WEDGES) if self._needs_unprocessed_wedges else ():
             wedge_indexes, frame_set = plan.unprocessed_wedges, plan.run.frame_set
             if frame_set.active_sessions and frame_set.saved and not self.is_lagging:
                 wedge_indexes = wedge_indexes - BitMap([frame_set.saved.max() // plan.run.info.file_wedge_size])
             yield from self._iter_wedge_jobs(plan.run, wedge_indexes)
-        for plan in plans if self.is_lagging else ():
+        for plan in iter_plans(WorkKind.UNPROCESSED_WEDGES) if self.is_lagging else ():
             yield from self._iter_wedge_jobs(plan.run, plan.unprocessed_wedges, LEASE_GRACE_SECONDS)
 
-    def _iter_preferred_jobs(self, plans: Collection[WedgePlan]) -> Iterator[tuple[int, int | None]]:
-        for plan in plans:
+    def _iter_preferred_jobs(
+        self, processed_plans: Iterable[Plan], object_plans: Iterable[Plan]
+    ) -> Iterator[tuple[int, int | None]]:
+        for plan in processed_plans:
             yield from self._iter_wedge_jobs(plan.run, plan.processed_wedges)
-        for plan in plans if self.needs_object_release(plans) else ():
+        for plan in object_plans:
             if not self._guard.find_obstacle(plan.run.frame_set, BitMap()):
                 yield from ((run_id, None) for run_id in plan.object_bytes if run_id in self._state.runs)
 
@@ -301,12 +288,12 @@ class Retention:
                 frames -= locations.unsettled.get(series, BitMap())
         return frames
 
-    def describe_obstacle(self, plans: Collection[WedgePlan]) -> str | None:
+    def describe_obstacle(self, plans: PlanIndex) -> str | None:
         """Return why an archiver that may release has nothing to do although space is short, if that is so."""
         if not self.is_lagging or next(self.iter_release_jobs(plans), None):
             return None
-        for plan in plans:
-            if plan.processed_wedges or plan.unprocessed_wedges:
+        for kind in (WorkKind.PROCESSED_WEDGES, WorkKind.UNPROCESSED_WEDGES):
+            for plan in plans.iter_plans(kind):
                 frame_set = plan.run.frame_set
                 obstacle = self._guard.find_obstacle(frame_set, bitmaps.create_range(0, frame_set.extent))
                 return f"run {plan.run.info.name}: {obstacle or 'its remaining wedges are leased or just saved'}"
@@ -369,4 +356,3 @@ class Retention:
                 numbers, evidence = locations.required[series] - kept_numbers, Evidence(records.decode_numbers())
                 removable = self._guard.select_removable_records(run.frame_set, BitMap(), numbers, evidence)
                 self._state.release_objects(series, removable)
-        self._state.changed_run_ids.add(run.run_id)

@@ -2,6 +2,8 @@
 
 Rules:
 - Each unfinished run serves claims in proportion to its priority. All finished runs together compete as one.
+- Of the runs with one priority, at most `MAX_COMPETING_RUN_COUNT` finished and as many unfinished ones compete for a
+  claim. Further ones take turns with them, so the cost of a claim does not grow with the number of waiting runs.
 - A claim gets several wedges only up to its worker's share of the run's backlog. A suspect worker gets one, and a wedge
   that has lost a lease comes alone, so that a wedge which kills its worker delays no other one again.
 - A wedge is not granted while one of its frames is known to be unreachable.
@@ -19,6 +21,7 @@ from wedgeline.protocol import control, limits
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.run_index import RunQueue, get_run_class
 from wedgeline.registry.runs.archived_records import (
     create_archive_offer,
     find_archived_wedges,
@@ -35,6 +38,9 @@ MAX_CLAIM_FRAME_COUNT = 1 << 14  # The wedges of a claim that gets several have 
 MIN_SHARE_DIVISOR = 4  # A worker asks for 0.2 s of work, so the smallest share is 50 ms of work.
 TABLE_WAIT_SECONDS = 5.0  # A claim waits this long past its deadline for the packed rows of a ready wedge.
 GRANT_CREDIT = 1 << 40  # The credit that one grant is worth.
+MAX_COMPETING_RUN_COUNT = 16
+# A claim examines at most this many runs of one queue. If none has a wedge for it, its next attempt continues there.
+MAX_EXAMINED_RUN_COUNT = 256
 FINISHED_RUNS = 0  # The key under which the finished runs compete.
 
 
@@ -64,6 +70,7 @@ class ClaimHandler:
         self._scheduler = scheduler
         self._credits: dict[str, dict[int, int]] = {}  # The credits are keyed by processor, and then by run id.
         self._is_table_awaited = False  # The present claim has passed over a wedge whose packed rows are being read.
+        self.examined_run_count = 0  # All claims together have examined this many runs.
 
     def claim_wedge(self, call: PendingCall, request: control.ClaimWedge) -> control.Reply | Topic:
         validate_claim(request)
@@ -90,15 +97,14 @@ class ClaimHandler:
         self, call: PendingCall, request: control.ClaimWedge, is_suspect: bool, allows_repeated_failure: bool
     ) -> tuple[Run, dict[int, bytes]] | None:
         """Return a run, and the table of each of its wedges to grant, by wedge index."""
-        now, candidates = self._state.clock.service, {}
-        for run in self._state.list_undrained_runs(request.processor):
-            has_work = (run.ready or run.waiting) and not run.record.is_paused
-            if has_work and not describe_claim_mismatch(run.record, request):
-                omitted_wedges = self._find_omitted_wedges(request, run)
-                if (index := run.find_next_wedge(now, is_suspect, allows_repeated_failure, omitted_wedges)) is not None:
-                    candidates[run] = index, omitted_wedges
+        candidates: dict[Run, tuple[int, AbstractBitMap]] = {}
+        queues = self._state.run_index.get_queues(request.processor)
+        for queue in queues.values():
+            candidates |= self._find_candidates(queue, request, is_suspect, allows_repeated_failure)
         while candidates:
             run = self._select_run(request.processor, list(candidates))
+            if (run_class := get_run_class(run)) and len(queues[run_class]) > MAX_COMPETING_RUN_COUNT:
+                queues[run_class].move_to_end(run.run_id)
             wedge_index, omitted_wedges = candidates.pop(run)
             try:
                 tables = {wedge_index: run.get_wedge_table(wedge_index)}
@@ -112,6 +118,25 @@ class ClaimHandler:
                     tables |= self._select_further_wedges(run, wedge_index, further_count, omitted_wedges)
                 return run, tables
         return None
+
+    def _find_candidates(
+        self, queue: RunQueue, request: control.ClaimWedge, is_suspect: bool, allows_repeated_failure: bool
+    ) -> dict[Run, tuple[int, AbstractBitMap]]:
+        """Return the next wedge and the omitted wedges of the first runs of `queue` that have a wedge for `request`."""
+        now, candidates, skipped_runs = self._state.clock.service, {}, []
+        for run in itertools.islice(queue.values(), MAX_EXAMINED_RUN_COUNT):
+            self.examined_run_count += 1
+            if not describe_claim_mismatch(run.record, request):
+                omitted_wedges = self._find_omitted_wedges(request, run)
+                if (index := run.find_next_wedge(now, is_suspect, allows_repeated_failure, omitted_wedges)) is not None:
+                    candidates[run] = index, omitted_wedges
+            if run not in candidates:
+                skipped_runs.append(run)
+            elif len(candidates) == MAX_COMPETING_RUN_COUNT:
+                break
+        for run in skipped_runs if len(queue) > MAX_EXAMINED_RUN_COUNT else ():
+            queue.move_to_end(run.run_id)
+        return candidates
 
     def _find_omitted_wedges(self, request: control.ClaimWedge, run: Run) -> AbstractBitMap:
         """Return the wedges that the worker of `request` must not get now, although they may be ready."""
@@ -128,7 +153,7 @@ class ClaimHandler:
             return runs[0]
         unfinished: dict[int, int] = {}
         finished: dict[int, int] = {}
-        for run in runs:
+        for run in sorted(runs, key=lambda run: run.run_id):
             (finished if run.frame_set.is_finished else unfinished)[run.run_id] = run.record.priority
         credits = self._credits.setdefault(processor, {})
         if len(credits) > 2 * len(runs) + 1000:
@@ -201,7 +226,8 @@ class ClaimHandler:
     def describe_no_work(self, request: control.ClaimWedge) -> control.NoWork:
         wedge_count = open_run_count = 0
         reason = None
-        for run in self._state.list_undrained_runs(request.processor):
+        for run in self._state.run_index.list_undrained_runs(request.processor):
+            self.examined_run_count += 1
             mismatch = describe_claim_mismatch(run.record, request)
             if not mismatch and run.record.is_paused:
                 open_run_count += 1

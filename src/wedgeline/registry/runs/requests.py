@@ -1,6 +1,6 @@
 """Handles the requests that create, list, pause and prioritize runs."""
 
-import heapq
+import itertools
 
 from msgspec.structs import replace
 
@@ -146,9 +146,8 @@ class RunRequests:
         return self._state.get_run(request.key).info
 
     def list_runs(self, _: PendingCall, request: control.ListRuns) -> control.Reply:
-        runs = self._state.runs
-        run_ids = heapq.nsmallest(RUN_PAGE_SIZE, (run_id for run_id in runs if run_id > request.after_run_id))
-        return control.RunList([runs[run_id].info for run_id in run_ids])
+        runs = itertools.islice(self._state.iter_runs(request.after_run_id), RUN_PAGE_SIZE)
+        return control.RunList([run.info for run in runs])
 
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
         run = self._state.get_run(request.run_id)

@@ -239,7 +239,8 @@ class Scheduler:
             self._exclude_omitted_frames(run, decode_bitmap(lease.terms.omitted_frames))
         self._close_lease(lease)
         self._suspect_worker_ids.pop(lease.terms.worker_id, None)
-        now = self._state.change_times[run.run_id] = self._state.clock.service
+        self._state.record_unpacked_change(run.run_id)
+        now = self._state.clock.service
         has_own_duration = lease.claim_size > 1 and request.attempt_seconds > 0  # The comparison is False for NaN.
         wedge.result = StoredResult(
             len(run.completed) + 1,
@@ -404,7 +405,7 @@ class Scheduler:
         if wedge.result:
             run.add_result(wedge, wedge.result)  # `finish_restore` requires the objects.
             self._state.inline_bytes += len(wedge.result.payload or b"")
-            self._state.change_times[run.run_id] = self._state.clock.service
+            self._state.record_unpacked_change(run.run_id)
         elif wedge.lease:
             self._open_lease(run, wedge, wedge.lease)
             if wedge.failure_count:
@@ -441,5 +442,5 @@ class Scheduler:
             self._end_lost_lease(lease, "disconnected", "the worker disconnected")
 
     def forget_run(self, run: Run) -> None:
-        for lease in [lease for lease in self.leases.values() if lease.run is run]:
+        for lease in self.list_leases(run, run.leased):
             self._close_lease(lease)

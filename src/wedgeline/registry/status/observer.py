@@ -49,10 +49,10 @@ class WorkerPool(NamedTuple):
     shared_load: SharedLoad
 
 
-def list_busy_worker_ids(state: State, runs: Iterable[Run]) -> set[str]:
-    """Return the slots that hold a lease of `runs`, or that are in their backoff after a failure."""
+def list_busy_worker_ids(state: State, processor: str | None) -> set[str]:
+    """Return the slots that hold a lease, or that are in their backoff after a failure. None: of all processors."""
     worker_ids: set[str] = set()
-    for run in runs:
+    for run in state.run_index.list_busy_runs(processor):
         failures = run.activity.failures.items()
         worker_ids.update(run.lease_counts, (key for key, (client, _) in failures if client in state.connection_counts))
     return worker_ids
@@ -99,7 +99,7 @@ class Observer:
         self._space_history = SpaceHistory()
         self.defects: list[Finding] = []  # These defects occurred in the last sample.
         self._histories: dict[int, RunHistory] = {}  # This maps the id of each run that is not drained to its history.
-        self._drained_run_ids: set[int] = set()  # These runs were drained at some sample.
+        self._shared_loads: dict[str, SharedLoad] = {}  # The loads are keyed by processor, and last for one sample.
         self._next_sample_time = 0.0
         self._recovery_deadline = 0.0
         self._recovery_position = Position()
@@ -130,10 +130,14 @@ class Observer:
     def is_counting_copies(self) -> bool:
         return self._state.clock.service < self._takeover_time + COPY_COUNT_SECONDS
 
+    @property
+    def has_counted_copies(self) -> bool:
+        self._check_inventories()
+        return self._has_counted_copies
+
     def are_copies_counted(self, run: Run) -> bool:
         """Whether the records that the takeover has loaded are assessed. Later ones were just acknowledged."""
-        self._check_inventories()
-        return self._has_counted_copies or run.info.frame_set_id >> ID_COUNTER_BITS == self._state.head.position.epoch
+        return self.has_counted_copies or run.info.frame_set_id >> ID_COUNTER_BITS == self._state.head.position.epoch
 
     def _check_inventories(self) -> None:
         locations, position = self._state.locations, self._takeover_position
@@ -150,18 +154,17 @@ class Observer:
         if not self.is_recovering:
             self._confirmed_down_nodes = self._list_silent_nodes()
             self._confirmed_members = dict(self._store_status.members)
-        runs = {run_id: run for run_id, run in state.runs.items() if not run.is_drained}
+        runs = {run.run_id: run for run in state.run_index.list_all_undrained_runs()}
         self._histories = {run_id: history for run_id, history in self._histories.items() if run_id in runs}
-        self._drained_run_ids = state.runs.keys() - (runs.keys() - self._drained_run_ids)
         holder_ids: dict[str | None, set[str]] = defaultdict(set)
-        for run in runs.values():
+        for run in state.run_index.list_busy_runs(None):
             holder_ids[run.info.processor].update(run.lease_counts)
         self._busy_worker_counts = {processor: len(worker_ids) for processor, worker_ids in holder_ids.items()}
         self._open_lease_seconds = defaultdict(float)
         for lease in self._scheduler.leases.values():
             self._open_lease_seconds[lease.run.run_id] += now - lease.start_time
         storage = self._measure_storage()
-        self.defects = []
+        self.defects, self._shared_loads = [], {}
         with report_defects(self.defects):
             self._space_history.add_sample(now, storage)
             for run in self._select_sampled_runs(runs.values()):
@@ -189,7 +192,7 @@ class Observer:
 
     def _get_history(self, run: Run) -> RunHistory:
         if run.run_id not in self._histories:
-            is_new_run = run.run_id >= self._first_new_run_id and run.run_id not in self._drained_run_ids
+            is_new_run = run.run_id >= self._first_new_run_id and not run.was_drained
             self._histories[run.run_id] = RunHistory(self._create_sample(run), is_new_run)
         return self._histories[run.run_id]
 
@@ -328,14 +331,16 @@ class Observer:
         )
 
     def measure_pool(self, processor: str | None) -> WorkerPool:
-        """The cost is that of all undrained runs of `processor`. A run that awaits its first sample adds no load."""
+        """A run that awaits its first sample adds no load."""
         if processor is None:
             return WorkerPool(0, 0, SharedLoad([]))
-        runs = self._state.list_undrained_runs(processor)
-        worker_ids = list_busy_worker_ids(self._state, runs)
-        histories = (self._histories.get(run.run_id) for run in runs if not run.record.is_paused)
-        shared_load = SharedLoad(filter(None, histories))
-        return WorkerPool(count_workers(self._state, worker_ids, processor), len(worker_ids), shared_load)
+        state = self._state
+        if processor not in self._shared_loads:
+            runs = state.run_index.list_undrained_runs(processor)
+            histories = (self._histories.get(run.run_id) for run in runs if not run.record.is_paused)
+            self._shared_loads[processor] = SharedLoad(filter(None, histories))
+        worker_ids = list_busy_worker_ids(state, processor)
+        return WorkerPool(count_workers(state, worker_ids, processor), len(worker_ids), self._shared_loads[processor])
 
     def add_observations(self, run: Run, status: RunStatus, pool: WorkerPool) -> None:
         """Fill in the fields of `status` that depend on time, on leases, on sessions or on other runs."""

@@ -1,10 +1,12 @@
 """The reads of one run."""
 
+import itertools
+
 import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.status import WedgeEvent, WedgeState
+from wedgeline.protocol.status import RunStatus, WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.report_barrier import (
     find_unconfirmed_frames,
@@ -16,13 +18,15 @@ from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, list_gaps
 from wedgeline.registry.model.run import Run
-from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
 from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
 from wedgeline.registry.status.run_status import RunReporter
 
 MAX_PAGE_SIZE = 100_000
+STATUS_PAGE_SIZE = 100
+MAX_LISTED_GAP_COUNT = 100
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
 
@@ -91,14 +95,26 @@ class RunQueries:
         run = self._state.get_run(request.run_id)
         if not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.DRAINED, run.run_id)
-        if self._reporter.awaits_copy_count(run):
-            return INVENTORY_TOPIC
-        unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
-        if request.gap_limit and self._state.lost_results.is_awaited(run):
-            return Topic(TopicKind.PACKED_PART)
-        [status] = self._reporter.describe_runs([run], request.gap_limit)
-        mark_pending_gaps(unconfirmed_frames, status.gaps, status.lost_frames)
+        [status] = self._describe_current_runs(call, [run], request.gap_limit)
         return control.RunStatusReply(status)
+
+    def _describe_current_runs(self, call: PendingCall, runs: list[Run], gap_limit: int) -> list[RunStatus]:
+        """Park `call` until the status of each of `runs` shows everything that had happened when it arrived."""
+        if any(map(self._reporter.awaits_copy_count, runs)):
+            raise NotReadyError(INVENTORY_TOPIC)
+        unconfirmed_frames = [find_unconfirmed_frames(self._state, call, run.frame_set) for run in runs]
+        if gap_limit and any(map(self._state.lost_results.is_awaited, runs)):
+            raise NotReadyError(Topic(TopicKind.PACKED_PART))
+        statuses = self._reporter.describe_runs(runs, gap_limit)
+        for frames, status in zip(unconfirmed_frames, statuses, strict=True):
+            mark_pending_gaps(frames, status.gaps, status.lost_frames)
+        return statuses
+
+    def list_run_statuses(self, call: PendingCall, request: control.ListRunStatuses) -> control.Reply:
+        limits.validate_range("gap_limit", request.gap_limit, 0, MAX_LISTED_GAP_COUNT)
+        runs = list(itertools.islice(self._state.iter_runs(request.after_run_id), STATUS_PAGE_SIZE))
+        statuses = self._describe_current_runs(call, runs, request.gap_limit)
+        return control.RunStatusList(statuses, runs[-1].run_id if runs else request.after_run_id)
 
     def get_gaps(self, call: PendingCall, request: control.GetGaps) -> control.Reply:
         limits.validate_range("limit", request.limit, 0, MAX_PAGE_SIZE)

@@ -1,0 +1,96 @@
+"""The archive's work on each frame set, indexed by kind, so that finding the next job needs no pass over the plans."""
+
+import enum
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap, BitMap64
+
+from wedgeline.registry import bitmaps
+from wedgeline.registry.model.run import Run
+
+
+class WorkKind(enum.Enum):
+    NEW_WEDGES = enum.auto()
+    PROCESSED_WEDGES = enum.auto()
+    UNPROCESSED_WEDGES = enum.auto()
+    OBJECTS = enum.auto()
+    REPAIRS = enum.auto()
+    COPIES = enum.auto()
+    RUN_FILES = enum.auto()
+    RUN_FILES_WITHOUT_NEW_WEDGES = enum.auto()
+
+
+@dataclass(slots=True)
+class Plan:
+    """The work on one frame set, in the wedges of its files. `run` is the oldest run over it."""
+
+    run: Run
+    unarchived_wedges: BitMap
+    processed_wedges: BitMap  # Each of `processed_wedges` and `unprocessed_wedges` has a frame that is not released.
+    unprocessed_wedges: BitMap
+    # This maps a run id to the estimated bytes of its results and attachments that may be released.
+    object_bytes: dict[int, int]
+    backlog_frame_count: int
+    has_archived_frames: bool
+    repair_wedges: BitMap = field(default_factory=BitMap)
+    copy_wedges: dict[int, BitMap] = field(default_factory=dict)  # This maps a run id to the wedges of its copy jobs.
+    outdated_run_ids: list[int] = field(default_factory=list)  # These runs need a run job.
+    unarchived_run_count: int = 0
+
+    def list_work_kinds(self) -> list[WorkKind]:
+        work = {
+            WorkKind.NEW_WEDGES: self.unarchived_wedges,
+            WorkKind.PROCESSED_WEDGES: self.processed_wedges,
+            WorkKind.UNPROCESSED_WEDGES: self.unprocessed_wedges,
+            WorkKind.OBJECTS: self.object_bytes,
+            WorkKind.REPAIRS: self.repair_wedges,
+            WorkKind.COPIES: self.copy_wedges,
+            WorkKind.RUN_FILES: self.outdated_run_ids,
+            WorkKind.RUN_FILES_WITHOUT_NEW_WEDGES: not self.unarchived_wedges and self.outdated_run_ids,
+        }
+        return [kind for kind, items in work.items() if items]
+
+    def remove_job(self, run_id: int, wedge_index: int | None) -> None:
+        """Omit a job that has ended, until the plan is made again."""
+        if wedge_index is None:
+            self.object_bytes.pop(run_id, None)
+            self.outdated_run_ids = [other_id for other_id in self.outdated_run_ids if other_id != run_id]
+        elif run_id == self.run.run_id:
+            for wedges in (self.unarchived_wedges, self.processed_wedges, self.unprocessed_wedges, self.repair_wedges):
+                wedges.discard(wedge_index)
+        else:
+            bitmaps.remove_numbers(self.copy_wedges, run_id, BitMap([wedge_index]))
+
+
+class PlanIndex:
+    """Holds the plans that have work or an unarchived run. To change one, remove it and add it again."""
+
+    def __init__(self) -> None:
+        self.plans: dict[int, Plan] = {}  # The plans are keyed by frame set id.
+        self._frame_set_ids = {kind: BitMap64() for kind in WorkKind}
+        self.backlog_frame_count = self.unarchived_run_count = self.object_bytes = 0  # These are sums over `plans`.
+
+    def add_plan(self, plan: Plan) -> None:
+        if (kinds := plan.list_work_kinds()) or plan.unarchived_run_count:
+            self.plans[plan.run.info.frame_set_id] = plan
+            for kind in kinds:
+                self._frame_set_ids[kind].add(plan.run.info.frame_set_id)
+            self._add_to_sums(plan, 1)
+
+    def remove_plan(self, frame_set_id: int) -> Plan | None:
+        if plan := self.plans.pop(frame_set_id, None):
+            for frame_set_ids in self._frame_set_ids.values():
+                frame_set_ids.discard(frame_set_id)
+            self._add_to_sums(plan, -1)
+        return plan
+
+    def _add_to_sums(self, plan: Plan, sign: int) -> None:
+        self.backlog_frame_count += sign * plan.backlog_frame_count
+        self.unarchived_run_count += sign * plan.unarchived_run_count
+        self.object_bytes += sign * sum(plan.object_bytes.values())
+
+    def iter_plans(self, kind: WorkKind) -> Iterator[Plan]:
+        """Yield the plans with work of `kind`, oldest first. The index must not change until the last use."""
+        plans = map(self.plans.__getitem__, self._frame_set_ids[kind])
+        return (plan for plan in plans if plan.run.run_id in plan.run.frame_set.run_ids)
