@@ -31,6 +31,7 @@ import wedgeline
 from benchmarks.harness import get_cpu_seconds, get_memory_bytes, list_pids, start_cluster
 from wedgeline.cluster.node_process import list_child_pids
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
@@ -162,18 +163,19 @@ def check_run(client, plan, archive_directory):
     run = client.get_run(plan.name)
     wait_until_archived(run)
     files = ExportLayout(archive_directory / plan.name, plan.name)
-    # A short last wedge that was archived before the finish has its frames below data/.
-    paths = (files.list_data_paths(index) or [files.get_wedge_path(index)] for index in files.list_wedge_indexes())
-    paths = itertools.chain.from_iterable(paths)
-    numbers, digests = [], collections.defaultdict(xxhash.xxh3_64)
+    # A short last wedge that is archived before the finish, or a wedge that is written twice, is below data/.
+    paths = [path for index in files.list_wedge_indexes() for path in list_record_paths(files, index)]
+    numbers, digests = set(), collections.defaultdict(xxhash.xxh3_64)
     for number, payload in itertools.chain.from_iterable(map(iter_intact_frames, paths)):
         assert payload == plan.create_frame(number), f"frame {number} of run {plan.name} differs in the archive"
-        numbers.append(number)
-        digests[number // WEDGE_SIZE].update(payload)
-    assert numbers == list(range(plan.frame_count)), f"the archive lacks frames of run {plan.name}"
+        numbers.add(number)
+    absent_numbers = sorted(set(range(plan.frame_count)) - numbers)
+    assert not absent_numbers, f"the files {paths} of run {plan.name} lack frames {absent_numbers}"
+    for number in range(plan.frame_count):
+        digests[number // WEDGE_SIZE].update(plan.create_frame(number))
     results = {result.wedge_index: result.payload for result in run.iter_results()}
     assert results == {index: digest.digest() for index, digest in digests.items()}, f"results of {plan.name} differ"
-    return len(numbers)
+    return plan.frame_count
 
 
 def measure_processes(pids):

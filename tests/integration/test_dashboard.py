@@ -300,6 +300,20 @@ def test_every_run_can_be_found_and_compared_from_a_wrong_link(page, url, client
     expect(page.locator("#runs .detail")).to_have_text(["50.0%", "10.0%", "0.0%", *"-" * 7])
     page.locator("#runs a").first.click()
     expect(page.locator("#run-name")).to_have_text(f"{prefix}-1")
+    expect(page.get_by_label("Order of runs")).to_have_value("hit_rate")
+    expect(page.locator("#runs .detail")).to_have_text(["50.0%", "10.0%", "0.0%", *"-" * 7])
+
+
+def test_wedges_without_frames_do_not_count_as_done(page, url, client):
+    run = create_unique_run(client)
+    send_frames(run, range(50))
+    run.exclude_frames(range(30), reason="beam dump")
+    run.finish()
+    claim_wedge(client, run).commit(b"")
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#legend [data-state=done] b")).to_have_text("1")
+    expect(page.locator("#legend [data-state=skipped] b")).to_have_text("3")
+    expect(page.locator("#tile-progress .caption")).to_have_text("50%")
 
 
 def test_refresh_keeps_the_focus_and_the_selected_text(page, url, client):

@@ -142,6 +142,18 @@ def test_group_names_stay_text_and_fit_a_phone(page, url, client):
     assert page.evaluate(LIST_CLIPPED_ELEMENTS_SCRIPT) == []
 
 
+def test_twelve_groups_show_without_scrolling_and_have_their_own_line_styles(page, url, client):
+    run = create_grouped_run(client, 1, lambda number: number % 12)
+    commit_crystals(client, run)
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#merge-groups tbody tr")).to_have_count(13)
+    assert page.locator(".table-area").evaluate_all("(areas) => areas.every((a) => a.scrollHeight <= a.clientHeight)")
+    styles = page.locator("#merge-groups .swatch path").evaluate_all(
+        "(paths) => paths.map((path) => getComputedStyle(path)).map((style) => style.stroke + style.strokeDasharray)"
+    )
+    assert len(set(styles)) == 13
+
+
 def test_page_reports_the_overflow_and_keeps_the_totals(page, url, client):
     run = create_grouped_run(client, 4, lambda number: number, has_stage=True)
     for _ in range(4):

@@ -77,6 +77,7 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     wedge_size: int
     frame_count: int | None
     planned_wedge_count: int
+    skipped_wedge_count: int
     map_states: list[int]  # The wedge map, run-length encoded.
     map_lengths: list[int]
     fault_counts: str
@@ -138,7 +139,7 @@ def create_run_page(result: control.RunSearchResult) -> RunPage:
     rows = [
         RunRow(
             indicators.describe_finding(run.name, run.findings[0]),
-            indicators.format_mean_rate(run, "hits"),
+            indicators.NO_VALUE if run.parent else indicators.format_mean_rate(run, "hits"),
             run.is_archived,
         )
         for run in result.runs
@@ -179,6 +180,7 @@ def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample])
         wedge_size=run.wedge_size,
         frame_count=run.frame_count,
         planned_wedge_count=max(indicators.count_planned_wedges(run), len(states)),
+        skipped_wedge_count=run.skipped_wedge_count,
         map_states=states[starts].tolist(),
         map_lengths=np.diff(starts, append=len(states)).tolist(),
         fault_counts=indicators.describe_fault_counts(run),

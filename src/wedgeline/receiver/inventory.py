@@ -20,7 +20,8 @@ class InventoryChanges:
         self._lock = threading.Lock()
         self._added: defaultdict[Series, BitMap] = defaultdict(BitMap)
         self._removed: defaultdict[Series, BitMap] = defaultdict(BitMap)
-        self._highest_numbers: dict[Series, int] = {}
+        # The stream has these records, or will have them with the changes. They are keyed by collection id.
+        self._listed: dict[int, dict[Series, BitMap]] = {}
         self._withheld: list[tuple[Series, BitMap]] = []  # One entry for each pending drop.
 
     def record_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
@@ -29,8 +30,8 @@ class InventoryChanges:
 
     def record_deletion(self, collection_id: int) -> None:
         with self._lock:
-            for series in [series for series in self._highest_numbers if series.collection_id == collection_id]:
-                self._record_change(series, BitMap(range(self._highest_numbers.pop(series) + 1)), False)
+            for series, numbers in list(self._listed.get(collection_id, {}).items()):
+                self._record_change(series, numbers.copy(), False)
 
     def withhold_records(self, series: Series, numbers: BitMap) -> None:
         """Report these records as absent until `stop_withholding_records`, in this stream and in any later one."""
@@ -71,6 +72,7 @@ class InventoryChanges:
         with self._lock:
             self._added.clear()
             self._removed.clear()
+            self._listed.clear()
             for series, numbers in get_inventory().items():
                 self._record_change(series, numbers, True)
 
@@ -96,5 +98,13 @@ class InventoryChanges:
         changes[series] |= numbers
         if series in opposite_changes:
             opposite_changes[series] -= numbers
-        if is_added and numbers:
-            self._highest_numbers[series] = max(self._highest_numbers.get(series, 0), numbers.max())
+        listed = self._listed.setdefault(series.collection_id, {})
+        listed_numbers = listed.setdefault(series, BitMap())
+        if is_added:
+            listed_numbers |= numbers
+        else:
+            listed_numbers -= numbers
+        if not listed_numbers:
+            del listed[series]
+        if not listed:
+            del self._listed[series.collection_id]

@@ -60,12 +60,12 @@ class Appender:
             complete = partial(self._complete_write, collection, write.series, numbers, False, on_done)
             self._append_entry(collection, write, complete)
             return
-        deletion_count = self._catalog.deletion_counts[write.series.collection_id]
+        earlier_collection = self._catalog.get_collection(write.series.collection_id)
         completion_lock = threading.Lock()  # An executor that fails to start a thread keeps the task in its queue.
 
         def repeat_write() -> None:
             if completion_lock.acquire(blocking=False):
-                self._repeat_write(write, numbers, deletion_count, on_done)
+                self._repeat_write(write, numbers, earlier_collection, on_done)
 
         try:
             self._repeat_executor.submit(repeat_write)
@@ -101,11 +101,13 @@ class Appender:
             outcome = EntryLocation(outcome.disk_id)
         on_done(outcome)
 
-    def _repeat_write(self, write: Write, numbers: BitMap, deletion_count: int, on_done: DoneCallback) -> None:
+    def _repeat_write(
+        self, write: Write, numbers: BitMap, earlier_collection: Collection | None, on_done: DoneCallback
+    ) -> None:
         collection = self._catalog.claim_records(write.series, numbers, is_repeat=True)
         assert collection is not None
         complete = partial(self._complete_write, collection, write.series, numbers, True, on_done)
-        if deletion_count != self._catalog.deletion_counts[collection.collection_id]:
+        if earlier_collection and earlier_collection.is_deleted:
             complete(StorageError(f"collection {collection.collection_id} was deleted"))
             return
         try:

@@ -14,7 +14,7 @@ import logging
 import math
 import threading
 import time
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -63,7 +63,6 @@ class Collection:
 class Catalog:
     def __init__(self, on_change: ChangeCallback) -> None:
         self.corrupt_record_count = 0
-        self.deletion_counts: Counter[int] = Counter()  # The counts are keyed by collection id.
         self._on_change = on_change
         self._change_lock = threading.RLock()
         self._lock = threading.Lock()
@@ -82,6 +81,9 @@ class Catalog:
     def get_collection_ids(self) -> list[int]:
         with self._lock:
             return sorted(self._collections)
+
+    def get_collection(self, collection_id: int) -> Collection | None:
+        return self._collections.get(collection_id)
 
     def get_segment(self, segment_id: int) -> Segment | None:
         return self._segments.get(segment_id)
@@ -357,7 +359,6 @@ class Catalog:
     def remove_collection(self, collection_id: int) -> list[Segment]:
         """Return the segments whose files the caller must delete."""
         with self._change_lock, self._lock:
-            self.deletion_counts[collection_id] += 1
             collection = self._collections.pop(collection_id, None)
             if collection is None:
                 return []

@@ -39,3 +39,15 @@ def test_drop_of_an_earlier_epoch_is_ignored():
     inventory = InventoryChanges()
     assert not TaskTracker(inventory).accept_task(DROP, seen_epoch=3)
     assert take_numbers(inventory) == [[], []]
+
+
+def test_deleted_and_dropped_records_leave_no_entry_in_memory():
+    inventory, released_series = InventoryChanges(), Series(2, 1)
+    for series in (SERIES, released_series):
+        inventory.record_change(series, BitMap([1, 5]), True)
+    inventory.take_changes()
+    inventory.record_deletion(SERIES.collection_id)
+    assert take_numbers(inventory) == [[], [1, 5]]
+    inventory.record_change(released_series, BitMap([1, 5]), False)  # No deletion follows, because it holds nothing.
+    inventory.take_changes()
+    assert not any(value for value in vars(inventory).values() if isinstance(value, dict))

@@ -18,7 +18,6 @@ from wedgeline.registry.replicas import orphans
 BOUNDED_ATTRIBUTES = (
     "RateMeter.",
     "SpaceHistory.",
-    "PartCache._payloads",
     "ClaimHandler._credits",
 )  # Each has a limit.
 

@@ -4,7 +4,7 @@ import { fetchCurrent } from "./api.js";
 import { createElement, createSentence, getElement, renderChildren, renderTable, setText } from "./dom.js";
 import { createLinearAxis, createPlot, createSwatch } from "./plot.js";
 
-const GROUP_STYLE_COUNT = 6; // The values of `data-series` in style.css.
+const GROUP_STYLE_COUNT = 6; // The values of `data-series` and of `data-dashes` in style.css.
 const MAX_SHELL_TICK_COUNT = 5;
 const COLUMNS = ["Group", "Crystals", "Completeness", "Multiplicity", "CC1/2", "Cell (Å, °), mean ± s.d."];
 // `extent` is the value that the vertical axis always reaches.
@@ -18,8 +18,13 @@ const LOADING_VIEW = { note: "Loading", problems: [], series: [] };
 let shownRunName = "";
 let view = LOADING_VIEW;
 
-/** The first series is the total. */
-const getStyle = (seriesIndex) => (seriesIndex ? (seriesIndex - 1) % GROUP_STYLE_COUNT : "total");
+/** The first series is the total. Each of the first 36 groups has its own pair of a color and a dash pattern. */
+function getStyle(seriesIndex) {
+  if (!seriesIndex) return { "data-series": "total" };
+  const groupIndex = seriesIndex - 1;
+  const dashIndex = groupIndex + Math.floor(groupIndex / GROUP_STYLE_COUNT);
+  return { "data-series": groupIndex % GROUP_STYLE_COUNT, "data-dashes": dashIndex % GROUP_STYLE_COUNT };
+}
 
 function createCrystalAxis() {
   const crystalCounts = view.series.flatMap(({ history }) => history.map((point) => point.x));

@@ -13,11 +13,12 @@ import { STATES, WedgeMap, createSymbol } from "./wedge_map.js";
 
 const POLL_INTERVAL_MS = 1000;
 const MAX_NOTICE_COUNT = 3; // Of other runs. The list of runs shows the state of each.
-const LEGEND_STATES = ["done", "leased", "ready", "filling", "failing", "gap", "expected"];
+const LEGEND_STATES = ["done", "skipped", "leased", "ready", "filling", "failing", "gap", "expected"];
+const OPTIONAL_LEGEND_STATES = ["skipped", "expected"]; // These are omitted while no wedge has them.
 const EVENT_LEVELS = { granted: "neutral", released: "neutral", revoked: "neutral", committed: "good" }; // Else a failure.
 const EMPTY_RUN = {
   name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, samples: [], fault_counts: "",
-  parent: null, stages: [], groups: null,
+  skipped_wedge_count: 0, parent: null, stages: [], groups: null,
 };
 
 // The address always names the run on screen. `history.state` survives a reload, but is not part of a copied link.
@@ -152,13 +153,18 @@ function renderRun(latestRun, space) {
   run = latestRun;
   wedgeMap.setRun(run);
   const counts = wedgeMap.countStates();
-  const tiles = createTiles({ ...run.indicators, space }, run.samples, counts.done, wedgeMap.wedgeCount);
+  // The map draws a wedge without frames like one that is done, but no count includes it.
+  counts.skipped = Math.min(run.skipped_wedge_count, counts.done);
+  counts.done -= counts.skipped;
+  const isAllSkipped = counts.skipped > 0 && counts.skipped === wedgeMap.wedgeCount;
+  const progress = isAllSkipped ? [1, 1] : [counts.done, wedgeMap.wedgeCount - counts.skipped];
+  const tiles = createTiles({ ...run.indicators, space }, run.samples, ...progress);
   renderChildren("tiles", tiles);
   renderChildren(
     "legend",
-    LEGEND_STATES.filter((name) => name !== "expected" || counts.expected).map((name) => {
+    LEGEND_STATES.filter((name) => !OPTIONAL_LEGEND_STATES.includes(name) || counts[name]).map((name) => {
       const count = createElement("b", {}, formatNumber(counts[name]));
-      return createElement("li", { "data-state": name }, createSymbol(name, 32), name, count);
+      return createElement("li", { "data-state": name }, createSymbol(name === "skipped" ? "done" : name, 32), name, count);
     }),
   );
   updateFaults();

@@ -49,7 +49,7 @@ function createCurve({ label, style, points }, xAxis, yAxis) {
   }
   return createSvgElement(
     "g",
-    { "data-series": style },
+    style,
     createSvgElement("title", {}, label),
     createSvgElement("path", { class: "curve", d: line }),
     createSvgElement("path", { class: "marker", d: markers }),
@@ -69,6 +69,6 @@ export function createPlot(id, title, curves, xAxis, yAxis) {
 }
 
 export function createSwatch(style) {
-  const attributes = { class: "swatch", viewBox: "0 0 32 10", "data-series": style, "aria-hidden": true };
+  const attributes = { class: "swatch", viewBox: "0 0 32 10", ...style, "aria-hidden": true };
   return createSvgElement("svg", attributes, createSvgElement("path", { d: "M0,5h32" }));
 }

@@ -6,8 +6,13 @@ import {
 } from "./dom.js";
 
 const PAGE_SIZE = 10; // RUN_PAGE_SIZE of the server.
+const STORAGE_KEY = "run-list";
 
-let offset = 0;
+// A link to a run loads the page again, so the tab's storage keeps the search, the order and the page.
+const storedParameters = JSON.parse(sessionStorage.getItem(STORAGE_KEY)) ?? { text: "", order: "newest", offset: 0 };
+getElement("run-search").value = storedParameters.text;
+getElement("run-order").value = storedParameters.order;
+let offset = storedParameters.offset;
 let shownRunName = "";
 
 const getParameters = () => ({ text: getElement("run-search").value.trim(), order: getElement("run-order").value, offset });
@@ -34,6 +39,7 @@ export async function updateRunList(runName = shownRunName) {
 
 function showPage(newOffset) {
   offset = Math.max(newOffset, 0);
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(getParameters()));
   updateRunList();
 }
 
