@@ -64,6 +64,10 @@ def main() -> None:
     # Both settings survive exec. If SIGCHLD is ignored, `subprocess` reports status 0 for a child that has crashed.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
+    # Importing NumPy would start a spinning thread for each core, which costs 1.8 CPU seconds on 32 cores. Only the
+    # processor of a worker, which inherits the environment, can have a use for them.
+    if sys.argv[1:2] != ["worker"]:
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # With PYTHONUNBUFFERED, Python's own stream discards the rest of a write that a signal has cut short.
     sys.stdout = open(sys.stdout.fileno(), "w", 1, sys.stdout.encoding, sys.stdout.errors, closefd=False)  # noqa: SIM115
     try:
