@@ -6,13 +6,22 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 
-from wedgeline.formats.kernels.builder import F32, F64, I1, FunctionBuilder, Value
+from wedgeline.formats.kernels.builder import F32, F64, I1, I16, FunctionBuilder, Value
 
 LANE_COUNT = 16  # The same on every CPU, because the order of additions determines their result.
 FLOATS = ir.VectorType(F32, LANE_COUNT)
 FLOAT_SIZE = 4
 MAX_MAGNITUDE = 1e15  # Larger values are clipped, so that a sum of their squares is finite.
 PREFETCH_DISTANCE = 2048  # Bytes.
+
+
+def _load_bits(code: FunctionBuilder, address: Value) -> Value:
+    """Return `LANE_COUNT` bits as booleans. Without the mask registers of AVX-512, LLVM would extract them singly."""
+    if code.vector_size == 64:
+        return code.load(address, ir.VectorType(I1, LANE_COUNT))
+    words = ir.VectorType(I16, LANE_COUNT)
+    bits = code.create_constant(tuple(1 << index for index in range(LANE_COUNT)), words)
+    return code.load(address, I16).broadcast(words) & bits == bits
 
 
 def convert_row(
@@ -37,7 +46,7 @@ def convert_row(
 
     def convert_vector(source: Value, column: Value) -> None:
         values = code.load(source, vector_type)
-        key, is_unmasked = get_sort_key(values), code.load(mask + (column >> 3), ir.VectorType(I1, LANE_COUNT))
+        key, is_unmasked = get_sort_key(values), _load_bits(code, mask + (column >> 3))
         floats = values.convert(FLOATS, is_signed=dtype.kind != "u")
         if dtype.kind == "f" or dtype.itemsize == 8:
             floats = code.select_maximum(code.select_minimum(floats, MAX_MAGNITUDE), -MAX_MAGNITUDE)
