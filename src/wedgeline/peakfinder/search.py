@@ -44,7 +44,7 @@ def _pack_mask(pixel_mask: NDArray[Any] | None, width: int) -> NDArray[np.uint8]
     """Return a set bit for each unmasked pixel, in rows of whole vectors. Without a mask, one row serves for all."""
     is_unmasked = np.ones((1, width), bool) if pixel_mask is None else pixel_mask.reshape(-1, width) == 0
     bits = np.packbits(is_unmasked, axis=1, bitorder="little")
-    return np.ascontiguousarray(np.pad(bits, ((0, 0), (0, -bits.shape[1] % (row_kernel.LANE_COUNT // 8)))))
+    return np.ascontiguousarray(np.pad(bits, ((0, 0), (0, -bits.shape[1] % (row_kernel.STEP_LENGTH // 8)))))
 
 
 def _create_ring_buffer(stride: int) -> NDArray[np.float32]:

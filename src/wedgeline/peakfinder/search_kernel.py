@@ -33,9 +33,11 @@ from llvmlite import ir
 from numpy.typing import NDArray
 
 from wedgeline.formats.kernels.builder import F32, I32, I64, FunctionBuilder, Value, Variable
-from wedgeline.peakfinder.row_kernel import FLOAT_SIZE, FLOATS, LANE_COUNT
+from wedgeline.peakfinder.row_kernel import FLOAT_SIZE
 
-TILE_SIZE = 32
+LANE_COUNT = 16  # The same on every CPU, because the order of additions determines their result.
+FLOATS = ir.VectorType(F32, LANE_COUNT)
+TILE_SIZE = 32  # A multiple of `row_kernel.STEP_LENGTH`.
 PAIR_DISTANCE = 2  # Rows. Adjacent pixels share charge or light, so their difference would understate the noise.
 MAX_MEASUREMENT_COUNT = 4
 MAXIMUM_RADIUS = 2
