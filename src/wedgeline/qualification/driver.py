@@ -117,6 +117,7 @@ class Driver:
             "run_index": run_index,
             "start_time": start_time,
             "seed": frames.seed,
+            "decodes_images": load.images is not None,
             "wedge_time": float(processing.wedge_time),
             "skew": processing.skew,
             "failure_fraction": processing.failure_fraction,

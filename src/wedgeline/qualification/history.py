@@ -143,6 +143,18 @@ class Computed(Event):
     excluded_frames: tuple[int, ...] = ()
 
 
+class AttemptTimed(Event):
+    """Where the time of a worker's attempt went. It slept from `read_end_time` to `end_time`."""
+
+    run: str
+    wedge_index: int
+    start_time: float
+    read_end_time: float
+    end_time: float
+    fetch_seconds: float  # The attempt waited this long for frames.
+    pixels_digest: int | None  # `compute_pixels_digest` of the decoded images, or None if the frames are not images.
+
+
 class CommitInvoked(Event):
     run: str
     wedge_index: int
@@ -381,6 +393,11 @@ def digest_frames(frames: Iterable[tuple[int, bytes]]) -> tuple[bytes, bytes]:
 
 def compute_wedge_digest(numbers: bytes, digests: bytes) -> int:
     return xxhash.xxh3_64_intdigest(numbers + digests)
+
+
+def compute_pixels_digest(image_digests: Iterable[int]) -> int:
+    """Combine the `compute_frame_digest` of each array of a wedge, in the order of the frame numbers."""
+    return xxhash.xxh3_64_intdigest(pack_numbers(image_digests))
 
 
 def compute_result_digest(payload: bytes) -> int:

@@ -1,13 +1,14 @@
-"""The processor that the workers under test run. It reads every byte and records each attempt."""
+"""The processor that the workers under test run. It reads every byte, decodes every image and records each attempt."""
 
 import functools
 import os
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from wedgeline import Frame, Lease
+from wedgeline.client.lease import ReadTimer
 from wedgeline.qualification import history
 from wedgeline.worker.wedge import Wedge
 
@@ -45,15 +46,28 @@ def _get_recorder() -> history.Recorder:
 
 
 def process_wedge(wedge: Wedge) -> bytes:
-    settings = wedge.metadata
+    settings, recorder = wedge.metadata, _get_recorder()
+    start_time, read_timer = time.time(), ReadTimer()
+    image_digests: list[int] = []
+
+    def iter_frames() -> Iterator[Frame]:
+        for frame in read_timer.iter_timed(wedge.iter_frames()):
+            if settings["decodes_images"]:
+                image_digests.append(history.compute_frame_digest(frame.to_array().data))
+            yield frame
+
     result, hit_frames = compute_result(
-        _get_recorder(), wedge, wedge.iter_frames(), settings["result_size"], settings["hit_fraction"]
+        recorder, wedge, iter_frames(), settings["result_size"], settings["hit_fraction"]
     )
+    read_end_time = time.time()
     if hit_frames is not None:
         wedge.hit_frames.update(hit_frames)
     # The cost belongs to the wedge, so that a slow wedge is slow on every attempt.
     generator = random.Random(f"{settings['seed']}/{wedge.wedge_index}")
     time.sleep(settings["wedge_time"] * min(generator.lognormvariate(0, settings["skew"]), 20))
+    times = start_time, read_end_time, time.time(), read_timer.seconds
+    pixels_digest = history.compute_pixels_digest(image_digests) if image_digests else None
+    recorder.record(history.AttemptTimed(wedge.run_name, wedge.wedge_index, *times, pixels_digest))
     if random.SystemRandom().random() < settings["failure_fraction"]:
         raise RuntimeError("this attempt fails because of the scenario's failure_fraction")
     return result
