@@ -3,6 +3,7 @@
 import enum
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -76,6 +77,19 @@ def choose_stripe_size(frame_size: int, wedge_size: int) -> int:
     base_size = get_base_stripe_size(frame_size)
     sizes = itertools.chain(range(base_size, min(2 * base_size, MAX_STRIPE_SIZE)), range(base_size, base_size // 2, -1))
     return next((size for size in sizes if size % wedge_size == 0 or wedge_size % size == 0), base_size)
+
+
+def interleave_domains(receivers: Sequence[ReceiverInfo]) -> list[ReceiverInfo]:
+    """Return the primaries of a new frame set, with the receivers of each failure domain spaced evenly.
+
+    Adjacent primaries of one domain have the same successors in other domains, so their consecutive stripes would all
+    send the second copy to one receiver. See journal/decisions/interleaved-failure-domains.md.
+    """
+    domains: defaultdict[str, list[ReceiverInfo]] = defaultdict(list)
+    for receiver in receivers:
+        domains[receiver.failure_domain].append(receiver)
+    positions = {each: index / len(members) for members in domains.values() for index, each in enumerate(members)}
+    return sorted(positions, key=positions.__getitem__)
 
 
 class Placement:

@@ -9,7 +9,7 @@ from pyroaring import BitMap, BitMap64
 
 from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.control import FailedFrames, RunInfo
-from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
+from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState, interleave_domains
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
@@ -360,7 +360,9 @@ class State:
         record.is_frame_count_contradicted = False
 
     def list_active_receivers(self) -> list[str]:
-        return [receiver.name for receiver in self.membership.receivers if receiver.state == ReceiverState.ACTIVE]
+        """Return their names in the order of the primaries of a new frame set."""
+        receivers = [receiver for receiver in self.membership.receivers if receiver.state == ReceiverState.ACTIVE]
+        return [receiver.name for receiver in interleave_domains(receivers)]
 
     def save_membership(self) -> None:
         receivers = self.locations.receivers.values()

@@ -12,6 +12,7 @@ from wedgeline.protocol.placement import (
     ReceiverInfo,
     ReceiverState,
     choose_stripe_size,
+    interleave_domains,
 )
 from wedgeline.protocol.records import iter_ranges
 
@@ -32,6 +33,25 @@ def create_placement(domains, primary_count=None, retired_name=None):
 
 def count_copies(placement, stripe_count=600):
     return Counter(r.name for index in range(stripe_count) for r in placement.get_preference_list(index)[:2])
+
+
+@pytest.mark.parametrize("dead_domain", [None, "c"])
+def test_consecutive_stripes_spread_over_large_failure_domains(dead_domain):
+    receivers = [ReceiverInfo(f"r{i}", "host", i, domain) for i, domain in enumerate(sorted("abcdef" * 8))]
+    placement = Placement(0, [receiver.name for receiver in interleave_domains(receivers)], Membership(1, receivers))
+    for cycle in range(80):
+        copy_counts = Counter()
+        for stripe_index in range(cycle * 48, (cycle + 1) * 48):
+            primary, *others = [
+                r for r in placement.get_preference_list(stripe_index) if r.failure_domain != dead_domain
+            ]
+            copy_counts.update([primary, next(r for r in others if r.failure_domain != primary.failure_domain)])
+        assert max(copy_counts.values()) <= (4 if dead_domain else 2)
+
+
+def test_receivers_with_a_failure_domain_each_keep_their_order():
+    receivers = [ReceiverInfo(f"r{i}", "host", i, domain) for i, domain in enumerate("fbdace")]
+    assert interleave_domains(receivers) == receivers
 
 
 def test_copies_spread_evenly():
