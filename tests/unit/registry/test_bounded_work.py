@@ -158,3 +158,14 @@ def test_partitions_match_their_definition(ranges, partitions):
     for partition in partitions:
         indexes = bitmaps.find_occupied_indexes(numbers, partition.count, partition.block_size)
         assert set(indexes) == {number // partition.block_size % partition.count for number in numbers}
+
+
+def test_first_sync_after_a_restart_of_every_receiver_is_linear_in_the_receivers():
+    def count_sync_calls(receiver_count):
+        harness = harness_module.Harness([f"domain-{index}" for index in range(receiver_count)])
+        for receiver in harness.receivers:
+            receiver.stop()
+        harness.restart_coordinator()
+        return count_calls(lambda: (harness.receivers[0].start(), harness.receivers[0].sync()), 10**7)
+
+    assert count_sync_calls(160) < 5 * count_sync_calls(40)

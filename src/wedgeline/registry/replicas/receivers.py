@@ -140,7 +140,7 @@ class Receivers:
             receiver.next_sequence = 0
             receiver.staged_inventory = IndexedInventory()
             self._apply_hung_records(receiver, None)
-            self._keep_possible_repeats(receiver)
+            self._keep_possible_repeats(receiver, self._find_absent_domains())
         is_in_stream = request.stream_key == receiver.stream_key and request.sequence <= receiver.next_sequence
         is_next = is_in_stream and request.sequence == receiver.next_sequence
         if is_next:
@@ -156,7 +156,10 @@ class Receivers:
                 self._mark_up(receiver)
         return is_in_stream, is_next
 
-    def _keep_possible_repeats(self, receiver: Receiver) -> None:
+    def _find_absent_domains(self) -> set[str]:
+        return {receiver.info.failure_domain for receiver in self._locations.list_absent_receivers()}
+
+    def _keep_possible_repeats(self, receiver: Receiver, absent_domains: set[str]) -> None:
         """Cancel the pending drops of released frames that `receiver` may have acknowledged again since their release.
 
         Its own protection of a repeat expires, and a restart clears it. An acknowledgment needs a second failure
@@ -164,7 +167,7 @@ class Receivers:
         The reports of a session have cancelled the drops of all its repeats once the final one is applied.
         """
         domain, locations = receiver.info.failure_domain, self._locations
-        has_absent_domain = any(other.info.failure_domain != domain for other in locations.list_absent_receivers())
+        has_absent_domain = not absent_domains <= {domain}
         for series, frames in list(receiver.released_copies.items()):
             record = self._sessions.records.get(series.origin)
             if record and (record.state == SessionState.ENDED or record.has_final_report):
@@ -178,8 +181,9 @@ class Receivers:
 
     def _keep_repeats_of_absent_receivers(self) -> None:
         """Call before a lost disk leaves the inventories, which then no longer prove that another copy is stale."""
+        absent_domains = self._find_absent_domains()
         for receiver in self._locations.list_absent_receivers():
-            self._keep_possible_repeats(receiver)
+            self._keep_possible_repeats(receiver, absent_domains)
 
     def _refuse_second_process(self, call: PendingCall, request: control.SyncReceiver) -> None:
         """Each would replace the other's inventory and disks. On the same disks, a lock lets only one run."""
