@@ -46,7 +46,8 @@ def compute_expected_counts(raw, calibration, photon_energy_kev):
     with np.errstate(all="ignore"):
         counts = np.rint(((raw & 0x3FFF) - pedestals) / (gains * np.float32(photon_energy_kev)))
     counts[np.isin(raw, (0x3FFF, G1, G2))] = SATURATED
-    is_calibrated = (
+    is_in_range = (gain_codes > 0) | (np.abs(gains) > 1)
+    is_calibrated = is_in_range & (
         np.isfinite(pedestals) & np.isfinite(gains) & (gains != 0) & np.isin(calibration.pixel_mask, (0, 512))
     )
     counts[~is_calibrated | (gain_codes == 2) | (raw == 0xFFFF)] = INVALID

@@ -3,7 +3,8 @@
 A count is `(ADC value - pedestal) / (gain * photon energy)` in single precision, rounded to the nearest integer, and to
 the even one at a tie. It is signed, because clipping the noise at 0 would add photons. The exceptions are:
 
-- `INVALID_COUNT` for a masked pixel, for the padding of a lost packet and for the invalid gain code.
+- `INVALID_COUNT` for a masked pixel, for the padding of a lost packet and for the invalid gain code. Also for a pixel
+  that has no pedestal or no gain in its stage, or whose gain in G0 is so low that its counts would exceed the type.
 - `SATURATED_COUNT` for a raw value at the end of its gain stage's range, and for a count above that.
 
 A pixel whose only mask bit is `DOUBLE_SIZE` keeps its count, which is a true measurement. The pixel mask excludes it.
@@ -23,7 +24,7 @@ from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE
 from wedgeline.formats.kernels.compiler import load_kernel
 from wedgeline.jungfrau import kernels
 from wedgeline.jungfrau.calibration import Calibration, MaskBit
-from wedgeline.jungfrau.detector import GAIN_CODES
+from wedgeline.jungfrau.detector import GAIN_CODES, MAX_ADC_VALUE
 from wedgeline.jungfrau.detector import INVALID_COUNT as INVALID_COUNT
 from wedgeline.jungfrau.detector import SATURATED_COUNT as SATURATED_COUNT
 
@@ -62,9 +63,9 @@ class Converter:
     def __init__(self, calibration: Calibration, photon_energy_kev: float) -> None:
         self._pixel_count = calibration.pixel_mask.size
         self._shape = (self._pixel_count // calibration.shape[-1], calibration.shape[-1])
-        if self._pixel_count % kernels.GROUP_LENGTH:
+        if self._pixel_count % kernels.STEP_LENGTH:
             raise InvalidRequestError(
-                f"the calibration has {self._pixel_count} pixels, expected a multiple of {kernels.GROUP_LENGTH}"
+                f"the calibration has {self._pixel_count} pixels, expected a multiple of {kernels.STEP_LENGTH}"
             )
         self._tables = _create_tables(calibration, _convert_photon_energy(photon_energy_kev))
         self._tables_address = self._tables.ctypes.data
@@ -100,14 +101,17 @@ class Converter:
 
 
 def _create_tables(calibration: Calibration, photon_energy_kev: float) -> NDArray[np.float32]:
-    """Return the tables of `kernels`, aligned to a cache line. A pixel without a count has the pedestal NaN."""
-    group_shape = (len(GAIN_CODES), -1, kernels.GROUP_LENGTH)
-    pedestals, gains = calibration.pedestals.reshape(group_shape), calibration.gains.reshape(group_shape)
-    is_masked = calibration.pixel_mask & ~np.uint32(MaskBit.DOUBLE_SIZE) != 0
-    memory = np.empty(2 * gains.nbytes + CACHE_LINE_SIZE, np.uint8)
-    tables = memory[-memory.ctypes.data % CACHE_LINE_SIZE :][: 2 * gains.nbytes].view(np.float32)
-    tables = tables.reshape(len(GAIN_CODES), -1, 2, kernels.GROUP_LENGTH)
-    tables[:, :, 0] = pedestals
-    np.multiply(gains, np.float32(photon_energy_kev), out=tables[:, :, 1])
-    tables[:, :, 0][is_masked.reshape(group_shape[1:]) | ~np.isfinite(gains) | (gains == 0)] = np.nan
+    """Return the tables of `kernels`, aligned to a cache line."""
+    memory = np.empty(2 * calibration.gains.nbytes + CACHE_LINE_SIZE, np.uint8)
+    tables = memory[-memory.ctypes.data % CACHE_LINE_SIZE :][: 2 * calibration.gains.nbytes].view(np.float32)
+    tables = tables.reshape(len(GAIN_CODES), -1, 2, 2, kernels.GROUP_LENGTH // 2)
+    is_unmasked = calibration.pixel_mask & ~np.uint32(MaskBit.DOUBLE_SIZE) == 0
+    for stage, pedestals in enumerate(calibration.pedestals):
+        with np.errstate(all="ignore"):
+            gains = calibration.gains[stage] * np.float32(photon_energy_kev)
+            max_photons = np.maximum(pedestals, MAX_ADC_VALUE - pedestals) / np.abs(gains)
+        has_count = is_unmasked & np.isfinite(gains) & (max_photons < (np.inf if stage else SATURATED_COUNT))
+        for index, values in enumerate((pedestals, gains)):
+            entries = np.where(has_count, values, np.float32(kernels.MASKED_ENTRY[index]))
+            tables[stage, :, index] = entries.reshape(-1, kernels.GROUP_LENGTH // 2, 2).swapaxes(1, 2)
     return tables

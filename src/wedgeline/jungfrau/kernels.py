@@ -1,13 +1,16 @@
 """The kernels that sum dark frames, and that convert raw values to photon counts as `jungfrau.conversion` states.
 
-A kernel handles `GROUP_LENGTH` pixels at once. Each gain stage has a *table*, which holds for each group its pedestals
-and then its gains in ADU per photon, as `F32`. The three tables follow each other. Those of G1 and G2 are read only for
-a group that has a pixel outside G0, so a pixel usually costs 10 bytes of memory traffic.
+A kernel handles a *group* of `GROUP_LENGTH` pixels at once. Each gain stage has a *table*, which holds for each group
+its pedestals and then its gains in ADU per photon, as `F32`. Both list the even pixels before the odd ones, because
+that is the cheapest order in which to widen 16-bit values. The three tables follow each other.
+
+Nearly every group has only unsaturated pixels in G0. It needs neither the other tables nor any test, because the table
+of G0 gives a count in the range of int16 for every ADC value, and `MASKED_ENTRY` gives `INVALID_COUNT`.
 """
 
 from llvmlite import ir
 
-from wedgeline.formats.kernels.builder import F32, I16, I32, I64, FunctionBuilder, Value
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, F32, I16, I32, I64, FunctionBuilder, Operand, Value
 from wedgeline.formats.kernels.chunks import encode_block, get_workspace_size
 from wedgeline.jungfrau.detector import (
     ADC_BIT_COUNT,
@@ -23,13 +26,18 @@ GROUP_LENGTH = 32
 PIXEL_SIZE = 2  # Bytes of a raw value, and of a count.
 TABLE_SCALE = 4  # A table has this many bytes for each byte of raw values.
 SUM_COUNT = 3
+# The conversion kernels take a multiple of this many pixels, which is the most that the encoder asks for at once.
+STEP_LENGTH = 8 * CACHE_LINE_SIZE
+MASKED_ENTRY = (2.0**35, 2.0**20)  # The pedestal and the gain of a pixel that has no count.
+PREFETCH_DISTANCE = 2048  # Bytes of raw values. journal/decisions/jungfrau-conversion.md compares the prefetches.
 _PIXELS, _INTEGERS, _SUMS, _FLOATS = (ir.VectorType(element, GROUP_LENGTH) for element in (I16, I32, I64, F32))
+_PAIRS = ir.VectorType(I32, GROUP_LENGTH // 2)
 # The last bit of a float of this size has the value 1. So adding it rounds, and leaves the integer in the low bits.
 _ROUNDING_OFFSET = 3 << 22
 
 
 def convert_pixels(code: FunctionBuilder, raw: Value, tables: Value, output: Value, size: Value) -> Value:
-    """Write the counts of `size` bytes of raw values, which are whole groups, to `output`."""
+    """Write the counts of `size` bytes of raw values to `output`."""
     _convert_groups(code, raw, tables, size * TABLE_SCALE, output, size)
     return size
 
@@ -37,23 +45,30 @@ def convert_pixels(code: FunctionBuilder, raw: Value, tables: Value, output: Val
 def encode_counts(
     code: FunctionBuilder, block_size: int, raw: Value, tables: Value, output: Value, size: Value
 ) -> Value:
-    """Do `convert_pixels` and `chunks.encode_blocks` for one block after the other, so the counts stay in the cache.
+    """Like `chunks.encode_blocks` on the result of `convert_pixels`, with the same `output` and result.
 
-    `output` and the result are those of `chunks.encode_blocks`.
+    Pixels are converted as the encoder asks for them, so the memory is read while the processor shuffles.
     """
-    counts = code.allocate_memory(block_size + get_workspace_size(block_size))
-    code.return_if(counts == 0, -1)
-    target = code.create_variable(output)
-    with code.loop_range(0, size, block_size) as offset:
-        current_size = code.select_minimum(size - offset, block_size)
-        _convert_groups(code, raw + offset, tables + offset * TABLE_SCALE, size * TABLE_SCALE, counts, current_size)
-        next_raw = raw + offset + block_size
+    workspace = code.allocate_memory(get_workspace_size(block_size))
+    code.return_if(workspace == 0, -1)
+    counts, target = code.allocate_on_stack(STEP_LENGTH * PIXEL_SIZE), code.create_variable(output)
+    with code.loop_range(0, size, block_size) as block_offset:
+        block, block_table = raw + block_offset, tables + block_offset * TABLE_SCALE
 
-        def prefetch_input(next_offset: Value) -> None:
-            code.prefetch(next_raw + next_offset)
+        def get_counts(offset: Value, count_size: int) -> Value:
+            _convert_groups(
+                code, block + offset, block_table + offset * TABLE_SCALE, size * TABLE_SCALE, counts, count_size
+            )
+            return counts
 
-        encode_block(code, PIXEL_SIZE, counts, current_size, target, counts + block_size, prefetch_input)
-    code.free_memory(counts)
+        def prefetch_next_table(offset: Value) -> None:
+            """Half of it arrives while LZ4 needs no memory. All of it would displace the planes from the cache."""
+            for line_offset in (0, CACHE_LINE_SIZE):
+                code.prefetch(block_table + offset * 2 + (block_size * TABLE_SCALE + line_offset))
+
+        current_size = code.select_minimum(size - block_offset, block_size)
+        encode_block(code, PIXEL_SIZE, get_counts, current_size, target, workspace, prefetch_next_table)
+    code.free_memory(workspace)
     return target - output
 
 
@@ -78,17 +93,22 @@ def add_samples(code: FunctionBuilder, raw: Value, sums: Value, size: Value) -> 
 
 
 def _convert_groups(
-    code: FunctionBuilder, raw: Value, tables: Value, table_size: Value, output: Value, size: Value
+    code: FunctionBuilder, raw: Value, tables: Value, table_size: Value, output: Value, size: Operand
 ) -> None:
     with code.loop_range(0, size, GROUP_LENGTH * PIXEL_SIZE) as offset:
-        values, entry = code.load(raw + offset, _PIXELS), tables + offset * TABLE_SCALE
-        # Flipping the sign bit makes the comparison unsigned.
-        is_special = values ^ 0x8000 >= SATURATED_VALUES[0] - 0x8000
+        address, entry = raw + offset, tables + offset * TABLE_SCALE
+        code.prefetch(address + PREFETCH_DISTANCE)
+        for line_index in range(TABLE_SCALE):
+            code.prefetch(entry + (PREFETCH_DISTANCE * TABLE_SCALE + line_index * CACHE_LINE_SIZE))
+        pixels = code.load(address, _PIXELS)
+        pairs = pixels.reinterpret(_PAIRS)
+        values = (pairs & 0xFFFF).shuffle(pairs >> 16, range(GROUP_LENGTH))
+        is_special = pixels ^ 0x8000 >= SATURATED_VALUES[0] - 0x8000  # Flipping the sign bit makes it unsigned.
         with code.branch_if_else(is_special.pack_bits() == 0, is_likely=True) as (if_plain, if_special):
             with if_plain:
-                code.store(output + offset, _compute_counts(code, values, *_load_entry(code, entry)))
+                _store_counts(code, output + offset, _compute_photons(values, *_load_entry(code, entry)))
             with if_special:
-                code.store(output + offset, _convert_any_values(code, values, entry, table_size))
+                _store_counts(code, output + offset, _convert_any_values(code, values, entry, table_size))
 
 
 def _load_entry(code: FunctionBuilder, entry: Value) -> tuple[Value, Value]:
@@ -96,7 +116,12 @@ def _load_entry(code: FunctionBuilder, entry: Value) -> tuple[Value, Value]:
     return code.load(entry, _FLOATS), code.load(entry + 4 * GROUP_LENGTH, _FLOATS)
 
 
+def _compute_photons(adc_values: Value, pedestals: Value, gains: Value) -> Value:
+    return (adc_values.convert(_FLOATS) - pedestals) / gains
+
+
 def _convert_any_values(code: FunctionBuilder, values: Value, entry: Value, table_size: Value) -> Value:
+    """Return the unrounded counts of one group, in the range of int16."""
     gain_codes = values >> ADC_BIT_COUNT
     pedestals, gains = _load_entry(code, entry)
     is_valid, is_saturated = gain_codes == GAIN_CODES[0], values == SATURATED_VALUES[0]
@@ -107,15 +132,13 @@ def _convert_any_values(code: FunctionBuilder, values: Value, entry: Value, tabl
         gains = code.select(is_in_stage, stage_gains, gains)
         is_valid |= is_in_stage
         is_saturated |= values == SATURATED_VALUES[stage]
-    counts = _compute_counts(code, values & MAX_ADC_VALUE, pedestals, gains)
-    counts = code.select(is_saturated, SATURATED_COUNT, counts)
-    is_valid &= (values != PADDING_VALUE) & (pedestals == pedestals)
-    return code.select(is_valid, counts, INVALID_COUNT)
+    photons = _compute_photons(values & MAX_ADC_VALUE, pedestals, gains)
+    photons = code.select_minimum(code.select_maximum(photons, INVALID_COUNT), SATURATED_COUNT)
+    is_valid &= (values != PADDING_VALUE) & (pedestals != MASKED_ENTRY[0])
+    return code.select(is_valid, code.select(is_saturated, SATURATED_COUNT, photons), INVALID_COUNT)
 
 
-def _compute_counts(code: FunctionBuilder, adc_values: Value, pedestals: Value, gains: Value) -> Value:
-    """A pedestal of NaN gives `INVALID_COUNT`, because its comparison with that lower limit is false."""
-    photons = (adc_values.extend(_INTEGERS).convert(_FLOATS) - pedestals) / gains
-    photons = code.select_maximum(photons, INVALID_COUNT)
-    photons = code.select_minimum(photons, SATURATED_COUNT)
-    return (photons + _ROUNDING_OFFSET).reinterpret(_INTEGERS).truncate(_PIXELS)
+def _store_counts(code: FunctionBuilder, address: Value, photons: Value) -> None:
+    counts = (photons + _ROUNDING_OFFSET).reinterpret(_INTEGERS)
+    even, odd = (counts.shuffle(counts, range(start, start + _PAIRS.count)) for start in (0, _PAIRS.count))
+    code.store(address, even & 0xFFFF | odd << 16)

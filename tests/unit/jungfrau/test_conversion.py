@@ -41,8 +41,8 @@ def compress_image(converter, raw):
 
 
 def convert_values(values, photon_energy_kev=10, pixel_mask=None):
-    calibration = create_uniform_calibration((1, 32), None if pixel_mask is None else np.resize(pixel_mask, (1, 32)))
-    raw = np.resize(np.array(values, "u2"), (1, 32))
+    calibration = create_uniform_calibration((1, 512), None if pixel_mask is None else np.resize(pixel_mask, (1, 512)))
+    raw = np.resize(np.array(values, "u2"), (1, 512))
     return Converter(calibration, photon_energy_kev).convert(raw)[0, : len(values)].tolist()
 
 
@@ -50,7 +50,7 @@ def convert_values(values, photon_energy_kev=10, pixel_mask=None):
 def test_kernels_equal_the_formula_on_every_target_and_stay_inside_their_buffers(monkeypatch, target):
     monkeypatch.setattr(compiler, "target", target)
     generator = np.random.default_rng(0)
-    for shape in ((1, 32), (3, 96), (64, 1024), (2, 33, 1056)):
+    for shape in ((1, 512), (3, 512), (64, 1024), (2, 33, 1024)):
         calibration = create_random_calibration(generator, shape)
         converter, raw = Converter(calibration, 12.4), codec_fuzz.allocate_guarded(generator, shape, "u2")
         output = codec_fuzz.allocate_guarded(generator, get_max_blocks_size(raw.nbytes), "u1").data
@@ -117,25 +117,25 @@ def test_pieces_of_several_threads_concatenate_to_the_chunk_of_the_stack():
 @pytest.mark.parametrize(
     ("raw", "message"),
     [
-        (np.zeros((2, 32), "i2"), "dtype int16, expected raw values of uint16"),
-        (np.zeros((2, 32), ">u2"), "dtype >u2"),
-        (np.zeros((3, 32), "u2"), r"shape \(3, 32\), expected 2 rows of 32"),
-        (np.zeros((32, 2), "u2"), r"shape \(32, 2\)"),
+        (np.zeros((2, 512), "i2"), "dtype int16, expected raw values of uint16"),
+        (np.zeros((2, 512), ">u2"), "dtype >u2"),
+        (np.zeros((3, 512), "u2"), r"shape \(3, 512\), expected 2 rows of 512"),
+        (np.zeros((512, 2), "u2"), r"shape \(512, 2\)"),
     ],
 )
 def test_other_image_is_refused(raw, message):
-    converter = Converter(create_uniform_calibration((2, 32)), 10)
+    converter = Converter(create_uniform_calibration((2, 512)), 10)
     for function in (converter.convert, lambda raw: compress_image(converter, raw)):
         with pytest.raises(InvalidRequestError, match=message):
             function(raw)
 
 
 def test_buffers_that_the_kernel_would_overrun_are_refused():
-    with pytest.raises(InvalidRequestError, match="33 pixels, expected a multiple of 32"):
+    with pytest.raises(InvalidRequestError, match="33 pixels, expected a multiple of 512"):
         Converter(create_uniform_calibration((1, 33)), 10)
     with pytest.raises(ValueError, match="output has 64 bytes"):
-        Converter(create_uniform_calibration((1, 32)), 10).compress_blocks(
-            create_raw_image((1, 32)), memoryview(bytearray(64))
+        Converter(create_uniform_calibration((1, 512)), 10).compress_blocks(
+            create_raw_image((1, 512)), memoryview(bytearray(64))
         )
 
 

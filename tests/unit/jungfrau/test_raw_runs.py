@@ -24,9 +24,9 @@ from wedgeline.worker.command import create_command_processor
 from wedgeline.worker.raw_conversion import convert_wedge
 from wedgeline.worker.wedge import Wedge
 
-SHAPE = (2, 32)
+SHAPE = (2, 512)
 ENERGY = {"photon_energy_kev": 10}
-RAW_FORMAT = ImageFormat(SHAPE, "uint16", pixel_mask=np.arange(64).reshape(SHAPE) == 6, saturation_value=50)
+RAW_FORMAT = ImageFormat(SHAPE, "uint16", pixel_mask=np.arange(1024).reshape(SHAPE) == 6, saturation_value=50)
 MASK = np.zeros(SHAPE)
 MASK[0, 4:6] = MaskBit.NOISY, MaskBit.DOUBLE_SIZE
 CALIBRATION = encode_calibration(create_uniform_calibration(SHAPE, MASK, module_ids=(7,)))
@@ -91,7 +91,7 @@ def test_runs_with_one_calibration_read_it_once():
     ("options", "message"),
     [
         ({"metadata": {"user_data": "text"}}, "no photon_energy_kev"),
-        ({"image_format": ImageFormat((4, 32), "uint16")}, r"shape \(2, 32\), but the images have \(4, 32\)"),
+        ({"image_format": ImageFormat((4, 512), "uint16")}, r"shape \(2, 512\), but the images have \(4, 512\)"),
         ({"module_ids": [8]}, "module 0 has modId 8, but the calibration is for modId 7"),
         ({"daq_info": 1}, "frame 4 cannot be converted: .* high gain and storage cell 0, but .* normal gain"),
         ({"daq_info": 2}, "a fixed gain stage"),

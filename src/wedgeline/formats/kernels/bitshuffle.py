@@ -12,12 +12,14 @@ bottom of the position bits or of the lane bits, and the top bit of that field t
 set has such interleaves, so this is fast without instructions that are specific to one.
 """
 
+from collections.abc import Callable
+from typing import TypeAlias
+
 from wedgeline.formats.kernels.builder import (
     CACHE_LINE_SIZE,
     I8,
     I64,
     FunctionBuilder,
-    Prefetcher,
     Value,
     create_vector_type,
 )
@@ -25,26 +27,16 @@ from wedgeline.formats.kernels.builder import (
 LANE_SIZE = 16
 # A block whose planes are shorter than a step passes through a buffer of this size, for elements of up to 8 bytes.
 SHORT_BLOCK_BUFFER_SIZE = 64 * CACHE_LINE_SIZE
+# It gets an offset in a block and a size, generates code, and returns the address of those bytes. It is asked for at
+# least one cache line of each plane, even if the block is shorter. The last request may overlap the previous one.
+ElementSource: TypeAlias = Callable[[Value, int], Value]
 
 
 def shuffle_block(
-    code: FunctionBuilder,
-    element_size: int,
-    elements: Value,
-    planes: Value,
-    plane_size: Value,
-    short_buffer: Value,
-    prefetch: Prefetcher,
+    code: FunctionBuilder, element_size: int, get_elements: ElementSource, planes: Value, plane_size: Value
 ) -> None:
-    """Write the planes of `elements`, and up to `CACHE_LINE_SIZE` undefined bytes after them.
-
-    Meanwhile `prefetch` gets the offsets up to half the size of `elements`.
-    """
+    """Write the planes of a block, and up to `CACHE_LINE_SIZE` undefined bytes after them."""
     vector_size, plane_count = code.vector_size, 8 * element_size
-    source = code.create_variable(elements)
-    with code.branch_if(plane_size < CACHE_LINE_SIZE, is_likely=False):
-        code.copy_memory(short_buffer, elements, plane_size * plane_count)
-        source.assign(short_buffer)
     element_bits, plane_bits = _list_index_bits(vector_size, element_size)
     # The planes of a block share their cache sets, so a line would be evicted between the stores of its vectors.
     # One line of each plane is therefore collected here first.
@@ -52,13 +44,8 @@ def shuffle_block(
     with code.loop_range(0, plane_size, CACHE_LINE_SIZE) as loop_offset:
         line_offset = _clamp_offset(code, loop_offset, plane_size - CACHE_LINE_SIZE)
         with code.loop_range(0, CACHE_LINE_SIZE, vector_size) as offset_in_line:
-            source_offset, vector_type = (
-                (line_offset + offset_in_line) * plane_count,
-                create_vector_type(I8, vector_size),
-            )
-            for prefetch_offset in range(0, vector_size * plane_count // 2, CACHE_LINE_SIZE):
-                prefetch((source_offset >> 1) + prefetch_offset)
-            address = source + source_offset
+            address = get_elements((line_offset + offset_in_line) * plane_count, vector_size * plane_count)
+            vector_type = create_vector_type(I8, vector_size)
             vectors = [code.load(address + index * vector_size, vector_type) for index in range(plane_count)]
             address = lines + offset_in_line
             for index, vector in enumerate(_transpose_bits(_permute_bytes(code, vectors, element_bits, plane_bits))):

@@ -14,8 +14,6 @@ from typing import Any, TypeAlias
 from llvmlite import ir
 
 Operand: TypeAlias = "Value | float"
-# Generates the prefetches for one offset, in bytes, in the next block of the input.
-Prefetcher: TypeAlias = Callable[["Value"], None]
 I1, I8, I16, I32, I64 = (ir.IntType(width) for width in (1, 8, 16, 32, 64))
 F32, F64 = ir.FloatType(), ir.DoubleType()
 CACHE_LINE_SIZE = 64

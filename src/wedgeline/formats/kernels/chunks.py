@@ -1,8 +1,8 @@
 """The kernels that encode, decode and validate the blocks of a chunk. `formats.compression` describes the format."""
 
 from wedgeline.formats.kernels import lz4_decoder, lz4_encoder
-from wedgeline.formats.kernels.bitshuffle import SHORT_BLOCK_BUFFER_SIZE, shuffle_block, unshuffle_block
-from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I32, FunctionBuilder, Prefetcher, Value, Variable
+from wedgeline.formats.kernels.bitshuffle import SHORT_BLOCK_BUFFER_SIZE, ElementSource, shuffle_block, unshuffle_block
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I32, FunctionBuilder, Value, Variable
 
 CORRUPT = lz4_decoder.CORRUPT
 BLOCK_HEADER_SIZE = 4
@@ -41,15 +41,28 @@ def encode_blocks(
     shuffled_size, target = size & -8 * element_size, code.create_variable(output)
     with code.loop_range(0, shuffled_size, block_size) as offset:
         current_size = code.select_minimum(shuffled_size - offset, block_size)
-        next_block = elements + offset + current_size
+        source, next_block = code.create_variable(elements + offset), elements + offset + current_size
+        with code.branch_if(current_size < CACHE_LINE_SIZE * 8 * element_size, is_likely=False):
+            short_buffer = _split_workspace(workspace)[0]
+            code.copy_memory(short_buffer, source, current_size)
+            source.assign(short_buffer)
+
+        # Each of the two steps prefetches half of the next block, so the memory is busy all the time.
+        def get_elements(element_offset: Value, request_size: int) -> Value:
+            address = next_block + (element_offset >> 1)
+            for line_offset in range(0, request_size // 2, CACHE_LINE_SIZE):
+                code.prefetch(address + line_offset)
+            return source + element_offset
+
+        second_half = next_block + (current_size >> 1)
         encode_block(
             code,
             element_size,
-            elements + offset,
+            get_elements,
             current_size,
             target,
             workspace,
-            lambda prefetch_offset: code.prefetch(next_block + prefetch_offset),
+            lambda plane_offset: code.prefetch(second_half + (plane_offset >> 1)),
         )
     code.copy_memory(target, elements + shuffled_size, size - shuffled_size)
     code.free_memory(workspace)
@@ -59,21 +72,18 @@ def encode_blocks(
 def encode_block(
     code: FunctionBuilder,
     element_size: int,
-    elements: Value,
+    get_elements: ElementSource,
     size: Value,
     output: Variable,
     workspace: Value,
-    prefetch: Prefetcher,
+    prefetch: lz4_encoder.Prefetcher,
 ) -> None:
-    """Write `size` bytes of `elements` as one block with its header, and advance `output`."""
-    short_buffer, tables, planes = _split_workspace(workspace)
+    """Write `size` bytes of elements as one block with its header, and advance `output`."""
+    _, tables, planes = _split_workspace(workspace)
     plane_size, block_start = size // (8 * element_size), output + BLOCK_HEADER_SIZE
-    # Each of the two steps prefetches half of the next block, so the memory is busy all the time.
-    shuffle_block(code, element_size, elements, planes, plane_size, short_buffer, prefetch)
+    shuffle_block(code, element_size, get_elements, planes, plane_size)
     output.assign(block_start)
-    lz4_encoder.encode_planes(
-        code, planes, plane_size, size, output, tables, lambda offset: prefetch(offset + (size >> 1))
-    )
+    lz4_encoder.encode_planes(code, planes, plane_size, size, output, tables, prefetch)
     code.store(block_start - BLOCK_HEADER_SIZE, (output - block_start).truncate(I32).swap_bytes())
 
 

@@ -9,6 +9,8 @@ Repeated images are compared by checksum. Any change of the output therefore nee
 
 import functools
 import operator
+from collections.abc import Callable
+from typing import TypeAlias
 
 from wedgeline.formats.kernels.builder import (
     I8,
@@ -16,7 +18,6 @@ from wedgeline.formats.kernels.builder import (
     I32,
     I64,
     FunctionBuilder,
-    Prefetcher,
     Value,
     Variable,
     create_vector_type,
@@ -33,6 +34,7 @@ UNROLLED_EDGE_COUNT = 8
 _BITMAP_SIZE = MAX_PLANE_SIZE // 8 + 128
 # Two bitmaps, and the 32-bit offsets at which runs start and end.
 WORKSPACE_SIZE = 2 * _BITMAP_SIZE + 4 * (2 * MAX_PLANE_SIZE // MIN_RUN_LENGTH + 64)
+Prefetcher: TypeAlias = Callable[[Value], None]  # It generates prefetches of later input.
 
 
 def encode_planes(
@@ -47,7 +49,7 @@ def encode_planes(
     """Write `block_size` bytes of `planes` as one LZ4 block, and advance `output`.
 
     Reads 1 byte before the planes and `COPY_SIZE` bytes after them, and overwrites `COPY_SIZE` bytes after the output.
-    Meanwhile `prefetch` gets the offsets up to `block_size // 2`.
+    Meanwhile `prefetch` gets the offset of each `WORD_BITS` bytes of the planes.
     """
     literal_start, edges = code.create_variable(planes), workspace + 2 * _BITMAP_SIZE
     with code.loop_range(0, block_size, plane_size) as plane_offset:
@@ -77,7 +79,7 @@ def _predict_bytes(
     advantage = code.create_variable(0)  # How many more bytes the previous plane predicts than the previous byte.
     previous_plane = plane - plane_distance
     with code.loop_range(0, plane_size, WORD_BITS) as offset:
-        prefetch(plane_offset + offset >> 1)
+        prefetch(plane_offset + offset)
         values = code.load(plane + offset, vector_type)
         byte_word = (values == code.load(plane + offset - 1, vector_type)).pack_bits()
         plane_word = (values == code.load(previous_plane + offset, vector_type)).pack_bits()
