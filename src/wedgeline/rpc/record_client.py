@@ -55,6 +55,7 @@ RETRY_DELAY = 0.1
 MAX_WRITE_RETRY_DELAY = 1.0
 
 Records = Iterator[tuple[int, bytes]]
+_Attempt = tuple[ReceiverInfo, bytes | None]
 _Value = TypeVar("_Value")
 
 
@@ -202,7 +203,7 @@ class RecordClient:
         threshold = time.monotonic() - AVOIDANCE_SECONDS
         return sorted(receivers, key=lambda receiver: self._failure_times.get(receiver.name, threshold) > threshold)
 
-    def _plan_attempts(self, block: Block, placement: Placement) -> list[tuple[ReceiverInfo, bytes | None]]:
+    def _plan_attempts(self, block: Block, placement: Placement) -> list[_Attempt]:
         """Return the receivers to ask in turn, each for a table or, with None, for all that is still missing."""
         preference_lists = {
             stripe_index: self._sort_by_health(placement.get_preference_list(stripe_index))
@@ -240,7 +241,9 @@ class RecordClient:
             round_count += 1
             scale = compute_backoff(round_count, initial=1, maximum=8)
             failed_names = set()
-            for receiver, table in attempts:
+            remaining_attempts = deque(attempts)
+            while remaining_attempts:
+                receiver, table = remaining_attempts.popleft()
                 if receiver.name in failed_names:
                     continue
                 # Half of the remaining time, so that the other copy gets an attempt too.
@@ -264,7 +267,8 @@ class RecordClient:
                     if isinstance(error, QueueTimeoutError):  # It stays first, because no other has the frames cached.
                         deadline = min(time.monotonic() + timeout, latest_deadline)
                     else:
-                        self._failure_times[receiver.name] = time.monotonic()
+                        self._record_failure(receiver)
+                        remaining_attempts = _defer_domain(remaining_attempts, receiver.failure_domain)
                 if all(map(payloads.__contains__, numbers)):
                     return zip(numbers, map(payloads.__getitem__, numbers), strict=True)
                 missing_table = pack_rows(row for row in unpack_rows(missing_table) if row[0] not in payloads)
@@ -294,6 +298,11 @@ class RecordClient:
 
     def _record_failure(self, receiver: ReceiverInfo) -> None:
         self._failure_times[receiver.name] = time.monotonic()
+
+
+def _defer_domain(attempts: Iterable[_Attempt], failure_domain: str) -> deque[_Attempt]:
+    """Search `failure_domain` last, because each record has a copy elsewhere and its receivers may all be silent."""
+    return deque(sorted(attempts, key=lambda each: each[1] is None and each[0].failure_domain == failure_domain))
 
 
 def _format_problems(problems: dict[str, str]) -> str:

@@ -64,6 +64,24 @@ def test_read_from_silent_receivers_ends_at_its_timeout():
     assert sum(timeouts) < 1
 
 
+@pytest.mark.parametrize(("holder_index", "expected_timeout_count"), [(0, 1), (95, 15)])
+def test_read_tries_the_rest_of_a_silent_failure_domain_last(holder_index, expected_timeout_count):
+    receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(96)]
+    silent_domain, holder = "rack-5", receivers[holder_index]
+    timed_out_names = []
+
+    def run_exchange(receiver, *_):
+        if receiver == holder:
+            return pack_rows(ROWS), [b"frame"]
+        if receiver.failure_domain == silent_domain:
+            timed_out_names.append(receiver.name)
+            raise TimeoutError
+        return b"", []
+
+    assert read_records(lambda: Membership(1, receivers), run_exchange) == [(0, b"frame")]
+    assert len(timed_out_names) == expected_timeout_count
+
+
 class ModelReceivers:
     """Six receivers. Each frame is on the first two of the preference list of `get_stripe_index(number)`."""
 
