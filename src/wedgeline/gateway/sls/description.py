@@ -16,7 +16,7 @@ from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
 from wedgeline.formats.image_format import ImageFormat, convert_geometry
 from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
-from wedgeline.gateway.earlier_runs import get_series_key, list_gateway_runs, shares_endpoint
+from wedgeline.gateway.earlier_runs import get_series_key, list_gateway_runs, shares_endpoint, wait_for_earlier_runs
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
@@ -42,6 +42,7 @@ class EarlierRun(NamedTuple):
 
 
 def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | None:
+    wait_for_earlier_runs(client)
     runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
     if not runs or runs[-1].metadata.get("may_repeat_frame_numbers", True):
         return None
