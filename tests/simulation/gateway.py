@@ -29,14 +29,23 @@ FRAME_COUNT = 4
 SPARE_COUNT = 3
 RUN_NAME = "series"
 FINISH_REASON = "the detector sent the end message"
-STEP_EVENTS = ("gateway: ", "receiver: records synced", "sender: frame acknowledged")
-STEP_COUNT = 32  # A series has fewer steps, so the gateway outlives the highest ones.
+OBJECT_COUNT = 5  # The run and its stage each have an attachment and a descriptor, and the last object is the finish.
+STEP_COUNTS = {
+    "gateway: grant taken": 1,
+    "receiver: records synced": 2 * (OBJECT_COUNT + FRAME_COUNT),
+    "gateway: object stored": OBJECT_COUNT,
+    "gateway: binding requested": 1,
+    "sender: frame acknowledged": FRAME_COUNT,
+    "gateway: run bound": 1,
+    "never": 1,
+}
+STEPS = [(event, index) for event, count in STEP_COUNTS.items() for index in range(count)]
 FAULTS = ("none", "slow gateway", "outage", "outage, receiver down", "outage, disk lost", "outage, late inventories")
 
 
 class Plan(NamedTuple):
     fault: str
-    death_step: int
+    death_step: tuple[str, int]  # The gateway dies after the occurrence of this event with this index.
     is_pause: bool = False  # The gateway only seems dead. It resumes after a successor has had its grants revoked.
 
 
@@ -140,7 +149,6 @@ class Gateway(Sender):
             self.history.finishing.record_request(self.run, control.FinishRun(self.run.run_id, FRAME_COUNT), [])
             yield from self._store_object(ObjectPointer.create(self.run.run_id, self.grant.finish_id, payload), payload)
             self.has_stored_finish = True
-            self.record_event("gateway: finish stored")
         self.stays_open = False
 
 
@@ -148,12 +156,13 @@ class GatewayDeath(Script):
     HAS_STAGES = True
 
     def __init__(self, world):
-        self._gateway, self._remaining_step_count = None, world.plan.death_step
+        self._gateway, self._has_resumed = None, False
+        self._death_event, self._remaining_step_count = world.plan.death_step
         super().__init__(world)
 
     def observe_event(self, time, process_name, event, detail):
         super().observe_event(time, process_name, event, detail)
-        if event.startswith(STEP_EVENTS) and self._gateway and self._gateway.series_start.is_done:
+        if event == self._death_event and self._gateway and self._gateway.series_start.is_done:
             self._remaining_step_count -= 1
             if self._remaining_step_count == -1:
                 self.call_later(0, self._stop_gateway, event)
@@ -162,6 +171,8 @@ class GatewayDeath(Script):
         self.record_event(f"script: death after {event}")
         if self.world.plan.is_pause:
             self._gateway.is_paused = True
+            if self._has_resumed:
+                self.call_later(5, self._gateway.resume)
             for endpoint in list(self._gateway.endpoints):  # The coordinator sees a disconnect, as after a cut.
                 endpoint.send_message(CLOSE)
                 self._gateway.call_later(0, endpoint.receive_message, CLOSE)
@@ -190,6 +201,7 @@ class GatewayDeath(Script):
         yield from renew_grants(registry, stock)
         yield self.random.choice([0.3, 5])
         gateway.resume()
+        self._has_resumed = True
         if restore_receivers:
             restore_receivers()
         yield from self.wait_until(lambda: not gateway.is_alive, "the exit of the gateway")
@@ -210,7 +222,8 @@ class GatewayDeath(Script):
         for coordinator_name in world.coordinator_names:
             Coordinator(world, coordinator_name)
         if fault == "outage, late inventories":
-            links = [(each, other) for each in world.hosts if each != name for other in world.coordinator_names]
+            late_names = self.random.sample(list(world.hosts), self.random.choice([2, 3]))
+            links = [(each, other) for each in late_names for other in world.coordinator_names]
             world.network.block_links(links)
             return lambda: world.network.unblock_links(links)
         if fault == "outage":
@@ -251,7 +264,9 @@ class GatewayDeath(Script):
         if status.finish_reason == FINISH_REASON:
             self.record_event("script: stored finish applied")
         else:
-            was_bound_by_gateway = self.scheduler.coverage["gateway: run bound"] or self.world.plan.fault == "none"
+            was_bound_by_gateway = (
+                self.scheduler.coverage["gateway: run bound"] or "outage" not in self.world.plan.fault
+            )
             assert was_bound_by_gateway or not gateway.has_stored_finish, "grant: the stored finish is not applied"
             yield from self.user.request_finish(runs[0], FRAME_COUNT)
 

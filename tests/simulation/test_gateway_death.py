@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation import coordinator
-from tests.simulation.gateway import FAULTS, STEP_COUNT, GatewayWorld, Plan
+from tests.simulation.gateway import FAULTS, STEP_COUNTS, STEPS, GatewayWorld, Plan
 from tests.simulation.world import SimulationError
 from wedgeline.gateway.grant_stock import GrantStock
 from wedgeline.registry.model.grants import GrantTable
@@ -15,8 +15,8 @@ from wedgeline.registry.runs.grant_recovery import GrantRecovery
 
 def run_steps(fault, is_pause, first_seed=0):
     coverage = Counter()
-    for step in range(STEP_COUNT):
-        coverage += GatewayWorld(first_seed + step, Plan(fault, step, is_pause)).run()
+    for seed, step in enumerate(STEPS, first_seed):
+        coverage += GatewayWorld(seed, Plan(fault, step, is_pause)).run()
     return coverage
 
 
@@ -24,11 +24,12 @@ def run_steps(fault, is_pause, first_seed=0):
 @pytest.mark.parametrize("fault", FAULTS)
 def test_death_at_any_step_breaks_no_promise(fault, is_pause):
     coverage = run_steps(fault, is_pause, first_seed=100 * (2 * FAULTS.index(fault) + is_pause))
-    assert coverage["script: race completed"] == STEP_COUNT
-    steps = ["grant taken", "object stored", "binding requested", "finish stored" if "outage" in fault else "run bound"]
-    assert all(coverage[f"script: death after gateway: {step}"] for step in steps)
-    assert sum(count for event, count in coverage.items() if event.startswith("script: death")) < STEP_COUNT
-    assert coverage["script: stored finish applied"] or "outage" not in fault
+    assert coverage["script: race completed"] == len(STEPS)
+    death_counts = {event: coverage[f"script: death after {event}"] for event in STEP_COUNTS.keys() - {"never"}}
+    assert all(death_counts.values())
+    if "outage" in fault:  # Without one, the gateway stores no finish.
+        assert death_counts["gateway: object stored"] == STEP_COUNTS["gateway: object stored"]
+        assert coverage["script: stored finish applied"] or is_pause  # A gateway that resumes can bind its run first.
 
 
 def collect_granted_objects_as_orphans(monkeypatch):
@@ -62,7 +63,7 @@ def return_taken_grants(monkeypatch):
         (collect_granted_objects_as_orphans, "slow gateway", "grant: an object of a valid grant is deleted"),
         (delete_revoked_grants_without_inventories, "outage, late inventories", "promise 1"),
         (ignore_stored_descriptors, "outage", "promise 1"),
-        (return_taken_grants, "outage", "promise 1"),
+        (return_taken_grants, "slow gateway", "grant: an object of a valid grant is deleted"),
     ],
     ids=lambda value: getattr(value, "__name__", ""),
 )
@@ -70,9 +71,9 @@ def test_mutation_is_caught(monkeypatch, apply_mutation, fault, expected_message
     monkeypatch.setattr(coordinator, "check_invariants", lambda _: None)
     apply_mutation(monkeypatch)
     errors = []
-    for step in reversed(range(STEP_COUNT)):
+    for seed, step in enumerate(reversed(STEPS)):
         try:
-            GatewayWorld(step, Plan(fault, step)).run()
+            GatewayWorld(seed, Plan(fault, step)).run()
         except SimulationError as error:
             if re.search(expected_message, str(error)):
                 return

@@ -112,6 +112,9 @@ class DamagedRecords:
             return f"the run of the damaged registry record {key} may need its frames; {REMEDY}"
         return None
 
+    def has_damaged_grant(self) -> bool:
+        return any(key.startswith(schema.GrantRecord.format_key()) for key in self.errors)
+
     def describe_errors(self) -> str:
         key, error = next(iter(self.errors.items()))
         others = f", and {len(self.errors) - 1} more" if len(self.errors) > 1 else ""

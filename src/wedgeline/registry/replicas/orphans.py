@@ -59,7 +59,8 @@ class OrphanCollector:
             elif collection_id in issued_ids and collection_id not in state.tombstones:
                 count = len(locations.unclaimed[series])
                 attachment_counts[collection_id] = attachment_counts.get(collection_id, 0) + count
-        self._expire_reservations(attachment_counts)
+        if not state.damaged_records.has_damaged_grant():  # The ids of its run and stages are unknown.
+            self._expire_reservations(attachment_counts)
 
     def _decide_orphans(self, series: Series, issued_ids: range) -> None:
         state, locations = self._state, self._state.locations

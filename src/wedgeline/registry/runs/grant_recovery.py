@@ -52,6 +52,7 @@ logger = logging.getLogger(__name__)
 SCAN_INTERVAL = 0.2
 EARLIER_RUNS_TIMEOUT = 10.0  # `AwaitEarlierRuns` is answered after at most this many seconds.
 UNNAMED_WEDGE_SIZE = 100
+RECEIVER_REMEDY = "start every receiver with all its disks, or retire it with `wedgeline drain NAME --dead`"
 
 Address = tuple[int, int]  # An address is a collection id and an object id.
 
@@ -153,6 +154,8 @@ class GrantRecovery:
         grant, primaries = record.grant, self._state.list_active_receivers()
         finish_address, descriptor_addresses = (grant.run_id, grant.finish_id), [(key, 0) for key in grant.run_ids]
         pointers = self._find_pointers([finish_address, *descriptor_addresses])
+        if finish_address not in pointers and self._locations.count_unlisted_domains() > 1:
+            raise UnavailableError(f"two failure domains are absent, and may hold their finish; {RECEIVER_REMEDY}")
         if descriptor_addresses[0] not in pointers:
             self._require_final_loss(record)
             return self._issuer.create_granted_run(record, self._describe_unnamed_run(grant), primaries)
@@ -203,10 +206,7 @@ class GrantRecovery:
     def _require_final_loss(self, record: GrantRecord) -> None:
         """Raise `UnavailableError` while the gateway or a receiver may still supply a descriptor that none lists."""
         if not (record.is_revoked and self._locations.may_abandon_parts and self._are_inventories_complete(record)):
-            raise UnavailableError(
-                "no receiver that is up has their descriptor; start the gateway, and start every receiver with all "
-                "its disks or retire it with `wedgeline drain NAME --dead`"
-            )
+            raise UnavailableError(f"no receiver has listed their descriptor; start the gateway, and {RECEIVER_REMEDY}")
 
     def _describe_unnamed_run(self, grant: control.FrameSetGrant) -> control.CreateRun:
         pointers = self._find_pointers([(grant.run_id, object_id) for object_id in grant.attachment_ids])

@@ -1,0 +1,210 @@
+"""Frame sets that gateways hold in advance. tests/simulation/test_gateway_death.py covers each step of a series."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.unit.registry.harness import Harness
+from tests.unit.registry.test_internal_errors import RecoveringHarness, list_titles
+from wedgeline.client.creation import build_run_request, build_stage_requests, store_granted_objects
+from wedgeline.client.stage import Stage
+from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.gateway.grant_stock import GrantStock
+from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
+from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer, Series
+from wedgeline.registry import schema
+from wedgeline.registry.runs import grants
+from wedgeline.registry.runs.requests import RunRequests
+
+
+class ModelGateway:
+    def __init__(self, harness, key="endpoints"):
+        self.harness, self.client, self.stock = harness, harness.create_client(), GrantStock(key, stage_count=1)
+        self.renew_grants()
+
+    def renew_grants(self):
+        reply = self.client.wait_for_reply(request := self.stock.create_request())
+        self.stock.apply_reply(request, reply)
+        return reply
+
+    def store_series(self, name="series", numbers=range(3), holders=(0, 1)):
+        """Store its objects and frames on `holders`, and return the request that binds it."""
+
+        def write_object(collection_id, object_id, payload, *_):
+            pointer = ObjectPointer.create(collection_id, object_id, payload)
+            self.harness.archive_objects[pointer] = bytes(payload)
+            for index in holders:
+                self.harness.receivers[index].store_rows(pointer.series, [pointer.row])
+            return pointer
+
+        self.grant = grant = self.stock.take_grant()
+        ids = control.RunReservation(grant.run_id, grant.attachment_ids, [], grant.frame_set_id, "registry", 1.0)
+        request, attachments = build_run_request(name, "processor", 10, {}, None), {"start": b"start"}
+        stages = build_stage_requests(request, attachments, [Stage("index", "index")])
+        records = SimpleNamespace(write_object=write_object)
+        creation = store_granted_objects(records, ids, grant.stage_run_ids, request, attachments, stages, 1.0)
+        self.harness.store_frames(grant, grant.session_id, numbers, holders)
+        return control.BindGrant(creation, [])
+
+
+def count_grants(harness):
+    return sum(key.startswith(schema.GrantRecord.format_key()) for key in harness.store.values)
+
+
+def list_run_names(client):
+    return [run.name for run in client.call(control.ListRuns()).runs]
+
+
+def test_spare_grants_are_no_runs_and_no_problem(harness, admin):
+    harness.advance_time(2)
+    findings = admin.get_cluster_status().findings
+    gateway = ModelGateway(harness)
+    harness.advance_time(30)
+    harness.restart_coordinator()
+    harness.advance_time(30)
+    assert gateway.renew_grants() == control.GrantList([], [], has_predecessor=False)
+    assert count_grants(harness) == len(harness.receivers[0].directive.open_session_ids) == MAX_SPARE_GRANT_COUNT
+    assert (list_run_names(admin), admin.get_cluster_status().findings) == ([], findings)
+
+
+def test_grants_do_not_accumulate_over_restarts(harness):
+    for _ in range(5):
+        (gateway := ModelGateway(harness)).client.disconnect()
+    harness.advance_time(1)
+    assert count_grants(harness) == MAX_SPARE_GRANT_COUNT
+    gateway.stock.close()
+    gateway.renew_grants()
+    assert count_grants(harness) == 0
+
+
+def test_grants_of_a_lost_reply_do_not_accumulate(harness):
+    gateway = ModelGateway(harness)
+    gateway.stock.spare_grants.clear()
+    gateway.renew_grants()
+    harness.advance_time(1)
+    assert count_grants(harness) == len(gateway.stock.spare_grants) == MAX_SPARE_GRANT_COUNT
+
+
+def test_gateway_that_is_cut_off_keeps_its_grants_until_the_timeout(harness, monkeypatch):
+    monkeypatch.setattr(grants, "HOLDER_TIMEOUT", 30.0)
+    ModelGateway(harness).client.disconnect()
+    other = ModelGateway(harness, key="other endpoints")
+    for expected_count in (2 * MAX_SPARE_GRANT_COUNT, MAX_SPARE_GRANT_COUNT):
+        harness.advance_time(20)
+        assert not other.renew_grants().obsolete_ids
+        assert count_grants(harness) == expected_count
+
+
+def test_runs_are_listed_in_the_order_of_their_creation(harness, admin):
+    gateway = ModelGateway(harness)
+    admin.create_run("first")
+    assert len(gateway.renew_grants().obsolete_ids) == MAX_SPARE_GRANT_COUNT
+    for name in ("second", "third"):
+        gateway.client.call(gateway.store_series(name))
+        assert not gateway.renew_grants().obsolete_ids
+    assert list_run_names(admin) == ["first", "second", "second.index", "third", "third.index"]
+    assert count_grants(harness) == MAX_SPARE_GRANT_COUNT
+
+
+def test_taken_name_gets_the_lowest_free_suffix_in_few_steps(harness, admin, monkeypatch):
+    gateway, checked_names, is_name_used = ModelGateway(harness), [], RunRequests.is_name_used
+    for name in ["series", "series.41.index", *(f"series.{number}" for number in range(2, 41))]:
+        admin.create_run(name)
+    monkeypatch.setattr(
+        RunRequests, "is_name_used", lambda self, name: checked_names.append(name) or is_name_used(self, name)
+    )
+    request = gateway.store_series()
+    info = gateway.client.call(request)
+    assert (info.name, gateway.client.call(request)) == ("series.42", info)
+    assert len(checked_names) < 30
+    harness.advance_time(5)
+    descriptors = [
+        payload for pointer, payload in harness.archive_objects.items() if pointer.collection_id == info.run_id
+    ]
+    assert b'"name":"series.42"' in descriptors[-1]
+    assert not harness.list_holders(Series(info.run_id, DESCRIPTOR_ORIGIN), 0)
+
+
+def test_binding_refuses_ids_that_were_not_granted_and_a_deleted_run(harness):
+    gateway = ModelGateway(harness)
+    request, other = gateway.store_series(), gateway.store_series()
+    creation = replace(request.creation, run_id=other.creation.run_id)
+    with pytest.raises(InvalidRequestError, match="were not granted"):
+        gateway.client.call(control.BindGrant(creation, []))
+    gateway.client.call(control.DeleteRun(gateway.client.call(request).run_id, force=True))
+    with pytest.raises(RunNotFoundError):
+        gateway.client.call(request)
+
+
+def test_revoked_grant_stays_while_two_domains_may_hold_its_frames(harness, admin):
+    gateway = ModelGateway(harness)
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    gateway.store_series()
+    gateway.client.disconnect()
+    successor = ModelGateway(harness)
+    harness.advance_time(100)
+    assert successor.renew_grants().has_predecessor and not list_run_names(admin)
+    harness.receivers[0].start()
+    harness.wait_until(lambda: list_run_names(admin) == ["series", "series.index"])
+    harness.receivers[1].start()
+    harness.wait_until(lambda: admin.get_status(gateway.grant).saved_frame_count == 3)
+    harness.wait_until(lambda: not successor.renew_grants().has_predecessor)
+
+
+def test_revoked_grant_stays_if_one_domain_has_lost_its_disk_and_the_other_is_down(harness, admin):
+    gateway = ModelGateway(harness)
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    gateway.store_series()
+    harness.receivers[0].rows.clear()
+    harness.receivers[0].start()
+    harness.advance_time(1)
+    gateway.client.disconnect()
+    ModelGateway(harness)
+    harness.advance_time(30)
+    harness.receivers[1].start()
+    harness.wait_until(lambda: list_run_names(admin))
+    harness.wait_until(lambda: admin.get_status(gateway.grant).saved_frame_count == 3)
+
+
+def test_frames_without_a_descriptor_are_reported_and_then_get_an_unnamed_run(harness, admin):
+    """The deletion of a later run must not make the frames look like those of a deleted frame set."""
+    gateway, state = ModelGateway(harness), harness.active_node.core.machine.state
+    state.raise_deleted_id_bound(state.allocate_id())
+    gateway.store_series()
+    for receiver in harness.receivers[:2]:
+        del receiver.rows[Series(gateway.grant.run_id, DESCRIPTOR_ORIGIN)]
+    harness.advance_time(70)
+    assert "Series without a run" in list_titles(admin) and not list_run_names(admin)
+    gateway.client.disconnect()
+    ModelGateway(harness)
+    harness.wait_until(lambda: list_run_names(admin))
+    (run,) = admin.call(control.ListRuns()).runs
+    assert (run.name, run.processor, list(run.attachments)) == (f"unnamed-{run.frame_set_id:x}", None, ["unnamed-0"])
+    harness.wait_until(lambda: admin.get_status(run).saved_frame_count == 3)
+    assert "Series without a run" not in list_titles(admin)
+
+
+def test_lookup_of_earlier_runs_waits_for_their_binding():
+    harness = Harness()
+    ModelGateway(harness).store_series()
+    successor = harness.create_client()
+    successor.wait_for_reply(control.AwaitEarlierRuns(), timeout=5)
+    assert list_run_names(successor) == ["series", "series.index"]
+
+
+def test_damaged_grant_costs_no_record_of_its_series():
+    harness = RecoveringHarness()
+    gateway = ModelGateway(harness)
+    gateway.store_series()
+    rows = dict(harness.receivers[0].rows)
+    key = schema.GrantRecord.format_key(gateway.grant.frame_set_id)
+    harness.store.values[key] = harness.store.values[key][:-1]
+    harness.nodes.clear()
+    harness.start_node("coordinator-0")
+    harness.advance_time(100)
+    assert "Registry record damaged" in list_titles(harness.create_client())
+    assert harness.receivers[0].rows == rows
