@@ -77,7 +77,7 @@ def test_next_64_series_are_saved_and_the_65th_waits_in_the_buffer(cluster, star
 @pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
 def test_series_outlive_the_gateway_and_a_receiver(cluster, start_gateway, detector, stop_signal):
     """No gateway runs when the registry returns. The first name is taken, and the last series is stopped early."""
-    gateway = start_gateway("--stage", "index=indexer", "--shutdown-timeout", "1s")
+    gateway = start_gateway("--stage", "index=indexer")
     with wedgeline.connect(cluster.config_path) as client:
         client.create_run(f"{gateway.prefix}-1", None)
     series_list = [create_series(20, series_id=series_id, **LARGE_IMAGES) for series_id in (1, 2, 3)]
@@ -167,7 +167,8 @@ def test_series_that_is_split_between_two_runs_is_reported(create_cluster, detec
             assert (list_gaps(first), wait_for_declared_count(second).saved_frame_count) == ([(5, 9)], 5)
 
 
-def test_export_after_a_reset_finds_series_that_the_registry_never_knew(cluster, start_gateway, detector, tmp_path):
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_export_after_a_reset_finds_series_without_a_run(cluster, start_gateway, detector, tmp_path, is_killed):
     """The second series asks for the name of an existing run, which must not make that one look deleted."""
     gateway = start_gateway()
     series_list = [create_series(5, series_id=1, series_unique_id=unique_id) for unique_id in "ab"]
@@ -176,8 +177,12 @@ def test_export_after_a_reset_finds_series_that_the_registry_never_knew(cluster,
     kill_registry(cluster, gateway)
     detector.send_series(series_list[1])
     gateway.wait_for_events("saved_without_registry")
-    gateway.kill()
+    if is_killed:
+        gateway.kill()
     reset_registry(cluster)
+    if not is_killed:
+        gateway.wait_for_events("granted", 2)
+        gateway.stop()
     runs = export_cluster(cluster, tmp_path / "export")["runs"]
     assert len(runs) == 2 and not any(run["is_deleted"] for run in runs.values())
     for name, series in zip(sorted(runs), series_list, strict=True):

@@ -3,7 +3,9 @@
 import contextlib
 import secrets
 import threading
+import time
 
+import msgspec
 import pytest
 
 from tests.support import wait_until
@@ -11,9 +13,10 @@ from tests.support.gateway import Detector, assert_images, create_series, drop_i
 from wedgeline.client.run import Run
 from wedgeline.flow.sender_load import DelayTracker
 from wedgeline.gateway.buffer import MESSAGE_OVERHEAD, START_SHARE
+from wedgeline.gateway.grant_pool import GrantPool
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.stream_service import Gateway
-from wedgeline.protocol import data
+from wedgeline.protocol import control, data
 
 
 @contextlib.contextmanager
@@ -56,6 +59,24 @@ def test_unexpected_exception_in_a_writer_costs_no_image(client, monkeypatch):
         wait_until(lambda: gateway.get_metrics()["gateway_saved_frames_total"] == 5)
     assert_images(client.get_run(name), series, range(5))
     assert gateway.get_metrics()["gateway_buffered_bytes"] == 0
+
+
+def test_series_whose_grant_has_ended_gets_another(client, monkeypatch):
+    """The gateway does not learn in time that its grants are revoked, as after a long cut from the registry."""
+    may_renew = threading.Event()
+    monkeypatch.setattr(GrantPool, "wait_for_renewal_time", lambda _: may_renew.wait() and time.sleep(0.1))
+    with serve_gateway(client) as (gateway, detector, name):
+        stock = gateway._index.grants._stock
+        ended_ids = list(wait_until(lambda: stock.spare_grants))
+        request = msgspec.structs.replace(stock.create_request(), spare_ids=[], returned_ids=ended_ids, spare_count=0)
+        client.registry.call(request, control.GrantList)
+        detector.send_messages((series := create_series(5)).encode_start())
+        wait_until(lambda: len(stock.spare_grants) < len(ended_ids))
+        may_renew.set()
+        detector.send_messages(*map(series.encode_image, range(5)), series.encode_end())
+        wait_until(lambda: gateway.get_metrics()["gateway_saved_frames_total"] == 5)
+    assert_images(run := client.get_run(name), series, range(5))
+    assert run.info.frame_set_id not in ended_ids and run.attachments["start.cbor"] == series.encode_start()
 
 
 def test_failure_to_start_a_writer_thread_costs_no_image(client, monkeypatch):

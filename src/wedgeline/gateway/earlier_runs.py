@@ -89,15 +89,16 @@ class RunIndex:
                     self.load_runs(client)
 
     def load_runs(self, client: Client) -> None:
-        """Add the ids of every gateway's runs to the index."""
+        """Add the ids of the runs that `find_runs` can return to the index."""
         wait_for_earlier_runs(client)
         runs = list_gateway_runs(client)
         own_runs = [run for run in runs if shares_endpoint(run, self._settings)]
+        keys = [*map(get_series_key, own_runs), *(key for key in map(get_series_key, runs) if key.series_unique_id)]
         with self._lock:
             if client is self.client:
                 if self._used_keys is None:
                     self.earlier_joined_endpoints = _list_joined_endpoints(own_runs[-1]) if own_runs else []
-                self._used_keys = {str(get_series_key(run)) for run in runs}.union(self._used_keys or ())
+                self._used_keys = set(map(str, keys)).union(self._used_keys or ())
 
     def close(self) -> None:
         self.grants.close()

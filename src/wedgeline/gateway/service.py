@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL = 0.025
 REPORT_INTERVAL = 1.0  # A warning that repeats is logged at most this often.
 STALL_REPORT_INTERVAL = 2.0
+# A stop waits this long for the runs of series that are saved on the receivers. The registry can create them by itself.
+BINDING_TIMEOUT = 5.0
 # The pool has these threads, and one for each connection. A series is open for a second after its end.
 SPARE_WRITER_THREAD_COUNT = 23
 
@@ -232,13 +234,17 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             fields = {"event": "stalled", "problem": problem, "buffered_bytes": self._buffer.used_bytes}
             logger.warning("the series is buffered and not yet saved", extra=fields | writer.get_log_fields())
 
+    def _list_unsaved_writers(self) -> list[SeriesWriter]:
+        return [writer for writer in self._pool.list_writers() if not writer.awaits_only_binding]
+
     def _wait_for_writers(self, deadline: float) -> None:
         self._handle_tick()
-        self._tick_while(self._pool.list_writers, deadline)
+        self._tick_while(self._pool.list_writers, min(deadline, time.monotonic() + BINDING_TIMEOUT))
+        self._tick_while(self._list_unsaved_writers, deadline)
         self._next_report_time = 0
         self._report_problems(time.monotonic())
         unsaved_count = 0
-        for writer in (writers := [writer for writer in self._pool.list_writers() if not writer.awaits_only_binding]):
+        for writer in (writers := self._list_unsaved_writers()):
             unsaved_ids = writer.series.received_ids - writer.saved_ids
             unsaved_count += len(unsaved_ids)
             fields = {"event": "unsaved", "image_ids": format_ranges(iter_ranges(unsaved_ids), 1000)}
