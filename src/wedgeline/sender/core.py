@@ -218,6 +218,11 @@ class SenderCore:
         return bool(self._unresolved) or self._has_intake_frames or self.ledger.has_unreported_changes
 
     @property
+    def awaits_only_registry(self) -> bool:
+        """Whether every frame has its outcome, and a request has no answer. Only the heartbeats then need ticks."""
+        return self._request is not None and not (self._unresolved or self._has_intake_frames)
+
+    @property
     def queue_delay(self) -> float:
         """The age of the oldest frame without an outcome."""
         return self._now - next(iter(self._unresolved.values()))[0].arrival_time if self._unresolved else 0.0

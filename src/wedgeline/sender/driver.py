@@ -35,6 +35,7 @@ BATCH_DELAY = 0.004  # A batch of small frames waits this long for the rest of i
 IMAGE_BATCH_DELAY = 0.01  # At 1,100 images/s, a stripe of ten takes 9 ms to fill.
 TICK_INTERVAL = 0.01
 IDLE_TICK_INTERVAL = 0.1
+HEARTBEAT_TICK_INTERVAL = 0.25
 MAX_CLOCK_STEP = 0.5  # A longer step means that the process was paused, which must not time frames out.
 MEMBERSHIP_INTERVAL = 0.25
 CONNECT_WAIT = 0.5
@@ -70,6 +71,7 @@ class SenderDriver:
         self._run_name = run.name
         self._is_detached = False
         self._is_wake_pending = False
+        self._tick_time = -math.inf
         self.batch_delay = BATCH_DELAY
         self.get_caller_occupancy: Callable[[], float] = float
         self.on_outcome: OutcomeCallback | None = None
@@ -124,6 +126,10 @@ class SenderDriver:
             self.handle_event(event)
 
     def handle_tick(self) -> None:
+        # While the registry is down, a gateway keeps up to 64 senders that wait for nothing else.
+        if self.core.awaits_only_registry and self.loop.now < self._tick_time + HEARTBEAT_TICK_INTERVAL:
+            return
+        self._tick_time = self.loop.now
         # This call also collects a frame whose caller was interrupted before it could wake this thread.
         self.drain_intake()
         self.handle_event(events.Tick(self.intake.has_frames))
@@ -290,7 +296,8 @@ class SenderLoop:
             if batch_delays := [driver.batch_delay for driver in drivers if driver.intake.has_filling_batch]:
                 timeout = min(batch_delays) / 2
             else:
-                timeout = TICK_INTERVAL if any(driver.core.has_work for driver in drivers) else IDLE_TICK_INTERVAL
+                has_work = any(not driver.core.awaits_only_registry and driver.core.has_work for driver in drivers)
+                timeout = TICK_INTERVAL if has_work else IDLE_TICK_INTERVAL
             self._run_queued_calls(timeout)
             for driver in drivers:
                 if driver.intake.has_filling_batch:
