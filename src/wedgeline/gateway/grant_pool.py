@@ -14,7 +14,7 @@ from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import describe_reset, unwrap_reply
-from wedgeline.protocol.placement import ReceiverState
+from wedgeline.protocol.placement import list_primaries
 from wedgeline.protocol.records import Payload, compute_checksum
 
 logger = logging.getLogger(__name__)
@@ -90,7 +90,7 @@ class GrantPool:
 
         try:
             membership = client.registry.get_membership(NO_TIMEOUT)
-            primaries = [receiver.name for receiver in membership.receivers if receiver.state == ReceiverState.ACTIVE]
+            primaries = list_primaries(membership)
             ids = control.RunReservation(
                 grant.run_id, grant.attachment_ids, primaries, grant.frame_set_id, membership.registry_id, time.time()
             )

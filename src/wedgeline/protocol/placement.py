@@ -92,6 +92,12 @@ def interleave_domains(receivers: Sequence[ReceiverInfo]) -> list[ReceiverInfo]:
     return sorted(positions, key=positions.__getitem__)
 
 
+def list_primaries(membership: Membership) -> list[str]:
+    """Return the names of the active receivers, in the order of the primaries of a new frame set."""
+    receivers = [receiver for receiver in membership.receivers if receiver.state == ReceiverState.ACTIVE]
+    return [receiver.name for receiver in interleave_domains(receivers)]
+
+
 class Placement:
     """Preference lists for one collection.
 

@@ -9,7 +9,7 @@ from pyroaring import BitMap, BitMap64
 
 from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.control import FailedFrames, RunInfo
-from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState, interleave_domains
+from wedgeline.protocol.placement import Membership, ReceiverInfo, list_primaries
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
@@ -361,8 +361,7 @@ class State:
 
     def list_active_receivers(self) -> list[str]:
         """Return their names in the order of the primaries of a new frame set."""
-        receivers = [receiver for receiver in self.membership.receivers if receiver.state == ReceiverState.ACTIVE]
-        return [receiver.name for receiver in interleave_domains(receivers)]
+        return list_primaries(self.membership)
 
     def save_membership(self) -> None:
         receivers = self.locations.receivers.values()

@@ -532,5 +532,6 @@ class Locations(ReplicaPolicy):
 
     def list_doubtful_collections(self) -> set[int]:
         """Return the collections with a record that lacks two copies, or whose copies are yet to be counted."""
-        inventories = (self.under_replicated, self.lost, self._dirty, self._needs_full_assessment)
+        deficits = (self.under_replicated, self.unreported_single_copies, self.lost)
+        inventories = (*deficits, self._dirty, self._needs_full_assessment)
         return {series.collection_id for inventory in inventories for series in inventory}
