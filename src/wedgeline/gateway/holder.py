@@ -24,10 +24,10 @@ from wedgeline.transport.shared_memory import send_without_copy
 @dataclass(slots=True)
 class _Transmission:
     batch: data.WriteBatch
-    payload: memoryview
+    payloads: list[memoryview]
 
     def send_on(self, connection: Connection) -> None:
-        send_without_copy(connection, self.batch, [self.payload])
+        send_without_copy(connection, self.batch, self.payloads)
 
     def on_dequeued(self, is_sent: bool) -> None:
         pass
@@ -76,7 +76,7 @@ class ReceiverStreams:
         callbacks = partial(call_if_current, self._forward_replies), partial(call_if_current, self._fail_copies)
         return WriteStream(receiver, self._credential, registry_id, False, *callbacks, shares_credit=True)
 
-    def send_batch(self, name: str, registry_id: str, batch: data.WriteBatch, payload: memoryview) -> None:
+    def send_batch(self, name: str, registry_id: str, batch: data.WriteBatch, payloads: list[memoryview]) -> None:
         copies = {(batch.batch_id, target) for target in (name, batch.forward_to) if target}
         with self._lock:
             if registry_id != self._registry_id:
@@ -86,7 +86,7 @@ class ReceiverStreams:
             if name in self._problems or name not in self._streams:
                 self._fail_copies(name, self._problems.get(name, "retired"))
             else:
-                self._streams[name].send(_Transmission(batch, payload))
+                self._streams[name].send(_Transmission(batch, payloads))
 
     def _forward_replies(self, name: str, replies: list[data.Credit | data.CopyOutcome]) -> None:
         with self._lock:
@@ -129,10 +129,10 @@ class ImageHolder:
         (prefix_checksum,) = list_prefix_checksums([payload])
         return link.ImageReference(key, len(payload), compute_checksum(payload), memory_size, prefix_checksum)
 
-    def handle_message(self, message: link.SendImage | link.ReleaseImages | link.SetMembership) -> None:
+    def handle_message(self, message: link.SendImages | link.ReleaseImages | link.SetMembership) -> None:
         match message:
-            case link.SendImage(key, batch, receiver, registry_id):
-                self._streams.send_batch(receiver, registry_id, batch, self._images[key])
+            case link.SendImages(keys, batch, receiver, registry_id):
+                self._streams.send_batch(receiver, registry_id, batch, [self._images[key] for key in keys])
             case link.ReleaseImages(keys):
                 for key in keys:
                     del self._images[key]

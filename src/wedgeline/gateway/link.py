@@ -82,8 +82,8 @@ class SetMembership(Message, frozen=True):
     membership: Membership
 
 
-class SendImage(Message, frozen=True):
-    key: int
+class SendImages(Message, frozen=True):
+    keys: list[int]
     batch: data.WriteBatch
     receiver: str
     registry_id: str  # The ids in `batch` belong to this registry.
@@ -98,7 +98,7 @@ class StopReading(Message, frozen=True):
 
 
 ReaderMessage = Join | Offer | Outcomes | ReaderStatus
-LeaderMessage = OfferAnswered | SetMembership | SendImage | ReleaseImages | StopReading | Failure
+LeaderMessage = OfferAnswered | SetMembership | SendImages | ReleaseImages | StopReading | Failure
 DECODER: "msgspec.msgpack.Decoder[ReaderMessage | LeaderMessage]" = msgspec.msgpack.Decoder(
     ReaderMessage | LeaderMessage
 )

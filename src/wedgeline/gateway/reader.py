@@ -60,7 +60,7 @@ class Reader:
         match message:
             case link.OfferAnswered(is_accepted):
                 self._answers.put(is_accepted)
-            case link.SendImage() | link.ReleaseImages() | link.SetMembership():
+            case link.SendImages() | link.ReleaseImages() | link.SetMembership():
                 self._holder.handle_message(message)
             case link.StopReading():
                 self.stop()

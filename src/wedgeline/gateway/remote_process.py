@@ -49,11 +49,11 @@ class RemoteProcess(threading.Thread, abc.ABC, Generic[_Message]):
             self._membership = membership
             self._link.send_message(link.SetMembership(membership))
 
-    def send_payload(
-        self, key: int, batch: data.WriteBatch, receiver: str, registry_id: str, on_outcomes: OutcomesCallback
+    def send_payloads(
+        self, keys: list[int], batch: data.WriteBatch, receiver: str, registry_id: str, on_outcomes: OutcomesCallback
     ) -> None:
         self._on_outcomes = on_outcomes
-        self._link.send_message(link.SendImage(key, batch, receiver, registry_id))
+        self._link.send_message(link.SendImages(keys, batch, receiver, registry_id))
 
     def request_drain(self) -> None:
         self._link.send_message(link.StopReading())

@@ -116,6 +116,7 @@ class DetectorSeries:
     # The fingerprint is also set if the start message did not fit into the buffer.
     start_fingerprint: str | None = None
     armed_count: int | None = None
+    holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.
     received_ids: BitMap = field(default_factory=BitMap)
     stored_ids: BitMap = field(default_factory=BitMap)  # The resumed run already had these images.
     dates: SeriesDates = field(default_factory=SeriesDates)

@@ -267,11 +267,14 @@ class SeriesWriter:
             if is_consecutive and image_ids[-1] in accepted_ids and HeldImage not in map(type, payloads):
                 sender.send_frames(image_ids[0], cast(list[Payload], payloads), copy=False)
                 return
+            if all(map(accepted_ids.__contains__, image_ids)) and set(map(type, payloads)) == {HeldImage}:
+                sender.send_remote_frames(image_ids, cast(list[HeldImage], payloads), self.series.holder_stripe_size)
+                return
             for image_id, payload in zip(image_ids, payloads, strict=True):
                 if image_id not in accepted_ids:
                     sender, accepted_ids = self._runs.open_sender(image_id)
                 if isinstance(payload, HeldImage):
-                    sender.send_remote_frame(image_id, payload)
+                    sender.send_remote_frames([image_id], [payload])
                 else:
                     sender.send_frame(image_id, payload, copy=False)
                 sent_count += 1

@@ -25,7 +25,7 @@ from wedgeline.protocol.limits import (
     validate_type,
 )
 from wedgeline.protocol.payloads import get_byte_view
-from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, Partition
 from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender import events
@@ -190,9 +190,18 @@ class Sender:
             self._driver.propose_stripe_size(writer.choose_stripe_size(len(payload), self._run.wedge_size))
         return self._add_frame(number, payload)
 
-    def send_remote_frame(self, frame_number: int, payload: RemotePayload) -> Future[None]:
-        """For a caller with a buffer of its own: queue a frame whose bytes another process holds and sends."""
-        return self._intake.add_remote_frame(self._validate_frame(frame_number, payload.size), payload)
+    def send_remote_frames(
+        self, frame_numbers: list[int], payloads: Sequence[RemotePayload], holder_stripe_size: int = 1
+    ) -> Sequence[Future[None]]:
+        """For a caller with a buffer of its own: queue frames whose bytes other processes hold and send, or none.
+
+        Each stripe of `holder_stripe_size` frames has one holder, so a new run gets stripes that divide it.
+        """
+        numbers = list(map(self._validate_frame, frame_numbers, map(len, payloads)))
+        if self._intake.stripe_size is None and holder_stripe_size > 1:
+            sizes = range(min(holder_stripe_size, MAX_STRIPE_BYTES // payloads[0].size), 0, -1)
+            self._driver.propose_stripe_size(next((size for size in sizes if holder_stripe_size % size == 0), 1))
+        return self._intake.add_remote_frames(numbers, payloads)
 
     def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:
         """Tell the registry why frames will not be sent, so that status shows `reason` for their gaps."""

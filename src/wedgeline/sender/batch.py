@@ -1,6 +1,7 @@
 """Frames that travel together, and the share of the buffer that they occupy."""
 
 import functools
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -41,8 +42,7 @@ class FrameBatch:
         self.outcome = outcome
         self.numbers: list[int] = []
         self.payloads: list[Payload] = []
-        # A remote payload replaces `payloads`, in a batch of one frame.
-        self.remote_payload: RemotePayload | None = None
+        self.remote_payloads: Sequence[RemotePayload] = ()  # They replace `payloads`, and all have one holder.
         self.size = 0
         self.outcome_indexes: list[int] | None = None  # The indexes are None unless this is a part of a split batch.
         self.sequence = 0  # The order of arrival at the core. The parts of a batch share it, and `arrival_time`.
@@ -58,9 +58,10 @@ class FrameBatch:
 
     def get_table(self) -> bytes:
         """Compute each checksum once, so that every copy names the same one even if a zero-copy payload changes."""
-        if payload := self.remote_payload:
-            return ROW.pack(self.numbers[0], payload.size, payload.checksum)
-        if self.known_table is None and self.frame_list:
+        if self.known_table is None and self.remote_payloads:
+            frames = zip(self.numbers, self.remote_payloads, strict=True)
+            self.known_table = pack_rows((number, payload.size, payload.checksum) for number, payload in frames)
+        elif self.known_table is None and self.frame_list:
             self.known_table = self.frame_list.get_table()
         elif self.known_table is None:
             sizes, checksums = map(len, self.payloads), map(compute_checksum, self.payloads)
@@ -70,8 +71,11 @@ class FrameBatch:
     def select_frames(self, indexes: list[int]) -> "FrameBatch":
         part = FrameBatch(self.usage, self.outcome)
         part.numbers = [self.numbers[index] for index in indexes]
-        part.payloads = [self.payloads[index] for index in indexes]
-        part.size = sum(map(len, part.payloads))
+        if self.remote_payloads:
+            part.remote_payloads = [self.remote_payloads[index] for index in indexes]
+        else:
+            part.payloads = [self.payloads[index] for index in indexes]
+        part.size = sum(map(len, part.remote_payloads or part.payloads))
         outcome_indexes = self.outcome_indexes
         part.outcome_indexes = indexes if outcome_indexes is None else [outcome_indexes[index] for index in indexes]
         part.sequence = self.sequence

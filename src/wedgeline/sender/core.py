@@ -327,7 +327,7 @@ class SenderCore:
                 self._unchecked.setdefault(key, []).append(part)
 
     def _enqueue_batch(self, batch: FrameBatch) -> None:
-        frame_size = len(batch.remote_payload or batch.payloads[0])
+        frame_size = len((batch.remote_payloads or batch.payloads)[0])
         self.stripe_size = self.stripe_size or choose_stripe_size(frame_size, self._run.wedge_size)
         self._pending_numbers |= batch.number_set
         self.queue.add_batch(batch)
@@ -361,12 +361,12 @@ class SenderCore:
         failover, now = self.failover, self._now
         failover.retry_batches(now)
         while (batch := self.queue.get_next_batch()) and not self._is_throttled():
-            if payload := batch.remote_payload:
-                if not payload.holder.is_available:
+            if batch.remote_payloads:
+                if not (holder := batch.remote_payloads[0].holder).is_available:
                     self.queue.remove_next_batch()
-                    self._park_batch(batch, payload.holder)
+                    self._park_batch(batch, holder)
                     continue
-                self._active_holders.add(payload.holder)
+                self._active_holders.add(holder)
             receivers = self._placement.get_preference_list(batch.numbers[0] // (self.stripe_size or 1))
             if not failover.start_batch(self._next_batch_id, batch.size, receivers, now):
                 break
@@ -387,9 +387,9 @@ class SenderCore:
         if absent_holders := {holder for holder in self._active_holders if not holder.is_available}:
             self._active_holders -= absent_holders
             for batch_id, sent in list(self._in_flight.items()):
-                if (payload := sent.batch.remote_payload) and payload.holder in absent_holders:
+                if (payloads := sent.batch.remote_payloads) and payloads[0].holder in absent_holders:
                     self.failover.cancel_batch(batch_id)
-                    self._park_batch(self._in_flight.pop(batch_id).batch, payload.holder)
+                    self._park_batch(self._in_flight.pop(batch_id).batch, payloads[0].holder)
             self.failover.forget_unneeded_attempts()
         for holder in list(self._parked):
             if reason := holder.loss_reason:

@@ -178,17 +178,16 @@ class SenderDriver:
 
     def _perform_action(self, action: events.Action) -> None:
         match action:
-            case events.SendBatch(batch_id, batch, series, receiver, forward_to) if batch.remote_payload:
+            case events.SendBatch(batch_id, batch, series, receiver, forward_to) if batch.remote_payloads:
                 message = data.WriteBatch(batch_id, series, batch.get_table(), forward_to, self._get_load(receiver))
-                self.loop.send_remote_batch(batch.remote_payload, message, receiver)
+                self.loop.send_remote_batch(batch.remote_payloads, message, receiver)
             case events.SendBatch():
                 self.loop.streams.send_batch(action, self._get_load(action.receiver))
             case events.ResolveBatch(batch, error):
                 self.intake.release_batch(batch, is_saved=error is None)
                 batch.outcome.resolve_frames(batch.outcome_indexes, error)
                 if self.on_outcome:
-                    payloads = [batch.remote_payload] if batch.remote_payload else batch.payloads
-                    self.on_outcome(batch.numbers, payloads, error)
+                    self.on_outcome(batch.numbers, batch.remote_payloads or batch.payloads, error)
             case events.DeferRepeat(batch):
                 self.intake.move_to_repeat_buffer(batch)
             case events.CallRegistry(request):
@@ -238,9 +237,10 @@ class SenderLoop:
         driver.handle_tick()
         is_added.notify()
 
-    def send_remote_batch(self, payload: RemotePayload, message: data.WriteBatch, receiver: str) -> None:
-        payload.holder.set_membership(self._membership)
-        payload.holder.send_payload(payload.key, message, receiver, self._membership.registry_id, self._post_outcomes)
+    def send_remote_batch(self, payloads: Sequence[RemotePayload], message: data.WriteBatch, receiver: str) -> None:
+        holder, keys = payloads[0].holder, [payload.key for payload in payloads]
+        holder.set_membership(self._membership)
+        holder.send_payloads(keys, message, receiver, self._membership.registry_id, self._post_outcomes)
 
     def _post_outcomes(self, receiver: str, outcomes: list[data.CopyOutcome]) -> None:
         self.call_soon(partial(self._route_event, events.RepliesReceived(receiver, outcomes)))

@@ -94,20 +94,37 @@ class Intake:
             self._wake_driver()
         return future
 
-    def add_remote_frame(self, number: int, payload: RemotePayload) -> FrameFuture:
-        """Never waits or refuses: the caller bounds the memory of its holders."""
-        batch = FrameBatch(self.usage, BatchOutcome())
-        batch.numbers, batch.remote_payload, batch.size = [number], payload, payload.size
+    def add_remote_frames(self, numbers: list[int], payloads: Sequence[RemotePayload]) -> list[FrameFuture]:
+        """Never waits or refuses: the caller bounds the memory of its holders.
+
+        Ascending frames of one stripe share a batch if they have one holder.
+        """
+        stripe_size, futures = self.stripe_size or 1, []
+        batches: list[FrameBatch] = []
+        batch_payloads: list[RemotePayload] = []
+        for number, payload in zip(numbers, payloads, strict=True):
+            if not (
+                batches
+                and payload.holder is batch_payloads[0].holder
+                and number - number % stripe_size <= batches[-1].numbers[-1] < number
+                and batches[-1].size + payload.size <= MAX_STRIPE_BYTES
+            ):
+                batches.append(FrameBatch(self.usage, BatchOutcome()))
+                batches[-1].remote_payloads = batch_payloads = []
+            futures.append(FrameFuture(batches[-1].outcome, len(batch_payloads)))
+            batches[-1].numbers.append(number)
+            batches[-1].size += payload.size
+            batch_payloads.append(payload)
         with self._lock:
             self.require_open()
             self._latest_batch = None
             self._filling.clear()  # If two frames have the same number, the first must reach the core first.
-            self._frame_extent = max(self._frame_extent, number + 1)
-            self.usage.byte_count += payload.size
-            self.usage.frame_count += 1
-            self._batches.append((batch, 0, time.monotonic()))
+            self._frame_extent = max(self._frame_extent, max(numbers) + 1)
+            self.usage.byte_count += sum(batch.size for batch in batches)
+            self.usage.frame_count += len(numbers)
+            self._batches += [(batch, 0, time.monotonic()) for batch in batches]
         self._wake_driver()
-        return FrameFuture(batch.outcome, 0)
+        return futures
 
     def count_stripe_frames(self, number: int, size: int) -> int:
         """Return how many frames from `number` on can share its batch, if they have about `size` bytes."""

@@ -27,8 +27,8 @@ class PayloadHolder(Protocol):
     def set_membership(self, membership: Membership) -> None:
         """Precedes each send, and is repeated while frames wait, since a holder may lack only a receiver's address."""
 
-    def send_payload(
-        self, key: int, batch: data.WriteBatch, receiver: str, registry_id: str, on_outcomes: OutcomesCallback
+    def send_payloads(
+        self, keys: list[int], batch: data.WriteBatch, receiver: str, registry_id: str, on_outcomes: OutcomesCallback
     ) -> None:
         """Must not block. An available holder answers for each copy in `batch`, with a failure if need be."""
 

@@ -332,7 +332,7 @@ class ScriptedHolder:
 
 
 def send_remote_frame(harness, number, holder):
-    future = harness.intake.add_remote_frame(number, RemotePayload(holder, number, len(LARGE_FRAME), 7))
+    (future,) = harness.intake.add_remote_frames([number], [RemotePayload(holder, number, len(LARGE_FRAME), 7)])
     harness.drain_intake()
     return future
 
@@ -358,6 +358,22 @@ def test_silent_holder_delays_only_its_own_frames(is_lost):
     assert {str(future.exception(0)) for future in futures} == {"it was killed" if is_lost else "None"}
     assert harness.intake.usage.byte_count == 0
     assert harness.core.ledger.create_report(1, None, is_final=True).needs_adoption == is_lost
+
+
+def test_remote_frames_share_a_batch_within_one_stripe_and_holder():
+    harness, holder, other_holder = Harness(), ScriptedHolder(), ScriptedHolder()
+    harness.intake.stripe_size = harness.core.stripe_size = 5
+    harness.core.ledger.frame_count = 8
+    holders = {2: holder, 3: holder, 4: other_holder, 5: other_holder, 7: other_holder, 8: other_holder}
+    payloads = [RemotePayload(each, number, len(LARGE_FRAME), number) for number, each in holders.items()]
+    futures = harness.intake.add_remote_frames(list(holders), payloads)
+    harness.drain_intake()
+    batches = [send.batch for send in harness.sends]
+    assert [[payload.key for payload in batch.remote_payloads] for batch in batches] == [[2, 3], [4], [5, 7]]
+    assert batches[2].get_table() == pack_rows([(5, len(LARGE_FRAME), 5), (7, len(LARGE_FRAME), 7)])
+    harness.confirm_batches()
+    assert [future.exception(0) is None for future in futures] == [True] * 5 + [False]
+    assert (harness.intake.usage.byte_count, harness.intake.usage.frame_count) == (0, 0)
 
 
 def test_lost_holder_leaves_no_receiver_waiting_for_its_answer():

@@ -79,7 +79,7 @@ class Assembler:
 
     def _handle_message(self, message: messages.LinkMessage) -> None:
         match message:
-            case link.SendImage() | link.ReleaseImages() | link.SetMembership():
+            case link.SendImages() | link.ReleaseImages() | link.SetMembership():
                 self._holder.handle_message(message)
             case link.OfferAnswered():
                 self._answers.put(True)
@@ -115,7 +115,7 @@ class Assembler:
                 with self._lock:
                     collector.add_piece(message, blocks, self._now)
                     self._piece_time = self._now
-                    if len(collector.emitted_frames) >= messages.STRIPE_SIZE:
+                    if collector.has_whole_stripe:
                         self._has_stripe.notify()
                     while collector.emitted_bytes > self._start.transit_limit:
                         self._has_space.wait()
@@ -127,7 +127,9 @@ class Assembler:
         while True:
             with self._lock:
                 self._is_building = False
-                if len(collector.emitted_frames) < messages.STRIPE_SIZE:
+                if not collector.emitted_frames:
+                    self._has_stripe.wait(EXPIRY_INTERVAL)
+                if collector.emitted_frames and not collector.has_whole_stripe:
                     self._has_stripe.wait(EXPIRY_INTERVAL)
                 self._now, floors = self._clock.advance(), reported_floors
                 if self._now >= expiry_time:

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetAcquisitions, Watermark
+from wedgeline.gateway.sls.messages import STRIPE_SIZE, AcquisitionInfo, Piece, SetAcquisitions, Watermark
 from wedgeline.protocol.records import Payload
 
 
@@ -38,6 +38,7 @@ class _Acquisition:
     frames: dict[int, tuple[float, Frame]] = field(default_factory=dict)  # Each has the time of its first piece.
     emitted_ids: BitMap = field(default_factory=BitMap)
     extents: deque[tuple[float, int]] = field(default_factory=deque)  # The leader announced each at that time.
+    awaited_ports: list[int] = field(default_factory=list)  # Their pieces wait for the leader, which is no silence.
     expired_extent: int = 0  # The leader announced this extent at least `timeout` ago.
 
 
@@ -49,6 +50,7 @@ class FrameCollector:
         self._waiting_bytes = 0
         self.emitted_frames: deque[Frame] = deque()
         self.emitted_bytes = 0
+        self.has_whole_stripe = False  # One of `emitted_frames` has completed its stripe.
         self.discarded_count = 0  # The caller resets the count.
 
     @property
@@ -57,6 +59,7 @@ class FrameCollector:
 
     def take_frames(self) -> deque[Frame]:
         frames, self.emitted_frames, self.emitted_bytes = self.emitted_frames, deque(), 0
+        self.has_whole_stripe = False
         return frames
 
     def add_piece(self, piece: Piece, blocks: Payload, now: float) -> None:
@@ -83,11 +86,14 @@ class FrameCollector:
             acquisition.next_ids[index] = max(acquisition.next_ids[index], watermark.next_image_id)
 
     def set_acquisitions(self, message: SetAcquisitions, now: float) -> None:
-        for info, extent in message.extents:
+        for info, extent, awaited_ports in message.acquisitions:
             acquisition = self._acquisitions.get(info.number) or self._open_acquisition(info, now)
+            for index in acquisition.awaited_ports:
+                acquisition.activity_times[index] = now
+            acquisition.awaited_ports = awaited_ports
             if extent > (acquisition.extents[-1][1] if acquisition.extents else acquisition.expired_extent):
                 acquisition.extents.append((now, extent))
-        self._stop_number, open_numbers = message.stop_number, {info.number for info, _ in message.extents}
+        self._stop_number, open_numbers = message.stop_number, {info.number for info, _, _ in message.acquisitions}
         for number in [number for number in self._acquisitions if number < self._stop_number]:
             if number not in open_numbers:
                 for _, frame in self._acquisitions.pop(number).frames.values():
@@ -103,6 +109,7 @@ class FrameCollector:
             next_ids = acquisition.next_ids
             ports = set(range(len(next_ids)))
             active_ports = {index for index in ports if acquisition.activity_times[index] > deadline}
+            active_ports.update(acquisition.awaited_ports)
             for image_id, (first_time, frame) in list(acquisition.frames.items()):
                 missing_ports = (active_ports if first_time <= deadline else ports).difference(frame.pieces)
                 if all(next_ids[index] > image_id for index in missing_ports):
@@ -130,6 +137,8 @@ class FrameCollector:
     def _emit_frame(self, acquisition: _Acquisition, image_id: int) -> None:
         _, frame = acquisition.frames.pop(image_id)
         acquisition.emitted_ids.add(image_id)
+        first_id = image_id - image_id % STRIPE_SIZE
+        self.has_whole_stripe |= acquisition.emitted_ids.contains_range(first_id, first_id + STRIPE_SIZE)
         self._waiting_bytes -= frame.size
         if len({piece.bunch_id for piece, _ in frame.pieces.values()} - {0}) > 1:
             bunch_ids = {index: frame.pieces[index][0].bunch_id for index in sorted(frame.pieces)}

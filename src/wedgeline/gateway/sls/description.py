@@ -21,7 +21,7 @@ from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile
-from wedgeline.gateway.sls.matching import Acquisition, may_repeat_numbers
+from wedgeline.gateway.sls.matching import Acquisition
 from wedgeline.gateway.sls.messages import AcquisitionInfo
 from wedgeline.gateway.sls.tracker import Description
 from wedgeline.gateway.user_data import is_store_only
@@ -95,7 +95,7 @@ class AcquisitionDescriber:
             module_ids[member.start.port_index // layout.ports_per_module] = member.start.module_id
         metadata: dict[str, Any] = {
             "protocol": "sls",
-            "may_repeat_frame_numbers": any(map(may_repeat_numbers, members)),
+            "may_repeat_frame_numbers": any(member.may_repeat_numbers for member in members),
         }
         geometry, calibration, energy = self._select_geometry(layout.image_shape), None, None
         try:

@@ -6,18 +6,24 @@ one acquisition.
 
 Rules:
 - A *sequence* is the part of one acquisition that one port delivers. A segment continues a sequence if it has the same
-  origin and higher frame numbers, no end message lies between them, and the frames that it skips hide no restart.
-- If the numbering has continued on their ports, two sequences are of one acquisition exactly if their numbers overlap.
-- If the numbering has restarted, overlap proves nothing. Two sequences then also need the same *depth*, which is the
-  number of sequences that their ports have started since, at a time when neither port lags. A port is taken to lag by
-  less than `timeout`, or for a long acquisition by less than `LEAD_FRAME_COUNT` frames and the pause before it.
+  origin and higher frame numbers, and no end message lies between them.
+- If the numbering has continued, two sequences are of one acquisition exactly if their numbers overlap.
+- If the numbering has restarted, overlap proves nothing, and the order decides. A *burst* lasts until no port has
+  started a sequence for `timeout`. No port lags by that much, so each has then started every acquisition of the burst
+  that it will. Two sequences are of one acquisition if they have the same index in a burst in which their ports have
+  started as many as most ports. A port that has missed an acquisition has fewer.
+- A burst that goes on is judged after twice `timeout`, and an acquisition that runs on two ports at once after
+  `LEAD_FRAME_COUNT` frames, because pieces cannot wait longer. That is wrong only if a port misses a whole acquisition
+  while another lags by more than the pause between two.
+- A port that skips frames after another has restarted its numbering may have lost an end and a start. Its segment is
+  *doubtful*, and continues its sequence only if the port then starts as many sequences as the other.
 - A sequence waits for those of the other ports, because the lowest origin is frame 0. It waits for `timeout`, or for
-  twice that while an overlapping sequence is unproven. Most ports together wait for at most `LEAD_FRAME_COUNT` frames.
+  `LEAD_FRAME_COUNT` frames if most ports are with it.
 - A sequence that nothing matches is an acquisition of its own. So doubt separates pieces, and never joins them.
 """
 
 import itertools
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -34,23 +40,34 @@ DEFAULT_FIRST_FRAME_NUMBER = 1  # A detector starts at this number, and users us
 class Port:
     endpoint: str
     sequences: deque["Sequence"] = field(default_factory=lambda: deque(maxlen=2))  # The latest sequence is last.
-    sequence_count: int = 0
-    is_new_connection: bool = True  # The connection has delivered no image yet.
-    may_have_missed_acquisition: bool = False  # Since its latest image, it has reconnected, or had an end without one.
+    sequence_count: int = 0  # Neither this count nor that of a burst includes doubtful sequences.
+
+
+@dataclass(slots=True, eq=False)
+class Burst:
+    last_start_time: float
+    sequence_counts: Counter[Port] = field(default_factory=Counter)
+    has_restarted: bool = False
+    common_count: int = 0  # Most ports have started this many sequences. Of equally common counts, it is the highest.
+
+    def count_sequence(self, port: Port, increment: int) -> None:
+        self.sequence_counts[port] += increment
+        frequencies = Counter(self.sequence_counts.values())
+        self.common_count = max(frequencies, key=lambda count: (frequencies[count], count))
 
 
 @dataclass(slots=True, eq=False)
 class Sequence:
     port: Port
     start: SegmentStarted
-    ordinal: int
+    ordinal: int  # This is the `sequence_count` of the port with this sequence.
+    burst: Burst
+    burst_index: int
     arrival_time: float
     activity_time: float
     last_frame_number: int
-    has_restarted: bool  # The port has had these frame numbers before.
-    has_continued: bool  # The port has had only lower frame numbers in its previous sequence.
-    is_on_new_connection: bool  # A PUB socket queues nothing for a new connection, so the sequence is not outdated.
-    predecessor: "Sequence | None"  # It is None unless the port has certainly had no acquisition between the two.
+    has_restarted: bool  # The previous sequence of the port has reached this origin.
+    is_doubtful: bool
     unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
     min_frame_number: int = 0
     acquisition: "Acquisition | None" = None
@@ -60,8 +77,9 @@ class Sequence:
     is_interrupted: bool = False
 
     @property
-    def depth(self) -> int:
-        return self.port.sequence_count - 1 - self.ordinal
+    def later_count(self) -> int:
+        """The number of sequences that the port has started since this one."""
+        return self.port.sequence_count - self.ordinal
 
     @property
     def is_running(self) -> bool:
@@ -75,10 +93,31 @@ class Sequence:
     def is_long(self) -> bool:
         return self.last_frame_number - self.start.first_frame_number >= LEAD_FRAME_COUNT
 
+    @property
+    def is_numbering_continued(self) -> bool:
+        """Whether the numbering is seen to continue into this sequence or, for the port's first one, out of it."""
+        if self.ordinal > 1:
+            return not self.has_restarted
+        return self.successor is not None and not self.successor.has_restarted
+
+    @property
+    def may_repeat_numbers(self) -> bool:
+        """Whether the next acquisition may have the same origin, so that only an unbroken stream separates the two."""
+        return self.has_restarted or self.start.origin <= DEFAULT_FIRST_FRAME_NUMBER
+
     def overlaps(self, other: "Sequence") -> bool:
-        origin = max(self.start.origin, other.start.origin)
-        return self.start.layout == other.start.layout and origin <= min(
-            self.last_frame_number, other.last_frame_number
+        last_frame_number = min(self.last_frame_number, other.last_frame_number)
+        has_common_number = max(self.start.origin, other.start.origin) <= last_frame_number
+        return has_common_number and self.start.layout == other.start.layout
+
+    def has_same_index(self, other: "Sequence") -> bool:
+        return self.burst is other.burst and self.burst_index == other.burst_index
+
+    def is_continued_by(self, start: SegmentStarted) -> bool:
+        own = self.start
+        return start.first_frame_number > self.last_frame_number and (
+            (start.origin, start.layout, start.port_index, start.file_index)
+            == (own.origin, own.layout, own.port_index, own.file_index)
         )
 
 
@@ -94,6 +133,13 @@ class Acquisition:
     def last_frame_number(self) -> int:
         return max(member.last_frame_number for member in self.members.values())
 
+    def has_space_for(self, sequence: Sequence) -> bool:
+        """Return whether the position of the port is free, or is held by the unended predecessor of `sequence`."""
+        if own := self.members.get(sequence.port):
+            is_successor = own.successor is sequence and not own.has_ended
+            return is_successor and own.start.port_index == sequence.start.port_index and own.overlaps(sequence)
+        return self.layout == sequence.start.layout and _has_free_position(sequence, list(self.members.values()))
+
 
 class SequenceMatcher:
     """Calls `on_open` for each new acquisition, and then `on_assign` with the index of each segment."""
@@ -106,25 +152,23 @@ class SequenceMatcher:
     ) -> None:
         self._timeout, self._on_open, self._on_assign = timeout, on_open, on_assign
         self._ports: dict[str, Port] = {}
+        self._burst = Burst(-timeout)
         self._numbers = itertools.count()
         self._acquisitions: list[Acquisition] = []  # The oldest acquisition is first.
         self.pending: list[Sequence] = []  # These sequences have no acquisition yet. The oldest one is first.
 
     def add_event(self, endpoint: str, event: PortEvent, now: float) -> None:
         port = self._ports.setdefault(endpoint, Port(endpoint))
-        latest = port.sequences[-1] if port.sequences else None
-        match event:
-            case SegmentStarted():
-                self._add_segment(port, event, now)
-            case SegmentAdvanced() if latest:
-                latest.last_frame_number, latest.activity_time = event.last_frame_number, now
-            case PortEnded() if latest and not latest.has_ended:
-                latest.has_ended, latest.is_tail_known, latest.activity_time = True, event.follows_image, now
-            case PortEnded():
-                port.may_have_missed_acquisition = True
-            case ConnectionEnded():
-                port.is_new_connection = port.may_have_missed_acquisition = True
-                if latest:
+        if isinstance(event, SegmentStarted):
+            self._add_segment(port, event, now)
+        elif port.sequences and not (latest := port.sequences[-1]).has_ended:
+            match event:
+                case SegmentAdvanced():
+                    latest.last_frame_number = max(latest.last_frame_number, event.last_frame_number)
+                    latest.activity_time = now
+                case PortEnded():
+                    latest.has_ended, latest.is_tail_known, latest.activity_time = True, event.follows_image, now
+                case ConnectionEnded():
                     latest.is_interrupted = True
 
     def remove_reader(self, endpoint: str, now: float) -> None:
@@ -138,9 +182,14 @@ class SequenceMatcher:
         acquisition.is_closed = True
         for other in [other for other in self._acquisitions if other.is_closed][:-MAX_CLOSED_COUNT]:
             self._acquisitions.remove(other)
-            for member in other.members.values():  # Otherwise each sequence would keep all earlier ones in memory.
-                if member.successor:
-                    member.successor.predecessor = None
+
+    def list_awaited_ports(self, acquisition: Acquisition) -> list[int]:
+        """Return the index of each port with a pending sequence that may yet join `acquisition`."""
+        return [
+            sequence.start.port_index
+            for sequence in self.pending
+            if any(map(sequence.overlaps, acquisition.members.values())) and acquisition.has_space_for(sequence)
+        ]
 
     def match_sequences(self, now: float) -> None:
         for sequence in list(self.pending):
@@ -148,70 +197,74 @@ class SequenceMatcher:
                 self._match_sequence(sequence, now)
 
     def _add_segment(self, port: Port, start: SegmentStarted, now: float) -> None:
-        # The previous sequence is a candidate too, so that one header with a wrong number costs no other image.
-        for sequence in reversed(port.sequences):
-            if sequence.has_ended:
-                break
-            if _is_continuation(sequence, start) and not self._may_hide_restart(sequence):
-                if sequence is not port.sequences[-1]:
-                    sequence.ordinal, port.sequence_count = port.sequence_count - 2, port.sequence_count - 1
-                    port.sequences.pop().has_ended = True
+        latest, is_doubtful = port.sequences[-1] if port.sequences else None, False
+        if (sequence := _find_continued_sequence(port, start)) and not self._is_unwitnessed(sequence):
+            if not self._has_other_port_restarted(sequence) or (sequence.is_doubtful and not sequence.is_interrupted):
+                if sequence is not latest:
+                    (stray := port.sequences.pop()).has_ended = True
+                    _uncount_sequence(stray)
                 sequence.successor, sequence.is_interrupted = None, False
                 self._extend_sequence(sequence, start, now)
                 return
-        previous = port.sequences[-1] if port.sequences else None
-        has_continued = previous is not None and start.origin > previous.last_frame_number
+            is_doubtful = sequence is latest and not sequence.is_interrupted
+        has_restarted = latest is not None and start.origin <= latest.last_frame_number
+        if not is_doubtful:
+            if now - self._burst.last_start_time >= self._timeout:
+                self._burst = Burst(now)
+            self._burst.last_start_time = now
+            self._burst.has_restarted |= has_restarted
+            self._burst.count_sequence(port, 1)
+            port.sequence_count += 1
         sequence = Sequence(
             port,
             start,
             port.sequence_count,
+            self._burst,
+            self._burst.sequence_counts[port],
             arrival_time=now,
             activity_time=now,
             last_frame_number=start.first_frame_number,
-            has_restarted=previous is not None and not has_continued,
-            has_continued=has_continued,
-            is_on_new_connection=port.is_new_connection,
-            predecessor=None if port.may_have_missed_acquisition else previous,
+            has_restarted=has_restarted,
+            is_doubtful=is_doubtful,
         )
-        if previous:
-            previous.successor = sequence
+        if latest:
+            latest.successor = sequence
         port.sequences.append(sequence)
-        port.sequence_count += 1
         self.pending.append(sequence)
         self._extend_sequence(sequence, start, now)
 
     def _extend_sequence(self, sequence: Sequence, start: SegmentStarted, now: float) -> None:
         sequence.last_frame_number, sequence.activity_time = start.first_frame_number, now
-        sequence.port.is_new_connection = sequence.port.may_have_missed_acquisition = False
         if sequence.acquisition:
             self._on_assign(sequence, sequence.acquisition, start.index)
         else:
             sequence.unassigned_indexes.append(start.index)
 
-    def _may_hide_restart(self, sequence: Sequence) -> bool:
-        """Return whether the port may have lost the end of `sequence`, and the start of one with the same numbers."""
-        acquisition = sequence.acquisition
-        others = list(acquisition.members.values()) if acquisition else list(filter(sequence.overlaps, self.pending))
-        others = [other for other in others if other.port is not sequence.port]
-        if any(other.successor and other.successor.has_restarted for other in others):
-            return True
-        is_unwitnessed = sequence.is_interrupted and all(other.is_interrupted for other in others)
-        return (is_unwitnessed or bool(acquisition and acquisition.is_closed)) and may_repeat_numbers(sequence)
+    def _list_witnesses(self, sequence: Sequence) -> list[Sequence]:
+        """Return the sequences of other ports that are, or may be, of the same acquisition."""
+        if sequence.acquisition:
+            others = list(sequence.acquisition.members.values())
+        else:
+            others = [other for other in self.pending if other.has_same_index(sequence)]
+        return [other for other in others if other.port is not sequence.port]
+
+    def _has_other_port_restarted(self, sequence: Sequence) -> bool:
+        successors = (other.successor for other in self._list_witnesses(sequence) if other.later_count)
+        return any(successor and successor.has_restarted for successor in successors)
+
+    def _is_unwitnessed(self, sequence: Sequence) -> bool:
+        """Return whether an acquisition with the same numbers may have begun while no port was read."""
+        if not (sequence.is_interrupted and sequence.may_repeat_numbers):
+            return False
+        return not any(other.is_running for other in self._list_witnesses(sequence))
 
     def _match_sequence(self, sequence: Sequence, now: float) -> None:
-        waiting_time = now - sequence.arrival_time
-        others = [other for other in self.pending if other.port is not sequence.port and other.overlaps(sequence)]
-        group = self._find_group(sequence, others, now, is_final=False)
-        grouped_ports = {member.port for member in group}
-        is_unproven = any(other.port not in grouped_ports for other in others)
-        is_final = waiting_time >= self._timeout * (1 + is_unproven)
+        is_final = self._is_wait_over(sequence, now)
         candidates = [each for each in self._acquisitions if self._accepts_sequence(each, sequence, now, is_final)]
         if len(candidates) == 1:
             self._join_acquisition(candidates[0], sequence)
             return
-        port_count = sequence.start.layout.port_count
-        if is_final:
-            group = self._find_group(sequence, others, now, is_final)
+        group, port_count = self._find_group(sequence, now), sequence.start.layout.port_count
         if is_final or len(group) == port_count or (2 * len(group) > port_count and sequence.is_long):
             origin = min(member.start.origin for member in group)
             members = {member.port: member for member in group}
@@ -220,61 +273,77 @@ class SequenceMatcher:
             for member in group:
                 self._assign_sequence(new, member)
 
-    def _find_group(self, sequence: Sequence, others: list[Sequence], now: float, is_final: bool) -> list[Sequence]:
+    def _is_wait_over(self, sequence: Sequence, now: float) -> bool:
+        waiting_time = now - sequence.arrival_time
+        burst = self._burst if sequence.is_doubtful else sequence.burst
+        is_decided = sequence.is_numbering_continued or now - burst.last_start_time >= self._timeout
+        return waiting_time >= self._timeout * (1 if is_decided else 3)
+
+    def _find_group(self, sequence: Sequence, now: float) -> list[Sequence]:
         group = [sequence]
-        for member in group:  # The list grows, because a port that missed frames may overlap only another member.
-            for other in self.pending if member is not sequence else others:
-                is_free = all(_are_distinct_ports(other, each) for each in group)
-                if is_free and other.overlaps(member) and self._are_together(member, other, now, is_final):
-                    group.append(other)
+        others = [other for other in self.pending if other.port is not sequence.port]
+        for member in group:  # The list grows, because a port that has missed frames may overlap only another member.
+            for other in list(others):
+                if self._are_together(member, other, now):
+                    others.remove(other)
+                    if _has_free_position(other, group):
+                        group.append(other)
+            if len(group) == sequence.start.layout.port_count:
+                break
         return group
 
-    def _accepts_sequence(self, acquisition: Acquisition, sequence: Sequence, now: float, is_final: bool) -> bool:
-        own = acquisition.members.get(sequence.port)
-        if own and (own.has_ended or own.successor is not sequence or not is_final):
+    def _are_together(self, first: Sequence, second: Sequence, now: float) -> bool:
+        """Return whether two sequences of different ports are of one acquisition."""
+        if not first.overlaps(second) or first.is_doubtful or second.is_doubtful:
             return False
-        others = [member for member in acquisition.members.values() if member is not own]
-        if acquisition.layout != sequence.start.layout or not all(_are_distinct_ports(sequence, o) for o in others):
-            return False
-        if own:
-            # The port has repeated a frame while the others went on, or has skipped one while it lagged behind them.
-            return any(
-                other.overlaps(sequence)
-                and other.depth == sequence.depth
-                and (_is_continuation(own, sequence.start) if other.depth else _has_outlasted(other, sequence))
-                for other in others
-            )
-        # Between slow triggers, the first frame of this port can be one that all others have missed.
-        is_ahead = is_final and not sequence.has_restarted and all(other.is_running for other in others)
-        return (is_ahead and sequence.start.origin > acquisition.last_frame_number) or any(
-            other.overlaps(sequence) and self._are_together(sequence, other, now, is_final) for other in others
-        )
-
-    def _are_together(self, first: Sequence, second: Sequence, now: float, is_final: bool) -> bool:
-        """Return whether two sequences of different ports, whose numbers overlap, are of one acquisition."""
         has_restarted = first.has_restarted or second.has_restarted
-        if not has_restarted and (first.has_continued or second.has_continued):
+        if not has_restarted and (first.is_numbering_continued or second.is_numbering_continued):
             return True
-        # Depths can be equal by chance while one port has started an acquisition that the other is about to start.
-        is_same_phase = first.port.sequences[-1].has_ended == second.port.sequences[-1].has_ended
-        if first.depth != second.depth or not (is_same_phase or is_final):
+        burst, ports = first.burst, (first.port, second.port)
+        if not first.has_same_index(second) or {burst.sequence_counts[port] for port in ports} != {burst.common_count}:
             return False
-        if not has_restarted:  # Each is the first sequence of its port.
+        if now - burst.last_start_time >= self._timeout:
             return True
-        earlier, later = sorted((first, second), key=lambda sequence: sequence.arrival_time)
-        acquisitions = [each.predecessor and each.predecessor.acquisition for each in (first, second)]
-        is_in_step = acquisitions[0] is not None and acquisitions[0] is acquisitions[1]
-        if now - later.arrival_time < self._timeout:
-            return is_in_step and all(each.is_running and each.is_long for each in (first, second))
-        is_current = is_in_step or later.is_on_new_connection
-        return later.arrival_time - earlier.arrival_time <= self._timeout or (
-            is_current and _has_outlasted(earlier, later)
-        )
+        start_time = max(first.arrival_time, second.arrival_time)
+        if now - start_time >= 2 * self._timeout:
+            # The counts are equal by chance while one port has started an acquisition that the other is about to start.
+            return ports[0].sequences[-1].has_ended == ports[1].sequences[-1].has_ended
+        are_simultaneous = min(first.activity_time, second.activity_time) >= start_time
+        if burst.has_restarted:
+            return are_simultaneous and all(each.is_running and each.is_long for each in (first, second))
+        # Each is the first sequence of its port, and nothing suggests that the numbering restarts.
+        return are_simultaneous or (first.has_ended and second.has_ended)
+
+    def _accepts_sequence(self, acquisition: Acquisition, sequence: Sequence, now: float, is_final: bool) -> bool:
+        if sequence.start.origin > acquisition.last_frame_number or not acquisition.has_space_for(sequence):
+            return False
+        is_member = sequence.port in acquisition.members
+        others = [member for member in acquisition.members.values() if member.port is not sequence.port]
+        if sequence.is_doubtful:
+            later_count = max((other.later_count for other in others), default=None)
+            return is_final and is_member and sequence.later_count == later_count
+        if not is_member and any(self._are_together(sequence, other, now) for other in others):
+            return True
+        # What remains is a port that has come into an acquisition which then kept running on all others.
+        others = [other for other in others if other.has_ended or not other.is_interrupted]
+        if not (is_final and others and not sequence.later_count and all(other.is_running for other in others)):
+            return False
+        has_run_since = any(other.activity_time > sequence.arrival_time + self._timeout / 2 for other in others)
+        if is_member:  # The port has repeated a frame number, as it does for a packet that arrives out of order.
+            return has_run_since
+        # A sequence with the first frame may be the backlog of a reader that was paused.
+        if sequence.start.first_frame_number <= acquisition.first_frame_number or sequence.burst is others[0].burst:
+            return False
+        awaits_trigger = sequence.is_running and sequence.last_frame_number == acquisition.last_frame_number
+        return has_run_since or awaits_trigger
 
     def _join_acquisition(self, acquisition: Acquisition, sequence: Sequence) -> None:
         if own := acquisition.members.get(sequence.port):
             sequence.min_frame_number = max(own.min_frame_number, own.last_frame_number + 1)
             sequence.last_frame_number = max(sequence.last_frame_number, own.last_frame_number)
+            _uncount_sequence(sequence)
+            sequence.has_restarted, sequence.is_doubtful = own.has_restarted, False
+            sequence.ordinal, sequence.burst, sequence.burst_index = own.ordinal, own.burst, own.burst_index
         acquisition.members[sequence.port] = sequence
         self._assign_sequence(acquisition, sequence)
 
@@ -286,23 +355,24 @@ class SequenceMatcher:
             self._on_assign(sequence, acquisition, sequence.unassigned_indexes.pop(0))
 
 
-def may_repeat_numbers(sequence: Sequence) -> bool:
-    """Return whether the next acquisition may have the same origin, so that only a continuous stream separates them."""
-    return sequence.has_restarted or sequence.start.origin <= DEFAULT_FIRST_FRAME_NUMBER
+def _find_continued_sequence(port: Port, start: SegmentStarted) -> Sequence | None:
+    """A sequence of one image may lie between, so that a header with a wrong number costs no other image."""
+    for sequence in reversed(port.sequences):
+        if not sequence.has_ended and sequence.is_continued_by(start):
+            return sequence
+        if sequence.has_ended or sequence.last_frame_number > sequence.start.first_frame_number:
+            break
+    return None
 
 
-def _is_continuation(sequence: Sequence, start: SegmentStarted) -> bool:
-    first = sequence.start
-    return start.first_frame_number > sequence.last_frame_number and (
-        (start.origin, start.layout, start.port_index, start.file_index)
-        == (first.origin, first.layout, first.port_index, first.file_index)
-    )
+def _uncount_sequence(sequence: Sequence) -> None:
+    """Call for the latest sequence of a port, once it has proved to be no further acquisition."""
+    if not sequence.is_doubtful:
+        sequence.is_doubtful = True
+        sequence.port.sequence_count -= 1
+        sequence.burst.count_sequence(sequence.port, -1)
 
 
-def _are_distinct_ports(first: Sequence, second: Sequence) -> bool:
-    return first.port is not second.port and first.start.port_index != second.start.port_index
-
-
-def _has_outlasted(sequence: Sequence, later: Sequence) -> bool:
-    """Return whether `sequence` is still running, and has delivered an image since `later` began."""
-    return sequence.is_running and sequence.activity_time > later.arrival_time
+def _has_free_position(sequence: Sequence, members: list[Sequence]) -> bool:
+    port, port_index = sequence.port, sequence.start.port_index
+    return not any(member.port is port or member.start.port_index == port_index for member in members)

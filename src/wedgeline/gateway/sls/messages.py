@@ -113,10 +113,9 @@ class AssignSegment(Message, frozen=True):
 
 
 class SetAcquisitions(Message, frozen=True):
-    """The open acquisitions, each with the image id after its highest one. Others below `stop_number` are closed."""
-
-    extents: list[tuple[AcquisitionInfo, int]]
-    stop_number: int
+    # Each open acquisition has the image id after its highest one, and the ports whose pieces wait for the leader.
+    acquisitions: list[tuple[AcquisitionInfo, int, list[int]]]
+    stop_number: int  # Every other acquisition with a lower number is closed.
 
 
 LinkMessage = (
@@ -137,7 +136,7 @@ LinkMessage = (
     | link.ReaderStatus
     | link.OfferAnswered
     | link.SetMembership
-    | link.SendImage
+    | link.SendImages
     | link.ReleaseImages
     | link.StopReading
     | Failure

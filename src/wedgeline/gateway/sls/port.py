@@ -108,37 +108,27 @@ class PortState:
         segment.unsent_ids.remove(image_id)
 
     def collect_watermarks(self) -> list[messages.Watermark]:
-        """Return the watermarks that have changed, or behind which this port may hold further pieces."""
+        """Return the watermarks that have changed, or that a piece is holding back."""
         watermarks: dict[int, messages.Watermark] = {}
         held_numbers: set[int] = set()
-        latest_index = None  # This is the index of the latest assigned segment.
         for index, segment in list(self._segments.items()):
             if segment.assignment is None:
-                previous = self._segments.get(-1 if latest_index is None else latest_index)
-                if previous and previous.assignment and not previous.has_ended:
-                    held_numbers.add(previous.assignment.acquisition.number)
                 continue
             info = segment.assignment.acquisition
             next_id = MAX_FRAME_COUNT if segment.has_ended else segment.last_frame_number + 1 - info.first_frame_number
-            if info.number not in held_numbers or info.number not in watermarks:
+            if info.number not in held_numbers:
                 next_id = min(segment.unsent_ids, default=next_id)
                 watermarks[info.number] = messages.Watermark(info, segment.first_header.port_index, next_id)
             if segment.unsent_ids:
                 held_numbers.add(info.number)
-            if latest_index is not None and self._may_forget_segment(latest_index):
-                del self._segments[latest_index]
-            latest_index = index
+            elif segment is not self._current:
+                del self._segments[index]
         previous_watermarks, self._watermarks = self._watermarks, watermarks
         return [
             watermark
             for number, watermark in watermarks.items()
             if number in held_numbers or watermark != previous_watermarks.get(number)
         ]
-
-    def _may_forget_segment(self, index: int) -> bool:
-        """A segment that precedes an unassigned one keeps the assemblers waiting, in case that one continues it."""
-        successor = self._segments.get(index + 1)
-        return not self._segments[index].unsent_ids and not (successor and successor.assignment is None)
 
     def _queue_images(self, segment: Segment) -> None:
         while segment.assignment and segment.waiting_images:

@@ -64,7 +64,9 @@ class TrackedAcquisition:
 
     @property
     def extent(self) -> int:
-        return min(self.acquisition.last_frame_number + 1 - self.info.first_frame_number, MAX_FRAME_COUNT)
+        """A reader that is killed may have sent pieces that it has not reported."""
+        reported_extent = self.acquisition.last_frame_number + 1 - self.info.first_frame_number
+        return max(min(reported_extent, MAX_FRAME_COUNT), self.series.extent)
 
     @property
     def is_assembled(self) -> bool:
@@ -107,8 +109,11 @@ class AcquisitionTracker:
         return {number: list(tracked.route) for number, tracked in self.open_acquisitions.items()}
 
     def describe_acquisitions(self) -> messages.SetAcquisitions:
-        extents = [(tracked.info, tracked.extent) for tracked in self.open_acquisitions.values()]
-        return messages.SetAcquisitions(extents, self._stop_number)
+        acquisitions = [
+            (tracked.info, tracked.extent, self.matcher.list_awaited_ports(tracked.acquisition))
+            for tracked in self.open_acquisitions.values()
+        ]
+        return messages.SetAcquisitions(acquisitions, self._stop_number)
 
     def has_unassembled_frames(self) -> bool:
         return bool(self.matcher.pending) or not all(each.is_assembled for each in self.open_acquisitions.values())
@@ -125,7 +130,7 @@ class AcquisitionTracker:
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
         """Each frame has its image id, its image, and the number of its missing rows."""
         tracked, batch = self.open_acquisitions.get(number), ImageBatch([], [])
-        for image_id, image, missing_row_count in frames:
+        for image_id, image, missing_row_count in sorted(frames, key=lambda frame: frame[0]):
             if tracked is None or image_id in tracked.series.received_ids:
                 self.discarded_piece_count += 1  # The frame has at least one piece.
                 continue
@@ -187,6 +192,7 @@ class AcquisitionTracker:
             is_ordered=True,
             are_ids_repeated=False,
             armed_count=armed_count,
+            holder_stripe_size=messages.STRIPE_SIZE,
             is_ready=True,
         )
         if start:

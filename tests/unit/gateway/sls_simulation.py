@@ -1,0 +1,220 @@
+"""Runs the real state machines of the readers, the assemblers and the leader on a schedule, with no thread and no clock.
+
+Each piece carries its true acquisition and frame number, so that a test can check what was joined. Every link keeps its
+order, and delays each message by a random time.
+"""
+
+import heapq
+import itertools
+import random
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from wedgeline.formats.stream_v2 import SeriesKey
+from wedgeline.gateway.buffer import ImageBuffer
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.assembly import FrameCollector
+from wedgeline.gateway.sls.header import Header, ImageReceived
+from wedgeline.gateway.sls.port import PortState
+from wedgeline.gateway.sls.tracker import AcquisitionTracker, Description
+
+TIMEOUT = 1.0
+SILENCE_TIMEOUT = 8.0
+TICK_INTERVAL = 0.05
+RESTART_DELAY = 0.7
+
+
+@dataclass
+class TrueAcquisition:
+    first_frame_number: int
+    frame_count: int
+    pause: float = 0.1  # This many seconds precede the acquisition.
+    period: float = 0.002
+    armed_count: int | None = None
+    # These are pairs of a port and a frame index. slsReceiver never had the first, and has dropped the second.
+    omitted: set = field(default_factory=set)
+    dropped: set = field(default_factory=set)
+    end_counts: dict = field(default_factory=dict)  # By port. The default is 1.
+
+
+@dataclass
+class StoredRun:
+    series: object
+    first_frame_number: int
+    frames: dict = field(default_factory=dict)  # By image id and port: the true acquisition index and frame number.
+
+    @property
+    def acquisition_indexes(self):
+        return {index for pieces in self.frames.values() for index, _ in pieces.values()}
+
+
+class Simulation:
+    def __init__(self, port_count, assembler_count=2, seed=0, max_lag=0.0):
+        self._random, self._max_lag, self._port_count = random.Random(seed), max_lag, port_count
+        self.now, self._queue, self._order = 0.0, [], itertools.count()
+        self._link_times = defaultdict(float)
+        self._lags = [self._random.uniform(0, max_lag) for _ in range(port_count)]
+        settings = GatewaySettings(endpoints=["tcp://a:1"], processor="p", silence_timeout=SILENCE_TIMEOUT)
+        self._buffer = ImageBuffer(1 << 40, lambda _: False)
+        self.tracker = AcquisitionTracker(
+            settings, self._buffer, self._describe, self._add_run, self._send_routes, self._assign_segment
+        )
+        self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
+        self._readers, self._routes, self._collectors = {}, {}, {}
+        for port in range(port_count):
+            self._start_reader(port)
+        for _ in range(assembler_count):
+            self._start_assembler()
+        self.end_time, self.discarded_count = 0.0, 0
+
+    def schedule(self, time, function, *arguments):
+        heapq.heappush(self._queue, (time, next(self._order), function, arguments))
+
+    def add_acquisitions(self, acquisitions):
+        for index, acquisition in enumerate(acquisitions):
+            self.end_time += acquisition.pause
+            for port in range(self._port_count):
+                self._publish(port, index, acquisition)
+            self.end_time += acquisition.frame_count * acquisition.period
+
+    def run(self, duration=SILENCE_TIMEOUT + 4 * TIMEOUT):
+        """Run until `duration` after the last message, or until everything is closed."""
+        while self.now < self.end_time + duration:
+            tick_time = self.now + TICK_INTERVAL
+            while self._queue and self._queue[0][0] <= tick_time:
+                self.now, _, function, arguments = heapq.heappop(self._queue)
+                function(*arguments)
+            self.now = tick_time
+            self._tick()
+            is_idle = not (self.tracker.open_acquisitions or self.tracker.matcher.pending or self._queue)
+            if is_idle and self.now > self.end_time:
+                break
+        return self.runs
+
+    def kill_reader(self, port):
+        if self._readers.pop(port, None):
+            self._send(("reader", port), self.tracker.matcher.remove_reader, str(port), has_time=True)
+            self.schedule(self.now + RESTART_DELAY, self._start_reader, port)
+
+    def kill_assembler(self):
+        if self._collectors:
+            del self._collectors[self._random.choice(list(self._collectors))]
+            self._update_assemblers()
+            self.schedule(self.now + RESTART_DELAY, self._start_assembler)
+
+    def _send(self, link, function, *arguments, has_time=False):
+        self._link_times[link] = time = max(self._link_times[link], self.now + self._random.uniform(0, 0.004))
+        self.schedule(time, function, *arguments, *([time] if has_time else []))
+
+    def _publish(self, port, index, acquisition):
+        origin, link = None, ("port", port)
+
+        def schedule_message(frame_index, header):
+            time = self.end_time + frame_index * acquisition.period + self._lags[port]
+            self._link_times[link] = time = max(
+                self._link_times[link], time + self._random.uniform(0, self._max_lag) / 4
+            )
+            self.schedule(time, self._receive_message, port, index, header)
+
+        for frame_index in range(acquisition.frame_count):
+            if (port, frame_index) in acquisition.omitted:
+                continue
+            number = acquisition.first_frame_number + frame_index
+            origin = number if origin is None else origin
+            armed_count = acquisition.armed_count
+            header = Header(
+                data=1,
+                det_type=3,
+                bitmode=16,
+                detshape=(1, self._port_count),
+                shape=(1024, 512),
+                size=1,
+                row=port,
+                column=0,
+                frame_number=number,
+                frame_index=number - origin,
+                packet_number=128,
+                progress=100 * (number - origin + 1) / armed_count if armed_count else 0,
+            )
+            if (port, frame_index) not in acquisition.dropped:
+                schedule_message(frame_index, header)
+        for _ in range(acquisition.end_counts.get(port, 1)):
+            schedule_message(acquisition.frame_count, None)
+
+    def _start_reader(self, port):
+        def handle_event(event, now):
+            if isinstance(event, messages.PiecesDiscarded):
+                self.discarded_count += event.count
+            else:
+                self.tracker.matcher.add_event(str(port), event, now)
+
+        self._readers[port] = PortState(lambda event: self._send(("reader", port), handle_event, event, has_time=True))
+        self._routes[port] = self.tracker.list_routes()
+
+    def _start_assembler(self):
+        self._collectors[f"assembler-{next(self._order)}"] = FrameCollector(TIMEOUT, 1 << 30)
+        self._update_assemblers()
+
+    def _update_assemblers(self):
+        self.tracker.set_assemblers(dict.fromkeys(self._collectors, True))
+
+    def _receive_message(self, port, index, header):
+        if (reader := self._readers.get(port)) and header:
+            self.delivered.add((port, index, header.frame_number))
+            reader.add_image(ImageReceived(header, (index, header.frame_number)))
+            self._send_pieces(port, reader)
+        elif reader:
+            reader.add_end()
+
+    def _send_pieces(self, port, reader):
+        while image := reader.take_image():
+            self.schedule(self.now + self._random.uniform(0, 0.01), self._route_piece, port, reader, image)
+
+    def _route_piece(self, port, reader, image):
+        if self._readers.get(port) is not reader:
+            return
+        if route := self._routes[port].get(image.acquisition.number):
+            if (name := messages.select_assembler(route, image.image_id)) not in self._collectors:
+                self.schedule(self.now + TICK_INTERVAL, self._route_piece, port, reader, image)
+                return
+            piece = messages.Piece(image.acquisition, port, image.image_id, 1, 0, 0, 0, 0, 0)
+            self._send((port, name), self._collectors[name].add_piece, piece, image.pixels, has_time=True)
+        reader.release_image(image.segment, image.image_id)
+
+    def _describe(self, acquisition):
+        info = messages.AcquisitionInfo(acquisition.number, acquisition.first_frame_number, acquisition.layout)
+        armed_count = next(iter(acquisition.members.values())).start.armed_count
+        return Description(info, SeriesKey(None, acquisition.first_frame_number), None, armed_count)
+
+    def _add_run(self, series):
+        self.runs.append(StoredRun(series, series.key.series_id))
+
+    def _send_routes(self):
+        for port in self._readers:
+            self._send(("leader", port), self._routes.__setitem__, port, self.tracker.list_routes())
+
+    def _assign_segment(self, endpoint, port, assignment):
+        def apply_assignment(reader):
+            reader.assign_segment(assignment)
+            self._send_pieces(port, reader)
+
+        if port in self._readers:
+            self._send(("leader", port), apply_assignment, self._readers[port])
+
+    def _tick(self):
+        for port, reader in self._readers.items():
+            reader.report_progress()
+            for watermark, name in itertools.product(reader.collect_watermarks(), self._collectors):
+                self._send((port, name), self._collectors[name].add_watermark, watermark, has_time=True)
+        self.tracker.expire_timers(self.now)
+        for name, collector in self._collectors.items():
+            collector.set_acquisitions(self.tracker.describe_acquisitions(), self.now)
+            floors = collector.expire_frames(self.now)
+            for frame in collector.take_frames():
+                run = self.runs[frame.acquisition.number]
+                is_new = frame.image_id not in run.series.received_ids
+                self.tracker.add_frames(frame.acquisition.number, [(frame.image_id, b"image", 0)])
+                if is_new and frame.image_id in run.series.received_ids:
+                    run.frames[frame.image_id] = {port: truth for port, (_, truth) in frame.pieces.items()}
+            self.tracker.set_floors(name, floors)
