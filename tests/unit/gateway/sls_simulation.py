@@ -1,4 +1,4 @@
-"""Runs the real state machines of the readers, the assemblers and the leader on a schedule, with no thread and no clock.
+"""Runs the real state machines of the readers, the assemblers and the leader on a schedule, with no thread or clock.
 
 Each piece carries its true acquisition and frame number, so that a test can check what was joined. Every link keeps its
 order, and delays each message by a random time.
@@ -9,6 +9,8 @@ import itertools
 import random
 from collections import defaultdict
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import ImageBuffer
@@ -61,7 +63,7 @@ class Simulation:
             settings, self._buffer, self._describe, self._add_run, self._send_routes, self._assign_segment
         )
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
-        self._readers, self._routes, self._collectors = {}, {}, {}
+        self._readers, self._routes, self._collectors, self._latest_headers = {}, {}, {}, {}
         for port in range(port_count):
             self._start_reader(port)
         for _ in range(assembler_count):
@@ -102,6 +104,10 @@ class Simulation:
             del self._collectors[self._random.choice(list(self._collectors))]
             self._update_assemblers()
             self.schedule(self.now + RESTART_DELAY, self._start_assembler)
+
+    def insert_image(self, port, changes):
+        """Deliver the latest image of `port` again, with `changes` to its header."""
+        self._receive_message(port, "inserted", replace(self._latest_headers[port], **changes))
 
     def _send(self, link, function, *arguments, has_time=False):
         self._link_times[link] = time = max(self._link_times[link], self.now + self._random.uniform(0, 0.004))
@@ -161,6 +167,7 @@ class Simulation:
 
     def _receive_message(self, port, index, header):
         if (reader := self._readers.get(port)) and header:
+            self._latest_headers[port] = header
             self.delivered.add((port, index, header.frame_number))
             reader.add_image(ImageReceived(header, (index, header.frame_number)))
             self._send_pieces(port, reader)

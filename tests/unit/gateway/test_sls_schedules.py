@@ -8,7 +8,7 @@ import pytest
 from tests.unit.gateway.sls_simulation import TIMEOUT, Simulation, TrueAcquisition
 from wedgeline.gateway.series import FrameCount
 
-SEED_COUNT = int(os.environ.get("WEDGELINE_SLS_SEED_COUNT", 100))
+SEED_COUNT = int(os.environ.get("WEDGELINE_SLS_SEED_COUNT", "200"))
 
 
 def list_stored_pieces(runs):
@@ -119,3 +119,82 @@ def test_random_kills_mix_nothing_and_leave_no_frame_unaccounted_for(restarts_nu
     for seed in range(SEED_COUNT):
         print("seed", seed)
         run_random_schedule(seed, restarts_numbering, kills_processes=True)
+
+
+def test_lost_end_messages_are_replaced_by_the_next_origin():
+    no_ends = {0: 0, 1: 0}
+    acquisitions = [
+        TrueAcquisition(1, 10, end_counts=no_ends),
+        TrueAcquisition(11, 10, end_counts=no_ends, armed_count=10, dropped={(0, 9), (1, 9)}),
+        TrueAcquisition(21, 10, end_counts=no_ends),
+    ]
+    simulation = run_schedule(2, acquisitions)
+    assert list_finishes(simulation) == [FrameCount.RECEIVED, FrameCount.ARMED, FrameCount.UNDECLARED]
+    assert [list(run.series.skipped_ids) for run in simulation.runs] == [[], [9], []]
+
+
+def test_port_that_dies_delays_frames_by_the_timeout_and_the_count_stays_undeclared():
+    simulation = Simulation(3)
+    lost_pieces = {(2, index) for index in range(100, 300)}
+    simulation.add_acquisitions([TrueAcquisition(1, 300, 0, period=0.01, dropped=lost_pieces, end_counts={2: 0})])
+    (run,) = simulation.run(duration=0)
+    assert 300 - 1.2 * TIMEOUT * 100 <= len(run.frames) < 300
+    simulation.run(duration=1.3 * TIMEOUT)
+    assert [len(run.frames[image_id]) for image_id in range(300)] == [3] * 100 + [2] * 200
+    assert list_finishes(simulation) == [FrameCount.UNDECLARED]
+
+
+def test_armed_count_is_declared_despite_a_silent_port():
+    acquisition = TrueAcquisition(1, 20, armed_count=20, dropped={(1, 19)}, end_counts={1: 0})
+    assert list_finishes(run_schedule(2, [acquisition])) == [FrameCount.RECEIVED]
+
+
+@pytest.mark.parametrize("first_numbers", [(1, 6), (1, 1)])
+def test_port_joins_late_between_slow_triggers(first_numbers):
+    acquisitions = [TrueAcquisition(number, 5, 3, period=2.5, omitted={(1, 0), (0, 3)}) for number in first_numbers]
+    assert_one_run_for_each_acquisition(run_schedule(3, acquisitions))
+
+
+def test_port_that_misses_an_acquisition_with_restarted_numbers_is_separated():
+    missed = TrueAcquisition(1, 8, omitted={(2, index) for index in range(8)}, end_counts={2: 0})
+    simulation = run_schedule(3, [TrueAcquisition(1, 8), missed, TrueAcquisition(1, 8), TrueAcquisition(1, 8, 3)])
+    ports = sorted((*run.acquisition_indexes, sorted(run.frames[0])) for run in simulation.runs)
+    assert ports == [(0, [0, 1, 2]), (1, [0, 1]), (2, [0, 1]), (2, [2]), (3, [0, 1, 2])]
+
+
+def test_restart_that_a_port_has_lost_with_its_end_message_joins_nothing():
+    first = TrueAcquisition(1, 20, dropped={(2, index) for index in range(5, 20)}, end_counts={2: 0})
+    second = TrueAcquisition(1, 20, dropped={(2, index) for index in range(10)})
+    assert len(run_schedule(3, [first, second]).runs) == 3
+
+
+@pytest.mark.parametrize("first_numbers", [(1, 401), (1, 1)])
+def test_reader_that_restarts_in_the_next_acquisition_joins_it(first_numbers):
+    simulation = Simulation(3)
+    simulation.add_acquisitions([TrueAcquisition(number, 400, period=0.01) for number in first_numbers])
+    simulation.schedule(1.0, simulation.kill_reader, 0)
+    simulation.schedule(3.9, simulation.kill_reader, 1)
+    simulation.run()
+    assert_nothing_is_mixed(simulation)
+    assert_one_run_for_each_acquisition(simulation)
+    assert [len(run.frames[image_id]) for run in simulation.runs for image_id in (10, 120, 300)] == [3, 2, 3, 2, 3, 3]
+
+
+def test_killed_assembler_costs_only_the_frames_under_way():
+    simulation = Simulation(2, assembler_count=3)
+    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
+    simulation.schedule(2.0, simulation.kill_assembler)
+    (run,) = simulation.run()
+    assert_every_frame_is_accounted_for(simulation)
+    assert sum(len(pieces) == 2 for pieces in run.frames.values()) >= 390
+    assert list_finishes(simulation) == [FrameCount.RECEIVED]
+
+
+@pytest.mark.parametrize("changes", [{"frame_number": 10**9}, {"frame_number": 40, "frame_index": 39}])
+def test_header_with_a_wrong_or_repeated_number_costs_no_other_piece(changes):
+    simulation = Simulation(3)
+    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
+    simulation.schedule(1.0, simulation.insert_image, 1, changes)
+    run = simulation.run()[0]
+    assert [len(run.frames[image_id]) for image_id in range(400)] == [3] * 400
+    assert (len(run.frames), run.acquisition_indexes, run.series.finish.frame_count) == (400, {0}, FrameCount.RECEIVED)

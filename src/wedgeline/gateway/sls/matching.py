@@ -294,11 +294,13 @@ class SequenceMatcher:
 
     def _are_together(self, first: Sequence, second: Sequence, now: float) -> bool:
         """Return whether two sequences of different ports are of one acquisition."""
-        if not first.overlaps(second) or first.is_doubtful or second.is_doubtful:
+        if first.start.layout != second.start.layout or first.is_doubtful or second.is_doubtful:
             return False
-        has_restarted = first.has_restarted or second.has_restarted
-        if not has_restarted and (first.is_numbering_continued or second.is_numbering_continued):
-            return True
+        if not (first.has_restarted or second.has_restarted):
+            if not first.overlaps(second):
+                return False
+            if first.is_numbering_continued or second.is_numbering_continued:
+                return True
         burst, ports = first.burst, (first.port, second.port)
         if not first.has_same_index(second) or {burst.sequence_counts[port] for port in ports} != {burst.common_count}:
             return False

@@ -1,0 +1,86 @@
+"""The parser of slsReceiver's messages, and the collection of pieces."""
+
+import json
+
+import pytest
+
+from tests.support.sls import encode_header, read_recorded_messages
+from wedgeline.errors import ProtocolError
+from wedgeline.gateway.sls.assembly import FrameCollector
+from wedgeline.gateway.sls.header import Layout, parse_header
+from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetAcquisitions
+
+LAYOUT = Layout(1, 3, 512)
+INFO = AcquisitionInfo(0, 1, LAYOUT)
+
+
+@pytest.mark.parametrize(
+    ("fields", "error"),
+    [
+        ({"detType": 5}, r"detType is 5 \(MOENCH\)"),
+        ({"bitmode": 32}, "bitmode is 32"),
+        ({"shape": [400, 400]}, r"shape is \[400, 400\]"),
+        ({"size": 7}, "size is 7, expected 1048576"),
+        ({"detshape": [1000, 1000]}, "at most 64 whole modules"),
+        ({"shape": [1024, 256], "size": 524288}, "whole modules"),
+        ({"row": 3}, "row is 3"),
+        ({"frameIndex": 2**64 - 1}, "frameIndex is"),
+        ({"frameNumber": -1}, r"\$.frameNumber"),
+        ({"frameNumber": "5"}, r"\$.frameNumber"),
+        ({"detSpec1": 2**64}, "exceeds 64 bits"),
+    ],
+)
+def test_invalid_header_is_refused_with_its_cause(fields, error):
+    with pytest.raises(ProtocolError, match=error):
+        parse_header(encode_header(LAYOUT, 0, 5, origin=1, **fields))
+
+
+@pytest.mark.parametrize("armed_count", [1, 3, 7, 12, 2000, 99_999, 123_457, 1_320_000, 10**8])
+def test_progress_gives_the_armed_count_or_none(armed_count):
+    for frame_number in {1, armed_count // 3 + 1, armed_count}:
+        found_count = parse_header(encode_header(LAYOUT, 0, frame_number, 1, armed_count)).find_armed_count()
+        assert found_count == armed_count or (found_count is None and armed_count > 50_000)
+
+
+def test_unescaped_text_of_the_user_costs_only_that_text():
+    text = read_recorded_messages()[0]["parts"][0].encode()
+    for broken_text in (
+        text.replace(b"lyso", b'5" "x'),
+        text.replace(b"/run", b"C:\\data"),
+        text.replace(b"ly", b"\xb5"),
+    ):
+        header = parse_header(broken_text)
+        assert (header.frame_number, header.add_json_header) == (1, {})
+
+
+def test_frame_synchronizer_is_refused_with_advice():
+    for message in read_recorded_messages():
+        if "htype" in json.loads(text := message["parts"][0]):
+            with pytest.raises(ProtocolError, match="rx_zmqport"):
+                parse_header(text.encode())
+
+
+def create_piece(port_index, image_id, bunch_id=0):
+    return Piece(INFO, port_index, image_id, 10, 0, 0, bunch_id, 0, 0)
+
+
+def list_ports(collector):
+    return [(frame.image_id, sorted(frame.pieces)) for frame in collector.take_frames()]
+
+
+def test_piece_of_another_pulse_is_not_joined():
+    collector = FrameCollector(1.0, 1000)
+    for image_id, bunch_ids in enumerate([(6, 7, 7), (0, 8, 8)]):
+        for port_index, bunch_id in enumerate(bunch_ids):
+            collector.add_piece(create_piece(port_index, image_id, bunch_id), b"", 0.0)
+    assert (list_ports(collector), collector.discarded_count) == ([(0, [1, 2]), (1, [0, 1, 2])], 1)
+
+
+def test_size_limit_emits_the_oldest_frame_and_its_late_piece_is_counted():
+    collector = FrameCollector(1.0, 25)
+    for port_index, image_id in [(0, 0), (1, 0), (0, 1), (2, 0)]:
+        collector.add_piece(create_piece(port_index, image_id), b"", 0.0)
+    assert (list_ports(collector), collector.discarded_count) == ([(0, [0, 1])], 1)
+    collector.set_acquisitions(SetAcquisitions([], 1), 0.0)
+    collector.add_piece(create_piece(1, 1), b"", 0.0)
+    assert (collector.has_frames, collector.discarded_count) == (False, 3)
