@@ -1,4 +1,4 @@
-"""Findings about what the accepted results of a run say: crystals and groups."""
+"""Findings about what the accepted results of a run say: hits, crystals and groups."""
 
 from collections.abc import Iterator
 
@@ -9,6 +9,7 @@ from wedgeline.units import format_count
 
 MIN_FAILED_CRYSTAL_COUNT = 5  # Fewer crystals can all fail by chance.
 MIN_UNINDEXED_HIT_COUNT = 20  # While further results are expected, fewer hits can all fail by chance.
+MAX_UNCLASSIFIED_FRACTION = 0.1
 
 
 def count_offered_hits(run: RunStatus) -> int:
@@ -36,6 +37,17 @@ def check_integration(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"check the parameters and the workers' memory, then use `{format_reprocess_command(run)}`"
         )
         yield Finding(Health.WARNING, "Nothing integrated", detail, needs_action=True)
+
+
+def check_classification(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    """`--processor peakfinder` keeps each frame that it cannot classify, and counts it as `unclassified`."""
+    unclassified_count = run.counters.get("unclassified", 0)
+    if unclassified_count > MAX_UNCLASSIFIED_FRACTION * run.completed_frame_count:
+        detail = (
+            f"{unclassified_count:,} of {format_count(run.completed_frame_count, 'processed frame')} could not be "
+            f"classified, so the hit rate omits them; `wedgeline export results {run.name} FILE` has the reasons"
+        )
+        yield Finding(Health.WARNING, "Unclassified frames", detail)
 
 
 def check_groups(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:

@@ -15,7 +15,7 @@ from wedgeline.health.findings import (
     shorten_reason,
     sort_findings,
 )
-from wedgeline.health.result_rules import check_groups, check_indexing, check_integration
+from wedgeline.health.result_rules import check_classification, check_groups, check_indexing, check_integration
 from wedgeline.health.retention_rules import check_archive_access, check_hits
 from wedgeline.health.space import (
     describe_storage_remedy,
@@ -431,6 +431,7 @@ RULES = (
     check_copies,
     check_archive,
     check_indexing,
+    check_classification,
     check_groups,
     check_hits,
 )

@@ -72,6 +72,15 @@ def test_counters_without_frame_numbers_give_the_groups_no_figures(admin):
     assert indicators.list_run_indicators(status)["counter-indexed"].detail.endswith("50.0% of 4 hits")
 
 
+@pytest.mark.parametrize(("unclassified_count", "title"), [(2, "Unclassified frames"), (1, "Complete")])
+def test_many_unclassified_frames_are_a_warning(harness, admin, unclassified_count, title):
+    run = create_finished_run(admin, admin.format_staged_run(stage_names=()))
+    commit = replace(format_hit_commit(admin, HITS), groups=create_groups(range(10)))
+    admin.wait_for_reply(replace(commit, counters={"hits": 2, "unclassified": unclassified_count}))
+    harness.advance_time(6)
+    assert admin.get_status(run).findings[0].title == title
+
+
 @pytest.mark.parametrize(("group_name", "title"), [(MISSING_GROUP, "No groups"), ("a", "Complete")])
 def test_key_that_no_image_has_is_a_warning(harness, admin, group_name, title):
     run = create_finished_run(admin, admin.format_staged_run(stage_names=()))
