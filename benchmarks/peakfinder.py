@@ -4,6 +4,7 @@ pip install --no-deps --target PEERS ondamonitor==23.8.3 fabio
 PYTHONPATH=PEERS python -m benchmarks.peakfinder speed
 PYTHONPATH=PEERS python -m benchmarks.peakfinder modelled --first-seed 100000 --count 4000
 PYTHONPATH=PEERS python -m benchmarks.peakfinder real FILE.cbf...
+python -m benchmarks.peakfinder worker DIRECTORY
 """
 
 import itertools
@@ -17,7 +18,9 @@ from pathlib import Path
 import cyclopts
 import numpy as np
 
+from benchmarks.harness import get_cpu_seconds, start_cluster
 from benchmarks.peakfinder_scenes import create_scene
+from benchmarks.workers import Worker
 from wedgeline.client.lease import Frame
 from wedgeline.formats.image_format import ImageEncoder
 from wedgeline.formats.peakfinder_parameters import PeakfinderParameters
@@ -175,6 +178,28 @@ def measure_speed(*, size: int = 2048, hit_rate: float = 0.3, repeats: int = 5, 
         for _ in range(count):
             multiprocessing.Process(target=process_wedges, args=(start, payloads, barrier, rates)).start()
         print(f"{count} processes: {sum(rates.get() for _ in range(count)):.0f} frames/s")
+
+
+@app.command(name="worker")
+def measure_worker(directory: Path, /, *, slots: int = 4, wedge_count: int = 16, repeats: int = 3):
+    """Time a real worker on a stored run of 4M frames, which it fetches from the receivers of a local cluster."""
+    image_format, _, payloads = create_frames(2048, 0.3)
+    frame_count = 100 * wedge_count
+    with start_cluster(directory) as (cluster, client):
+        source = client.create_run("source", None, image_format=image_format)
+        with source.open_sender() as sender:
+            sender.send_frames(0, (payloads[number % FRAME_COUNT] for number in range(frame_count)))
+        source.finish()
+        with Worker(cluster, "--slots", str(slots), processor="peakfinder") as worker:
+            for index in range(repeats + 1):  # The first run waits for the start of the worker.
+                start_time, start_cpu_seconds = time.monotonic(), get_cpu_seconds(worker.list_pids())
+                run = source.reprocess(f"run-{index}", processor="peakfinder")
+                commits = worker.wait_for_events("commit_accepted", (index + 1) * wedge_count)
+                rate = frame_count / (commits[-1]["monotonic_time"] - start_time)
+                milliseconds = (get_cpu_seconds(worker.list_pids()) - start_cpu_seconds) * 1000 / frame_count
+                assert run.get_status().counters == {"hits": 30 * wedge_count, "unclassified": 0}
+                if index:
+                    print(f"{slots} slots: {rate:.0f} frames/s, {milliseconds:.2f} ms of CPU time for each frame")
 
 
 @app.command(name="modelled")
