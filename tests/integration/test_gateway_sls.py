@@ -73,7 +73,7 @@ def test_raw_frames_have_their_rows_metadata_and_losses(start_gateway, client):
     status, images = run.get_status(), read_images(run)
     assert (status.frame_count, status.is_frame_count_provisional, list_gaps(run)) == (25, False, [(3, 3)])
     assert "4 frames lack 772 rows, which are masked: 0, 6, 9-10" in status.finish_reason
-    assert run.info.expected_frame_count == 25
+    assert (run.info.expected_frame_count, run.metadata["source"]) == (25, "sls")
     assert has_raw_pixels(parse_start(run.attachments[START_ATTACHMENT]))
     assert (run.image_format.shape, run.metadata["user_data"]) == ((2, 512, 1024), {"sample": "lyso"})
     lost_rows = {0: range(256), 6: range(512, 768), 9: range(264, 268), 10: range(768, 1024)}
@@ -104,10 +104,15 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
         first_payload = path.read_bytes()
         write_calibration(path, 200)
         gateway.wait_for_events("file_loaded")
-        ports.send_acquisition(range(4, 6))
+        ports.send_acquisition(range(4, 6), armed_count=2)
         ports.send_acquisition(range(6, 8), addJsonHeader={"store_only": "true"})
         ports.send_acquisition(range(8, 10), detSpec3=1)  # The calibration is not for high gain.
-        runs = gateway.wait_for_finished_runs(client, 4)
+        ports.send_acquisition(range(10, 12), armed_count=2)
+        ports.send_acquisition(range(12, 14), armed_count=1000)
+        runs = gateway.wait_for_finished_runs(client, 6)
+    assert [CALIBRATION_ATTACHMENT in runs[name].attachments for name in ("10", "12")] == [False, True]
+    checksums = [runs[name].metadata["calibration_checksum"] for name in ("1", "4", "10")]
+    assert checksums[0] != checksums[1] == checksums[2]
     for first_number, pedestal, payload in ((1, 100, first_payload), (4, 200, path.read_bytes())):
         run = runs[str(first_number)]
         assert run.attachments[CALIBRATION_ATTACHMENT] == payload

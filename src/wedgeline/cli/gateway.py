@@ -137,6 +137,7 @@ def run_gateway(
     settings = GatewaySettings(
         endpoints=endpoints,
         processor=join or processor or "",
+        protocol=protocol,
         name_template=name,
         wedge_size=wedge_size,
         attachment_paths=parse_attachment_paths(attach),
@@ -157,7 +158,9 @@ def run_gateway(
     if protocol == "sls":
         sls_settings = SlsSettings(endpoints, assemblers, calibration, geometry, listen_address and listen_address.host)
     if join is not None:
-        default_settings = GatewaySettings(endpoints=endpoints, processor=join, shutdown_timeout=shutdown_timeout)
+        default_settings = GatewaySettings(
+            endpoints=endpoints, processor=join, protocol=protocol, shutdown_timeout=shutdown_timeout
+        )
         if settings != default_settings or {processor, listen, metrics_port, calibration, geometry} != {None}:
             raise InvalidRequestError(
                 "--join takes only --cluster and --shutdown-timeout, and --protocol and --assemblers; "

@@ -10,6 +10,7 @@ import msgspec
 from wedgeline.formats.stream_v2 import GoniometerAxis, StartMessage
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 
+GATEWAY_SOURCES = ("stream-v2", "sls")  # A gateway records its protocol as the metadata `source`.
 IMPORTED_KEY = "is_imported"  # No gateway continues or finishes a run that has it in its metadata.
 
 
@@ -30,7 +31,7 @@ def get_first_image_id(metadata: Mapping[str, Any] | bytes) -> int:
 
 def mark_imported(metadata: dict[str, Any]) -> dict[str, Any]:
     """Return the metadata for an import of a run, which a gateway could otherwise not tell from the original."""
-    return metadata | {IMPORTED_KEY: True} if metadata.get("source") == "stream-v2" else metadata
+    return metadata | {IMPORTED_KEY: True} if metadata.get("source") in GATEWAY_SOURCES else metadata
 
 
 @functools.lru_cache(maxsize=2)

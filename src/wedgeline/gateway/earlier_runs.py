@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import WedgelineError
-from wedgeline.formats.continuation import IMPORTED_KEY, get_first_image_id
+from wedgeline.formats.continuation import GATEWAY_SOURCES, IMPORTED_KEY, get_first_image_id
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.grant_pool import GrantPool
@@ -18,7 +18,6 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.protocol.status import RunStatus
 
-SOURCE = "stream-v2"
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
 UNORDERED_KEY = "is_unordered"
 COMPARISON_TIMEOUT = 2.0
@@ -28,7 +27,7 @@ def list_gateway_runs(client: Client) -> list[Run]:
     """Return the runs that any gateway created, oldest first, or for a deleted one the oldest run over its frames."""
     originals: dict[object, Run] = {}  # A stage, an import and a reprocessed run inherit the metadata of the original.
     for run in client.list_runs(NO_TIMEOUT):
-        if run.metadata.get("source") == SOURCE and IMPORTED_KEY not in run.metadata:
+        if run.metadata.get("source") in GATEWAY_SOURCES and IMPORTED_KEY not in run.metadata:
             originals.setdefault(str(run.metadata.get("origin_id", run.info.frame_set_id)), run)
     return list(originals.values())
 

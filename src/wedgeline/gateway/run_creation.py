@@ -16,7 +16,7 @@ from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
 from wedgeline.gateway.buffer import ImageBuffer
-from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, SOURCE, RunIndex
+from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, RunIndex
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.series import DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
@@ -86,7 +86,8 @@ class RunCreator:
 
     def _create_run(self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any]) -> GrantedRun:
         series, settings = self._series, self._settings
-        metadata = {"source": SOURCE, **series.key._asdict(), "origin_id": secrets.token_hex(8), "first_image_id": 0}
+        metadata = {"source": settings.protocol, **series.key._asdict(), "origin_id": secrets.token_hex(8)}
+        metadata["first_image_id"] = 0
         metadata |= {"endpoints": list(settings.endpoints), **settings.metadata, **_describe_start(start), **extra}
         earlier_endpoints = self._index.earlier_joined_endpoints if series.lacks_earlier_endpoints else None
         if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):

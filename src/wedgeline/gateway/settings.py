@@ -38,7 +38,8 @@ RESERVED_METADATA_KEYS = {
     *("source", "endpoints", "joined_endpoints", "origin_id", "first_image_id", "series_id", "series_unique_id"),
     *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
     *("are_ids_repeated", "is_ambiguous", "is_unordered", "is_imported", "refused_by"),
-    *("protocol", "may_repeat_frame_numbers"),
+    *("may_repeat_frame_numbers"),
+    *("calibration_checksum", "conversion_error"),
 }
 
 
@@ -46,6 +47,7 @@ RESERVED_METADATA_KEYS = {
 class GatewaySettings:
     endpoints: Sequence[str]  # An endpoint gets one connection for each time that it is listed.
     processor: str
+    protocol: str = "stream-v2"
     name_template: str = DEFAULT_NAME_TEMPLATE
     wedge_size: int = DEFAULT_WEDGE_SIZE
     attachment_paths: Mapping[str, Path] = field(default_factory=dict)

@@ -32,6 +32,8 @@ from wedgeline.protocol.records import Payload, compute_checksum
 
 logger = logging.getLogger(__name__)
 
+MIN_ATTACHING_FRAME_COUNT = 1000
+
 
 class EarlierRun(NamedTuple):
     """The latest run of the previous gateway, whose acquisition may still be running."""
@@ -52,7 +54,7 @@ def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | 
     return EarlierRun(get_series_key(runs[-1]), str(runs[-1].metadata.get("start_fingerprint")), extent)
 
 
-def split_calibration(payload: bytes) -> dict[str, Payload]:
+def _split_calibration(payload: bytes) -> dict[str, Payload]:
     """Return the attachments that hold a calibration file. The parts of a large one are numbered from 1."""
     if len(payload) <= MAX_OBJECT_SIZE:
         return {CALIBRATION_ATTACHMENT: payload}
@@ -60,6 +62,15 @@ def split_calibration(payload: bytes) -> dict[str, Payload]:
         f"{CALIBRATION_ATTACHMENT}.{number}": memoryview(payload)[offset : offset + MAX_OBJECT_SIZE]
         for number, offset in enumerate(range(0, len(payload), MAX_OBJECT_SIZE), 1)
     }
+
+
+def _validate_calibration(
+    loaded: LoadedCalibration, acquisition: Acquisition, module_ids: list[int | None]
+) -> LoadedCalibration:
+    loaded.calibration.validate_detector(acquisition.layout.image_shape, module_ids)
+    for member in acquisition.members.values():
+        loaded.calibration.validate_readout_mode(member.start.daq_info)
+    return loaded
 
 
 @functools.lru_cache(maxsize=2)
@@ -77,6 +88,7 @@ class AcquisitionDescriber:
     ) -> None:
         self._settings, self._calibration_file, self._geometry_file = settings, calibration_file, geometry_file
         self.earlier_run: EarlierRun | None = None
+        self._stored_checksum: int | None = None  # The latest converted run has the calibration with this checksum.
         if calibration_file:  # This checks the files against each other, and compiles the kernels.
             calibration = calibration_file.get_content().calibration
             geometry = geometry_file and convert_geometry(geometry_file.get_content(), calibration.shape)
@@ -93,30 +105,21 @@ class AcquisitionDescriber:
         module_ids: list[int | None] = [None] * layout.image_shape[0]
         for member in members:
             module_ids[member.start.port_index // layout.ports_per_module] = member.start.module_id
-        metadata: dict[str, Any] = {
-            "protocol": "sls",
-            "may_repeat_frame_numbers": any(member.may_repeat_numbers for member in members),
-        }
+        metadata: dict[str, Any] = {"may_repeat_frame_numbers": any(member.may_repeat_numbers for member in members)}
         geometry, calibration, energy = self._select_geometry(layout.image_shape), None, None
+        is_processed = not is_store_only({"user_data": parameters})
         try:
-            energy_sources = {**self._settings.metadata, **parameters}
-            if PHOTON_ENERGY_KEY in energy_sources or geometry or self._calibration_file:
-                energy = metadata[PHOTON_ENERGY_KEY] = get_photon_energy(
-                    energy_sources, geometry.wavelength if geometry else None
-                )
-                if geometry and PHOTON_ENERGY_KEY in energy_sources:
-                    geometry = msgspec.structs.replace(geometry, wavelength=ENERGY_WAVELENGTH_PRODUCT / 1000 / energy)
-            if self._calibration_file and not is_store_only({"user_data": parameters}):
-                candidate = self._calibration_file.get_content()
-                candidate.calibration.validate_detector(layout.image_shape, module_ids)
-                for member in members:
-                    candidate.calibration.validate_readout_mode(member.start.daq_info)
-                calibration = candidate
+            energy, geometry = self._select_energy(parameters, geometry)
+            if self._calibration_file and is_processed:
+                calibration = _validate_calibration(self._calibration_file.get_content(), acquisition, module_ids)
+                metadata["calibration_checksum"] = f"{calibration.checksum:016x}"
         except InvalidRequestError as error:
-            if not is_store_only({"user_data": parameters}):
+            if is_processed:
                 metadata["conversion_error"] = str(error)
                 fields = {"event": "not_converted", "series_id": first_frame_number, "error": str(error)}
                 logger.error("the acquisition is stored with raw pixels", extra=fields)
+        if energy is not None:
+            metadata[PHOTON_ENERGY_KEY] = energy
         checksum = calibration and calibration.checksum
         info = AcquisitionInfo(acquisition.number, first_frame_number, layout, checksum, energy or 0.0)
         identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
@@ -138,9 +141,27 @@ class AcquisitionDescriber:
         }
         format_payload = _encode_format(layout.image_shape, calibration and calibration.calibration, geometry)
         payload = replace_map_entries(memoryview(format_payload), start_fields)
-        attachments = split_calibration(calibration.payload) if calibration else {}
+        attachments = self._select_attachments(calibration, armed_count) if calibration else {}
         start = SeriesStart(parse_start(payload), payload, fingerprint, metadata, attachments)
         return Description(info, key, start, armed_count, calibration)
+
+    def _select_energy(
+        self, parameters: dict[str, Any], geometry: Geometry | None
+    ) -> tuple[float | None, Geometry | None]:
+        """Return the photon energy, unless it is neither known nor needed, and `geometry` with its wavelength."""
+        if PHOTON_ENERGY_KEY in (entries := {**self._settings.metadata, **parameters}):
+            energy = get_photon_energy(entries, None)
+            wavelength = ENERGY_WAVELENGTH_PRODUCT / 1000 / energy
+            return energy, geometry and msgspec.structs.replace(geometry, wavelength=wavelength)
+        if geometry or self._calibration_file:
+            return get_photon_energy({}, geometry.wavelength if geometry else None), geometry
+        return None, None
+
+    def _select_attachments(self, calibration: LoadedCalibration, armed_count: int | None) -> dict[str, Payload]:
+        """A calibration is as large as about 70 converted frames, so of the short runs only the first one gets it."""
+        is_stored, self._stored_checksum = calibration.checksum == self._stored_checksum, calibration.checksum
+        is_short = armed_count is not None and armed_count < MIN_ATTACHING_FRAME_COUNT
+        return {} if is_stored and is_short else _split_calibration(calibration.payload)
 
     def _select_geometry(self, shape: tuple[int, ...]) -> Geometry | None:
         try:
