@@ -11,6 +11,7 @@ from tests.support import allocate_port, wait_until
 from tests.support.gateway import Detector, assert_images, create_series, list_gaps, manage_gateways
 from tests.support.registry_loss import export_cluster, open_directory, read_frames
 from tests.support.resets import reset_registry
+from tests.support.sls import ScriptedPorts
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
 
@@ -116,6 +117,22 @@ def test_joined_reader_saves_its_images_without_the_registry(cluster, start_gate
         assert wait_for_declared_count(run).frame_count == 40
         assert_images(run, series, range(40))
         assert run.metadata["is_unordered"]
+
+
+def test_jungfrau_acquisitions_are_saved_without_the_registry(cluster, tmp_path):
+    with ScriptedPorts((1, 2), 256) as ports, manage_gateways(tmp_path) as start_gateway:
+        gateway = start_gateway(cluster, "--protocol", "sls", *ports.endpoints, "--reorder-timeout", "60s")
+        ports.wait_for_subscriptions(ports.endpoints)
+        kill_registry(cluster, gateway)
+        for index, frame_numbers in enumerate([range(1, 6), range(6, 11)]):
+            ports.send_acquisition(frame_numbers, armed_count=5)
+            gateway.wait_for_events("saved_without_registry", index + 1)
+    cluster.start_registry_nodes()
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_until(lambda: len(client.list_runs()) == 2, timeout=120)
+        for run in client.list_runs():
+            assert wait_for_declared_count(run).frame_count == len(list(run.iter_frames(range(5)))) == 5
+            assert run.image_format.shape[-2:] == (512, 1024)
 
 
 def save_first_half(cluster, start_gateway, detector, series):

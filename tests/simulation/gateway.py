@@ -244,7 +244,8 @@ class GatewayDeath(Script):
             yield 0.5
         stock.close()
         yield from renew_grants(registry, stock)
-        assert not self.world.store.list_records(schema.GrantRecord), "grant: a grant remains without a gateway"
+        # The grants of a reply that a change of route has lost are only revoked so far.
+        yield from self.wait_until(lambda: not self.world.store.list_records(schema.GrantRecord), "no grant remains")
 
     def _check_runs(self, has_namesake):
         gateway, call = self._gateway, self.user.registry.call_until_answered

@@ -8,9 +8,7 @@ from typing import Any, Self
 
 import msgspec
 
-from wedgeline.errors import StorageError
-from wedgeline.formats.file_checksum import ChecksumState
-from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
+from wedgeline.formats.json_checksum import decode_with_checksum, encode_with_checksum
 from wedgeline.protocol.control import GapPolicy, RunInfo
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.records import ObjectPointer
@@ -122,25 +120,12 @@ def _decode_metadata(metadata_json: bytes) -> dict[str, Any]:
         return {"undecodable_metadata": metadata_json.decode(errors="backslashreplace")}
 
 
-class _Versioned(msgspec.Struct):
-    format_version: int
-
-
 def encode_descriptor(descriptor: RunDescriptor) -> bytes:
     return encode_with_checksum(descriptor)
 
 
 def decode_descriptor(payload: bytes) -> RunDescriptor:
     """Raise `StorageError` if `payload` is damaged, or has a format version that this version cannot read."""
-    if verify_json_checksum(payload) is not ChecksumState.VALID:
-        raise StorageError(f"a run descriptor of {len(payload)} bytes has no valid checksum")
-    try:
-        if (version := msgspec.json.decode(payload, type=_Versioned).format_version) != FORMAT_VERSION:
-            raise StorageError(
-                f"a run descriptor has format version {version}, expected {FORMAT_VERSION}; upgrade wedgeline"
-            )
-        descriptor = msgspec.json.decode(payload, type=RunDescriptor)
-    except msgspec.DecodeError as error:
-        raise StorageError(f"a run descriptor is invalid: {error}") from None
+    descriptor = decode_with_checksum(payload, RunDescriptor, FORMAT_VERSION, "a run descriptor")
     descriptor.validate_names()
     return descriptor

@@ -5,9 +5,7 @@ It is one JSON object with a format version and a checksum. docs/registry-format
 
 import msgspec
 
-from wedgeline.errors import StorageError
-from wedgeline.formats.file_checksum import ChecksumState
-from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
+from wedgeline.formats.json_checksum import decode_with_checksum, encode_with_checksum
 
 FORMAT_VERSION = 1
 
@@ -24,14 +22,4 @@ def encode_finish(finish: SeriesFinish) -> bytes:
 
 def decode_finish(payload: bytes) -> SeriesFinish:
     """Raise `StorageError` if `payload` is damaged, or has a format version that this version cannot read."""
-    if verify_json_checksum(payload) is not ChecksumState.VALID:
-        raise StorageError(f"a stored finish of {len(payload)} bytes has no valid checksum")
-    try:
-        finish = msgspec.json.decode(payload, type=SeriesFinish)
-    except msgspec.DecodeError as error:
-        raise StorageError(f"a stored finish is invalid: {error}") from None
-    if finish.format_version != FORMAT_VERSION:
-        raise StorageError(
-            f"a stored finish has format version {finish.format_version}, expected {FORMAT_VERSION}; upgrade wedgeline"
-        )
-    return finish
+    return decode_with_checksum(payload, SeriesFinish, FORMAT_VERSION, "a stored finish")
