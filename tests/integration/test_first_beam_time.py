@@ -44,7 +44,7 @@ def build_script(directory):
         if shutil.which(program) is None:
             text = re.sub(f"^### {heading}\n.*?(?=^##)", "", text, flags=re.MULTILINE | re.DOTALL)
     script = "".join(re.findall("^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
-    ports = {"31001": allocate_port(), "8750": allocate_port()}
+    ports = {port: allocate_port() for port in ("31001", "30001", "30002", "8750")}
     script = re.sub("|".join(ports), lambda match: str(ports[match[0]]), script)
     script = script.replace(DASHBOARD_OPTION, DASHBOARD_OPTION.replace("&", "> dashboard.url &"))
     save_plot_command = f"PYTHONPATH={shlex.quote(str(ROOT))} python -c {shlex.quote(SAVE_PLOT_SCRIPT)}"
@@ -78,6 +78,7 @@ def test_commands_lead_from_the_detector_to_the_plot_and_exported_data(tmp_path)
     crystal_counts = {"All crystals": len(hit_numbers), "False": len(hit_numbers) - light_count, "True": light_count}
     assert {entry["label"]: entry["history"][-1]["x"] for entry in series} == crystal_counts
     assert gemmi.read_mtz_file(str(tmp_path / "lyso.mtz")).nreflections > 1000
+    assert gemmi.read_mtz_file(str(tmp_path / "jungfrau.mtz")).nreflections > 1000
     with h5py.File(tmp_path / "lyso/lyso-001_master.h5") as file:
         assert len(file["/entry/data/data"]) == 600
     for program, merged_file in OPTIONAL_SECTIONS.values():

@@ -22,7 +22,7 @@ from wedgeline.formats.crystfel_geometry import format_geometry
 from wedgeline.formats.image_format import ImageFormat
 from wedgeline.formats.nxmx import Channel
 from wedgeline.formats.stream_v2 import parse_start
-from wedgeline.jungfrau.conversion import COUNT_DTYPE
+from wedgeline.jungfrau.conversion import COUNT_DTYPE, INVALID_COUNT
 from wedgeline.jungfrau.detector import ADC_BIT_COUNT, CHIP_SIZE, GAIN_CODES, MAX_ADC_VALUE, MODULE_SHAPE, PIXEL_SIZE
 from wedgeline.jungfrau.geometry import MODULE_GAPS, create_geometry
 from wedgeline.protocol.limits import validate_range
@@ -40,6 +40,7 @@ MIN_PHOTON_COUNTS = (0, 25, 700)  # A pixel switches to the stage at this count.
 MEAN_GAINS = (41.0, -1.45, -0.11)  # ADU per keV.
 MEAN_PEDESTALS = (2500.0, 14500.0, 14800.0)  # ADU.
 READ_NOISE = np.array([12.0, 4.0, 3.0], np.float32)  # ADU. It is 0.03, 0.3 and 3 photons.
+COUNT_TOLERANCES = np.array([0, 2, 20])  # Read noise changes a converted count by at most this many photons.
 GAIN_SPREAD = 0.03  # The relative standard deviation of the gains of pixels.
 PEDESTAL_SPREAD = 250.0  # ADU.
 BAD_PIXEL_FRACTION = 1e-4
@@ -151,6 +152,12 @@ class JungfrauModel:
         image |= GAIN_BITS[stage]
         image[calibration.bad_pixels] = BAD_PIXEL_VALUE
         return image
+
+    def compare_counts(self, module_index: int, frame_number: int, counts: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return for each pixel whether its converted count is right: the known photons, or invalid if it is bad."""
+        photons = self.compute_photons(module_index, frame_number)
+        is_close = abs(counts.astype(int) - photons) <= COUNT_TOLERANCES[get_gain_stages(photons)]
+        return np.asarray(np.where(self.get_calibration(module_index).bad_pixels, counts == INVALID_COUNT, is_close))
 
     def write_gain_files(self, directory: Path) -> list[Path]:
         """Write the vendor's gain file for each module, and return the paths. Their names sort in module order."""

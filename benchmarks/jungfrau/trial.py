@@ -1,0 +1,125 @@
+"""One acquisition at a fixed rate, as a client of the cluster sees it."""
+
+import math
+import re
+import time
+from dataclasses import dataclass
+
+import numpy as np
+from pyroaring import BitMap
+
+import wedgeline
+from benchmarks.jungfrau.answers import check_frames, create_model
+from benchmarks.jungfrau.hosts import get_run_name
+from wedgeline.gateway.service import REPORT_INTERVAL
+from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.records import format_ranges, iter_ranges
+from wedgeline.qualification.capacity.verdict import MAX_LAG_GROWTH, Stage, compute_lag_growth
+
+RUN_TIMEOUT = 120.0
+CACHED_FRAME_COUNT = 32  # The discarding store can still serve this many of the last frames.
+
+
+@dataclass
+class Outcome:
+    """Every frame is whole, incomplete or a gap."""
+
+    frame_count: int
+    incomplete_frames: set[int]
+    gap_frames: set[int]
+    lag_growth: float  # The lag of the results grew by this many seconds in each second.
+    latencies: np.ndarray  # These are the times from the last frame of each wedge to its result.
+    result_rate: float  # Frames per second, from the first frame to the last result.
+    stored_bytes: int
+
+    @property
+    def holds(self):
+        return not (self.incomplete_frames or self.gap_frames) and self.lag_growth <= MAX_LAG_GROWTH[Stage.WORKERS]
+
+    def describe(self):
+        saved_count = self.frame_count - len(self.gap_frames)
+        return (
+            f"{saved_count - len(self.incomplete_frames)} whole, "
+            f"{_describe_frames(self.incomplete_frames, 'incomplete')}, {_describe_frames(self.gap_frames, 'gaps')}; "
+            f"results at {self.result_rate:.0f}/s, lag {self.lag_growth:+.1%}, latency "
+            f"median {np.median(self.latencies):.2f} s, max {self.latencies.max():.2f} s; "
+            f"{self.stored_bytes / saved_count / 1e6:.2f} MB a frame"
+        )
+
+
+def _describe_frames(frame_numbers, label):
+    ranges = f" ({format_ranges(iter_ranges(BitMap(frame_numbers)), 3)})" if frame_numbers else ""
+    return f"{len(frame_numbers)} {label}{ranges}"
+
+
+def wait_for_run(client, acquisition, start_time):
+    while True:
+        try:
+            return client.get_run(get_run_name(acquisition))
+        except wedgeline.RunNotFoundError:
+            if time.time() > start_time + RUN_TIMEOUT:
+                raise
+            time.sleep(0.05)
+
+
+def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, process_count=8):
+    """Follow the run to its end on the host of the leading gateway, and check its answers.
+
+    With a real store, every pixel of every frame is checked. Otherwise those of the last frames are.
+    """
+    run, plan, frame_count = wait_for_run(client, acquisition, start_time), host.plan, acquisition.frame_count
+    results = [(result, time.time() - start_time) for result in run.iter_results(follow=True)]
+    on_drained()
+    status, drain_time = run.get_status(), time.time()
+    assert status.is_drained and not status.lost_frame_count, status.summary
+    assert status.frame_count == frame_count, f"the run has {status.frame_count} frames, expected {frame_count}"
+    gap_frames = set(get_gap_frames(status.gaps + status.excluded_frames))
+    assert status.saved_frame_count + len(gap_frames) == frame_count, "the saved frames and the gaps do not add up"
+
+    checked_frames = range(frame_count)[-CACHED_FRAME_COUNT if plan.discards_frames else 0 :]
+    absent_modules = check_frames(
+        host.config_path, run.name, plan.module_count, acquisition.first_frame_number, checked_frames, process_count
+    )
+    assert absent_modules.keys() == set(checked_frames) - gap_frames, "the readable frames are not the saved ones"
+    time.sleep(max(drain_time + 2 * REPORT_INTERVAL - time.time(), 0))
+    incomplete_frames = list_incomplete_frames(host, acquisition) - gap_frames
+    masked_frames = {number for number, modules in absent_modules.items() if modules}
+    assert masked_frames == incomplete_frames & absent_modules.keys(), "the log does not list the incomplete frames"
+    check_results([result for result, _ in results], run, plan, acquisition, gap_frames, incomplete_frames)
+
+    wedge_indexes, done_times = np.array(sorted((result.wedge_index, seconds) for result, seconds in results)).T
+    due_times = np.minimum((wedge_indexes + 1) * run.wedge_size, frame_count) / (acquisition.rate or math.inf)
+    return Outcome(
+        frame_count,
+        incomplete_frames,
+        gap_frames,
+        compute_lag_growth(due_times, done_times, due_times[-1]) if acquisition.rate else math.nan,
+        done_times - due_times,
+        frame_count / done_times.max(),
+        status.saved_bytes,
+    )
+
+
+def list_incomplete_frames(host, acquisition):
+    """Return the frames that the gateway's log lists as incomplete."""
+    frame_numbers = set()
+    for event in host.list_gateway_events("incomplete_frames"):
+        if event["series_id"] == acquisition.first_frame_number:
+            for first, last in re.findall(r"(\d+)(?:-(\d+))?", event["frames"]):
+                frame_numbers.update(range(int(first), int(last or first) + 1))
+    return frame_numbers
+
+
+def check_results(results, run, plan, acquisition, gap_frames, incomplete_frames):
+    """Each saved frame is in one result, and the hits among the whole frames are exactly the model's."""
+    processed_frames, hit_frames = [], set()
+    for result in results:
+        numbers = range(acquisition.frame_count)[result.wedge_index * run.wedge_size :][: run.wedge_size]
+        processed_frames += set(numbers) - set(result.excluded_frames) - gap_frames
+        hit_frames.update(result.hit_frames)
+    saved_frames = set(range(acquisition.frame_count)) - gap_frames
+    assert sorted(processed_frames) == sorted(saved_frames), "the results do not cover each saved frame once"
+    is_hit = create_model(plan.module_count).settings.is_hit
+    expected_hits = {number for number in saved_frames if is_hit(acquisition.first_frame_number + number)}
+    assert hit_frames <= expected_hits, f"the frames {sorted(hit_frames - expected_hits)[:10]} are false hits"
+    assert expected_hits - hit_frames <= incomplete_frames, "whole frames with a crystal are no hits"
