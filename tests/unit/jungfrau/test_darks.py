@@ -94,7 +94,7 @@ def test_mask_has_the_reason_for_each_pixel(modules):
 )
 def test_gain_stage_that_only_defective_pixels_reached_is_refused(modules, stages, message):
     darks = create_darks(stages)
-    darks[:, 0, 0, :3] = [3000, G1 + 14_000, G2 + 14_500]
+    darks[:, 0, :, :3] = [3000, G1 + 14_000, G2 + 14_500]
     with pytest.raises(InvalidRequestError, match=message):
         create_calibration(sum_darks(darks), modules)
 
