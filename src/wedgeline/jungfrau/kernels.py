@@ -17,6 +17,7 @@ from wedgeline.jungfrau.detector import (
     GAIN_CODES,
     INVALID_COUNT,
     MAX_ADC_VALUE,
+    MODULE_SHAPE,
     PADDING_VALUE,
     SATURATED_COUNT,
     SATURATED_VALUES,
@@ -125,13 +126,18 @@ def _convert_any_values(code: FunctionBuilder, values: Value, entry: Value, tabl
     gain_codes = values >> ADC_BIT_COUNT
     pedestals, gains = _load_entry(code, entry)
     is_valid, is_saturated = gain_codes == GAIN_CODES[0], values == SATURATED_VALUES[0]
+    stage_entry = entry
     for stage in (1, 2):
         is_in_stage = gain_codes == GAIN_CODES[stage]
-        stage_pedestals, stage_gains = _load_entry(code, entry + table_size * stage)
+        # Without a pixel in this stage, an entry that is in the cache serves as well.
+        stage_entry = code.select(is_in_stage.pack_bits() != 0, entry + table_size * stage, stage_entry)
+        stage_pedestals, stage_gains = _load_entry(code, stage_entry)
         pedestals = code.select(is_in_stage, stage_pedestals, pedestals)
         gains = code.select(is_in_stage, stage_gains, gains)
         is_valid |= is_in_stage
         is_saturated |= values == SATURATED_VALUES[stage]
+    for line_index in range(TABLE_SCALE):  # Spots and rings continue in the next row.
+        code.prefetch(stage_entry + (MODULE_SHAPE[1] * PIXEL_SIZE * TABLE_SCALE + line_index * CACHE_LINE_SIZE))
     photons = _compute_photons(values & MAX_ADC_VALUE, pedestals, gains)
     photons = code.select_minimum(code.select_maximum(photons, INVALID_COUNT), SATURATED_COUNT)
     is_valid &= (values != PADDING_VALUE) & (pedestals != MASKED_ENTRY[0])
