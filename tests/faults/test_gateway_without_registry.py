@@ -77,7 +77,7 @@ def test_next_64_series_are_saved_and_the_65th_waits_in_the_buffer(cluster, star
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
 def test_series_outlive_the_gateway_and_a_receiver(cluster, start_gateway, detector, stop_signal):
-    """No gateway runs when the registry returns. The first name is taken, and the last series is stopped early."""
+    """No gateway runs when the registry returns. One name is taken, one series is interrupted, one stops early."""
     gateway = start_gateway("--stage", "index=indexer")
     with wedgeline.connect(cluster.config_path) as client:
         client.create_run(f"{gateway.prefix}-1", None)
@@ -86,7 +86,8 @@ def test_series_outlive_the_gateway_and_a_receiver(cluster, start_gateway, detec
     detector.send_series(series_list[0])
     gateway.wait_for_events("saved_without_registry")
     cluster.signal_node("receiver-0", signal.SIGKILL)
-    detector.send_series(series_list[1])
+    detector.send_messages(series_list[1].encode_start(), series_list[1].encode_image(0), b"malformed")
+    detector.send_messages(*map(series_list[1].encode_image, range(1, 20)), series_list[1].encode_end())
     detector.send_series(series_list[2], range(7))
     gateway.wait_for_events("saved_without_registry", 3)
     gateway.stop() if stop_signal == signal.SIGTERM else gateway.kill()
@@ -98,6 +99,7 @@ def test_series_outlive_the_gateway_and_a_receiver(cluster, start_gateway, detec
             status = wait_for_declared_count(run)
             assert (status.frame_count, status.stages) == (image_count, [f"{run.name}.index"])
             assert f"saved {image_count} of 20 expected frames" in status.finish_reason
+            assert status.has_unordered_frames == (suffix == "2")
             assert_images(run, series, range(image_count))
             assert run.attachments[START_ATTACHMENT] == series.encode_start()
         assert len(list(client.claim_wedge(gateway.prefix, timeout=60).iter_frames())) in (7, 20)
@@ -116,7 +118,7 @@ def test_joined_reader_saves_its_images_without_the_registry(cluster, start_gate
         (run,) = wait_until(client.list_runs, timeout=120)
         assert wait_for_declared_count(run).frame_count == 40
         assert_images(run, series, range(40))
-        assert run.metadata["is_unordered"]
+        assert run.get_status().has_unordered_frames
 
 
 def test_jungfrau_acquisitions_are_saved_without_the_registry(cluster, tmp_path):

@@ -14,6 +14,7 @@ class SeriesFinish(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     frame_count: int | None  # The count is None if the finish declares none.
     reason: str
+    has_unordered_frames: bool = True  # See `control.RecordSeriesFacts`.
 
 
 def encode_finish(finish: SeriesFinish) -> bytes:

@@ -19,7 +19,6 @@ from wedgeline.protocol.records import compute_checksum
 from wedgeline.protocol.status import RunStatus
 
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
-UNORDERED_KEY = "is_unordered"
 COMPARISON_TIMEOUT = 2.0
 
 
@@ -35,11 +34,6 @@ def list_gateway_runs(client: Client) -> list[Run]:
 def wait_for_earlier_runs(client: Client) -> None:
     """Wait until the registry has created the runs that an earlier gateway started and could not bind."""
     client.registry.call(control.AwaitEarlierRuns(), control.Done, NO_TIMEOUT)
-
-
-def has_unordered_frames(run: Run, status: RunStatus) -> bool:
-    """The metadata has the mark even if the gateway that started `run` never reached the registry."""
-    return status.has_unordered_frames or UNORDERED_KEY in run.metadata
 
 
 def get_series_key(run: Run) -> SeriesKey:

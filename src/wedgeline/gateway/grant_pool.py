@@ -74,6 +74,7 @@ class GrantPool:
         request: control.CreateRun,
         attachments: Mapping[str, Payload],
         stages: Sequence[StageRequest],
+        has_unordered_frames: bool,
     ) -> GrantedRun:
         """Return once the attachments and the descriptors are synced. Wait for the registry only without a grant."""
         with self._changed:
@@ -97,7 +98,7 @@ class GrantPool:
             creation = store_granted_objects(
                 client.records, ids, grant.stage_run_ids, request, attachments, stages, NO_TIMEOUT
             )
-            run = GrantedRun(client, grant, control.BindGrant(creation, primaries))
+            run = GrantedRun(client, grant, control.BindGrant(creation, primaries, has_unordered_frames))
         except BaseException:
             release_grant()
             raise

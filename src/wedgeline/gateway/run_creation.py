@@ -45,11 +45,14 @@ class RunCreator:
         self._index = index
         self._settings, self._buffer, self._series, self._attachments = settings, buffer, series, attachments
 
-    def create_series_run(self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool]) -> GrantedRun:
+    def create_series_run(
+        self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool], is_unordered: bool
+    ) -> GrantedRun:
         """Create the run of the series. `flags` are added to its metadata."""
         series = self._series
         name = format_run_name(self._settings.name_template, series.key, start and start.message, series.arrival_time)
-        return self._create_run(client, self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH), start, flags)
+        name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
+        return self._create_run(client, name, start, flags, is_unordered)
 
     def create_refusal_run(self, client: Client, run: Run) -> GrantedRun:
         """Create the run for the images that `run` refuses. Nothing shows that they belong to its start message."""
@@ -84,7 +87,9 @@ class RunCreator:
         is_described = metadata["start_message"] == START_ATTACHMENT and not metadata.get("is_ambiguous")
         return self._settings.processor if is_described and not is_store_only(metadata) else None
 
-    def _create_run(self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any]) -> GrantedRun:
+    def _create_run(
+        self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any], is_unordered: bool = False
+    ) -> GrantedRun:
         series, settings = self._series, self._settings
         metadata = {"source": settings.protocol, **series.key._asdict(), "origin_id": secrets.token_hex(8)}
         metadata["first_image_id"] = 0
@@ -101,7 +106,7 @@ class RunCreator:
             name, processor, settings.wedge_size, metadata, expected_count, settings.on_gap, settings.group_by
         )
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
-        run = self._index.grants.start_run(client, request, attachments, stages)
+        run = self._index.grants.start_run(client, request, attachments, stages, is_unordered)
         fields = {key: value for key, value in metadata.items() if key != "user_data"} | {"processor": processor}
         problems = list_geometry_problems(start.message) if start else []
 

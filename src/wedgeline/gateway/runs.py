@@ -12,8 +12,8 @@ Rules:
   that only repeats saved images of a resumed run does not make that run ambiguous.
 - The registry records the `series_date` of a run, so a successor needs none of its images. No image waits for that.
 - The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
-  proof of repeated ids flags that run, whichever gateway has written it. If that is known from the start, the metadata
-  is the record, and no image waits.
+  proof of repeated ids flags that run, whichever gateway has written it. No image of a binding run waits for
+  that, because the registry counts a run that it binds by itself as unordered, unless the stored finish denies it.
 - A new series with a start message needs no answer from the registry, up to its finish. While its run is *binding*,
   the finish is stored on the receivers too, so the run can be completed without this gateway.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
@@ -26,6 +26,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
+from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
 from wedgeline.client.run import Run
@@ -36,14 +37,12 @@ from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import (
     JOINED_ENDPOINTS_KEY,
-    UNORDERED_KEY,
     RunIndex,
     find_armed_count,
     find_series_dates,
     find_start_fingerprint,
     get_saved_ids,
     has_other_image,
-    has_unordered_frames,
     list_gateway_runs,
 )
 from wedgeline.gateway.granted_run import GrantedRun
@@ -166,7 +165,7 @@ class SeriesRuns:
                     start_fingerprint=stored_fingerprint,
                     stored_dates=stored_dates,
                     is_resumed=True,
-                    is_marked_unordered=has_unordered_frames(latest, status),
+                    is_marked_unordered=status.has_unordered_frames,
                 )
                 series.stored_ids = saved_ids
                 if (armed_count := find_armed_count(self.client, latest)) is not None:
@@ -175,7 +174,7 @@ class SeriesRuns:
         if not self._are_ids_repeated:  # After the first proof, each writer has flagged its own run.
             for run in runs:
                 status = run.get_status(0, NO_TIMEOUT)
-                if has_unordered_frames(run, status) and status.pause_reason is None:
+                if status.has_unordered_frames and status.pause_reason is None:
                     self._flag_run(run)
         self._are_ids_repeated = True
 
@@ -217,7 +216,7 @@ class SeriesRuns:
         main = self._main
         while main and not main.is_marked_unordered and not main.is_flagged and self._is_unordered():
             request = control.RecordSeriesFacts(main.run.info.run_id, has_unordered_frames=True)
-            if main.sender and self._buffer.get_occupancy() > FALLBACK_OCCUPANCY:
+            if self.get_binding_run() or (main.sender and self._buffer.get_occupancy() > FALLBACK_OCCUPANCY):
                 if not main.is_mark_requested:
                     self.client.registry.start_call(request)
                     main.is_mark_requested = True
@@ -237,12 +236,9 @@ class SeriesRuns:
         """Return the sender of the run for `image_id`, which is created if necessary, and the ids that it takes."""
         if self._main is None:
             start = None if self._is_start_foreign else self._series.start
-            flags = self._get_flags() | ({UNORDERED_KEY: True} if self._is_unordered() else {})
-            run = self._creator.create_series_run(self.client, start, flags)
-            self._main = _Destination(run, start_fingerprint=start.fingerprint if start else None)
-            if UNORDERED_KEY in flags:
-                self.client.registry.start_call(control.RecordSeriesFacts(run.info.run_id, has_unordered_frames=True))
-                self._main.is_marked_unordered = True
+            is_unordered, fingerprint = self._is_unordered(), start.fingerprint if start else None
+            run = self._creator.create_series_run(self.client, start, self._get_flags(), is_unordered)
+            self._main = _Destination(run, start_fingerprint=fingerprint, is_marked_unordered=is_unordered)
             self.check_ambiguity()
         destination, image_ids = self._main, range(self._main.stop_image_id)
         if image_id not in image_ids:
@@ -294,7 +290,8 @@ class SeriesRuns:
         """Store on the receivers what `finish_runs` would send for the main `run`, whose images all have an outcome."""
         series = self._series
         extent = max(series.extent, series.skipped_ids.max() + 1 if series.skipped_ids else 0)
-        run.store_finish(_describe_finish(run, finish, saved_count, extent, series.armed_count))
+        description = _describe_finish(run, finish, saved_count, extent, series.armed_count)
+        run.store_finish(replace(description, has_unordered_frames=self._is_unordered()))
 
     def bypass_held_run(self) -> None:
         """Send all further images to a refusal run. The sender that holds the run is left to finish it."""

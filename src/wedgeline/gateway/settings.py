@@ -37,7 +37,7 @@ MAX_OPTION_METADATA_SIZE = limits.MAX_METADATA_SIZE // 8  # The rest is for `use
 RESERVED_METADATA_KEYS = {
     *("source", "endpoints", "joined_endpoints", "origin_id", "first_image_id", "series_id", "series_unique_id"),
     *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
-    *("are_ids_repeated", "is_ambiguous", "is_unordered", "is_imported", "refused_by"),
+    *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by"),
     *("may_repeat_frame_numbers"),
     *("calibration_checksum", "conversion_error"),
 }

@@ -292,6 +292,7 @@ class BindGrant(Message, frozen=True):
 
     creation: CreateRun
     primaries: list[Key]
+    has_unordered_frames: bool = False  # See `RecordSeriesFacts`.
 
 
 class AwaitEarlierRuns(Message, frozen=True):

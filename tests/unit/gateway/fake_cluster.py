@@ -149,12 +149,14 @@ class FakeClient:
         self.runs.append(run := self.run_class(name, processor, dict(metadata), dict(attachments), info, frame_set))
         return run
 
-    def start_run(self, request, attachments, _):
+    def start_run(self, request, attachments, _, has_unordered_frames):
         """Create a run as `GrantPool.start_run` does."""
         metadata, used_names = msgspec.json.decode(request.metadata_json), {run.name for run in self.runs}
         names = (f"{request.name}.{number}".removesuffix(".1") for number in itertools.count(1))
         name = next(name for name in names if name not in used_names)
-        return self.create_run(name, request.processor, metadata, attachments, request.expected_frame_count)
+        run = self.create_run(name, request.processor, metadata, attachments, request.expected_frame_count)
+        run.frame_set.has_unordered_frames = has_unordered_frames
+        return run
 
     def register_run(self, _, request, attachments, timeout=None, stages=(), source=None):
         """Create a run over the frames of another. The first argument of the real function is the registry."""

@@ -44,7 +44,7 @@ from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
 from wedgeline.registry.runs.grants import GrantIssuer
-from wedgeline.registry.schema import Finish, GrantRecord, PackedPart
+from wedgeline.registry.schema import GrantRecord, PackedPart
 from wedgeline.registry.state import State
 
 logger = logging.getLogger(__name__)
@@ -158,7 +158,9 @@ class GrantRecovery:
             raise UnavailableError(f"two failure domains are absent, and may hold their finish; {RECEIVER_REMEDY}")
         if descriptor_addresses[0] not in pointers:
             self._require_final_loss(record)
-            return self._issuer.create_granted_run(record, self._describe_unnamed_run(grant), primaries)
+            return self._issuer.create_granted_run(
+                record, control.BindGrant(self._describe_unnamed_run(grant), primaries)
+            )
         parts = [PackedPart(pointer, 0, 0, 1) for pointer in pointers.values()]
         payloads = dict(zip(pointers, self._state.part_cache.get_payloads(parts, primaries), strict=True))
         finish_payload = payloads.pop(finish_address, None)
@@ -191,17 +193,10 @@ class GrantRecovery:
             descriptors=[pointers[address] for address in payloads],
             has_granted_ids=True,
         )
-        if finish_payload is None:
-            return self._issuer.create_granted_run(record, creation, primaries)
-        stored = decode_finish(finish_payload)
-        finish = Finish(
-            stored.frame_count,
-            stopped_early=True,
-            may_lack_last_frames=stored.frame_count is None,
-            abandons_partitions=True,
-            until_next_sender=True,
-        )
-        return self._issuer.create_granted_run(record, creation, primaries, finish, stored.reason)
+        finish = None if finish_payload is None else decode_finish(finish_payload)
+        # Without a finish, the gateway may have lost a message of the series, and could not say so.
+        request = control.BindGrant(creation, primaries, finish is None or finish.has_unordered_frames)
+        return self._issuer.create_granted_run(record, request, finish)
 
     def _require_final_loss(self, record: GrantRecord) -> None:
         """Raise `UnavailableError` while the gateway or a receiver may still supply a descriptor that none lists."""

@@ -23,6 +23,7 @@ import itertools
 from msgspec.structs import replace
 
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.formats.series_finish import SeriesFinish
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT
 from wedgeline.protocol.placement import Partition
@@ -96,19 +97,14 @@ class GrantIssuer:
         run_ids = [creation.run_id, *(stage.run_id for stage in creation.stages)]
         if run_ids != record.grant.run_ids[: len(run_ids)] or creation.source_run_id is not None:
             raise InvalidRequestError(f"the ids {run_ids} were not granted with frame set {record.frame_set_id}")
-        return self.create_granted_run(record, creation, request.primaries)
+        return self.create_granted_run(record, request)
 
     def create_granted_run(
-        self,
-        record: GrantRecord,
-        creation: control.CreateRun,
-        primaries: list[str],
-        finish: Finish | None = None,
-        finish_reason: str | None = None,
+        self, record: GrantRecord, request: control.BindGrant, finish: SeriesFinish | None = None
     ) -> control.RunInfo:
         """Bind the grant of `record`. `finish` takes effect when the session has ended."""
-        state, name = self._state, self._find_unused_name(creation)
-        info = self._run_requests.add_runs(replace(creation, name=name), primaries)
+        state, creation, name = self._state, request.creation, self._find_unused_name(request.creation)
+        info = self._run_requests.add_runs(replace(creation, name=name), request.primaries)
         frame_set = state.frame_sets[record.frame_set_id]
         for run in state.list_runs(frame_set):
             if name != creation.name or run.record.descriptor is None:
@@ -116,8 +112,16 @@ class GrantIssuer:
                 state.undescribed_run_ids.add(run.run_id)
                 state.batches.put_record(run.record)
         if finish:
-            frame_set.record.finish, frame_set.record.finish_reason = finish, finish_reason
-            state.batches.put_record(frame_set.record)
+            frame_set.record.finish_reason = finish.reason
+            frame_set.record.finish = Finish(
+                finish.frame_count,
+                stopped_early=True,
+                may_lack_last_frames=finish.frame_count is None,
+                abandons_partitions=True,
+                until_next_sender=True,
+            )
+        frame_set.record.has_unordered_frames = request.has_unordered_frames
+        state.batches.put_record(frame_set.record)
         session = SessionRecord(
             record.frame_set_id,
             record.grant.session_id,
