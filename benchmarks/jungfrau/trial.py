@@ -27,6 +27,7 @@ class Outcome:
     frame_count: int
     incomplete_frames: set[int]
     gap_frames: set[int]
+    late_frames: set[int]  # These were saved after their wedge was processed without them, and status lists them.
     lag_growth: float  # The lag of the results grew by this many seconds in each second.
     latencies: np.ndarray  # These are the times from the last frame of each wedge to its result.
     result_rate: float  # Frames per second, from the first frame to the last result.
@@ -34,16 +35,17 @@ class Outcome:
 
     @property
     def holds(self):
-        return not (self.incomplete_frames or self.gap_frames) and self.lag_growth <= MAX_LAG_GROWTH[Stage.WORKERS]
+        has_losses = self.incomplete_frames or self.gap_frames or self.late_frames
+        return not has_losses and self.lag_growth <= MAX_LAG_GROWTH[Stage.WORKERS]
 
     def describe(self):
         saved_count = self.frame_count - len(self.gap_frames)
         return (
             f"{saved_count - len(self.incomplete_frames)} whole, "
-            f"{_describe_frames(self.incomplete_frames, 'incomplete')}, {_describe_frames(self.gap_frames, 'gaps')}; "
-            f"results at {self.result_rate:.0f}/s, lag {self.lag_growth:+.1%}, latency "
-            f"median {np.median(self.latencies):.2f} s, max {self.latencies.max():.2f} s; "
-            f"{self.stored_bytes / saved_count / 1e6:.2f} MB a frame"
+            f"{_describe_frames(self.incomplete_frames, 'incomplete')}, {_describe_frames(self.gap_frames, 'gaps')}, "
+            f"{_describe_frames(self.late_frames, 'late')}; results at {self.result_rate:.0f}/s, lag "
+            f"{self.lag_growth:+.1%}, latency median {np.median(self.latencies):.2f} s, "
+            f"max {self.latencies.max():.2f} s; {self.stored_bytes / saved_count / 1e6:.2f} MB a frame"
         )
 
 
@@ -73,8 +75,8 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
     status, drain_time = run.get_status(), time.time()
     assert status.is_drained and not status.lost_frame_count, status.summary
     assert status.frame_count == frame_count, f"the run has {status.frame_count} frames, expected {frame_count}"
-    gap_frames = set(get_gap_frames(status.gaps + status.excluded_frames))
-    assert status.saved_frame_count + len(gap_frames) == frame_count, "the saved frames and the gaps do not add up"
+    gap_frames, late_frames = set(get_gap_frames(status.gaps)), set(get_gap_frames(status.late_frames))
+    assert status.saved_frame_count + len(gap_frames) == frame_count, f"the frames do not add up: {status.summary}"
 
     checked_frames = range(frame_count)[-CACHED_FRAME_COUNT if plan.discards_frames else 0 :]
     absent_modules = check_frames(
@@ -85,7 +87,9 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
     incomplete_frames = list_incomplete_frames(host, acquisition) - gap_frames
     masked_frames = {number for number, modules in absent_modules.items() if modules}
     assert masked_frames == incomplete_frames & absent_modules.keys(), "the log does not list the incomplete frames"
-    check_results([result for result, _ in results], run, plan, acquisition, gap_frames, incomplete_frames)
+    check_results(
+        [result for result, _ in results], run, plan, acquisition, gap_frames | late_frames, incomplete_frames
+    )
 
     wedge_indexes, done_times = np.array(sorted((result.wedge_index, seconds) for result, seconds in results)).T
     due_times = np.minimum((wedge_indexes + 1) * run.wedge_size, frame_count) / (acquisition.rate or math.inf)
@@ -93,6 +97,7 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
         frame_count,
         incomplete_frames,
         gap_frames,
+        late_frames,
         compute_lag_growth(due_times, done_times, due_times[-1]) if acquisition.rate else math.nan,
         done_times - due_times,
         frame_count / done_times.max(),
@@ -110,16 +115,16 @@ def list_incomplete_frames(host, acquisition):
     return frame_numbers
 
 
-def check_results(results, run, plan, acquisition, gap_frames, incomplete_frames):
-    """Each saved frame is in one result, and the hits among the whole frames are exactly the model's."""
+def check_results(results, run, plan, acquisition, unprocessed_frames, incomplete_frames):
+    """Each other frame is in one result, and the hits among the whole frames are exactly the model's."""
     processed_frames, hit_frames = [], set()
     for result in results:
         numbers = range(acquisition.frame_count)[result.wedge_index * run.wedge_size :][: run.wedge_size]
-        processed_frames += set(numbers) - set(result.excluded_frames) - gap_frames
+        processed_frames += set(numbers) - set(result.excluded_frames)
         hit_frames.update(result.hit_frames)
-    saved_frames = set(range(acquisition.frame_count)) - gap_frames
+    saved_frames = set(range(acquisition.frame_count)) - unprocessed_frames
     assert sorted(processed_frames) == sorted(saved_frames), "the results do not cover each saved frame once"
     is_hit = create_model(plan.module_count).settings.is_hit
     expected_hits = {number for number in saved_frames if is_hit(acquisition.first_frame_number + number)}
-    assert hit_frames <= expected_hits, f"the frames {sorted(hit_frames - expected_hits)[:10]} are false hits"
-    assert expected_hits - hit_frames <= incomplete_frames, "whole frames with a crystal are no hits"
+    wrong_frames = sorted((hit_frames ^ expected_hits) - incomplete_frames)
+    assert not wrong_frames, f"the whole frames {wrong_frames[:10]} are false hits or missed hits"

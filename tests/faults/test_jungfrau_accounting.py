@@ -55,7 +55,7 @@ def test_every_frame_is_accounted_for(cluster, tmp_path, role):
         runs = gateway.wait_for_finished_runs(client, 2)
         run, next_run = runs["1001"], runs["1151"]
         status = run.get_status()
-        gap_frames = set(get_gap_frames(status.gaps + status.excluded_frames))
+        gap_frames = set(get_gap_frames(status.gaps))
         gateway.process.terminate()  # It logs the last incomplete frames before it exits.
         gateway.process.wait(120)
 
