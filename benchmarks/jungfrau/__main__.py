@@ -26,7 +26,7 @@ from benchmarks.scale_model.network import create_namespaces
 from wedgeline.cluster import layout
 
 LOOPBACK = "127.0.0.1"
-FIRST_STREAM_PORT = 30001
+FIRST_STREAM_PORT = 7700  # The ports of the cluster start at 7400.
 START_DELAY = 1.0
 MAX_EMISSION_DELAY = 0.5  # A detector that falls further behind its schedule has not offered the rate.
 RATE_STEP = 0.05
