@@ -40,7 +40,7 @@ def workers(shared_cluster, tmp_path):
 
 @pytest.mark.parametrize("is_program", [False, True])
 def test_hit_finder_finds_exactly_the_hits(client, shared_cluster, tmp_path, is_program):
-    processor = f"hit-finder-{uuid.uuid4().hex}" if is_program else "examples.hit_finder:find_hits"
+    processor = f"hit-finder-{uuid.uuid4().hex}" if is_program else "peakfinder"
     command = f"{shlex.quote(sys.executable)} examples/hit_finder.py {{input_list}} {{output}}"
     options = ["--command", command, "--scratch", tmp_path] if is_program else []
     run = create_run(client, processor)
@@ -49,7 +49,8 @@ def test_hit_finder_finds_exactly_the_hits(client, shared_cluster, tmp_path, is_
     records = [json.loads(line) for line in (tmp_path / "hits.jsonl").read_text().splitlines()]
     labels = [(number, SERIES.is_hit(number)) for number in range(SERIES.frame_count)]
     assert [(record["frame"], record["is_hit"]) for record in records] == labels
-    assert run.get_status().counters == ({} if is_program else {"hits": sum(is_hit for _, is_hit in labels)})
+    counters = {"hits": sum(is_hit for _, is_hit in labels), "unclassified": 0}
+    assert run.get_status().counters == ({} if is_program else counters)
 
 
 def test_indexamajig_recipe_gives_a_stream_that_names_the_exported_images(client, shared_cluster, tmp_path):

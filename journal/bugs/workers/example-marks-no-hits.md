@@ -10,5 +10,5 @@
 
 **Tests.**
 
-- `tests/unit/test_command_processor.py::test_example_hit_finder_gives_the_same_labels_as_processor_and_as_program`
+- `tests/unit/test_command_processor.py::test_example_hit_finder_reports_its_hits`
 - `tests/unit/registry/test_retention.py::test_run_without_a_hit_is_archived_whole_with_a_warning`

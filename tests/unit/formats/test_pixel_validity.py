@@ -13,6 +13,7 @@ from wedgeline.formats.crystfel_geometry import format_geometry
 from wedgeline.formats.pixel_validity import find_valid_pixels
 from wedgeline.formats.stream_v2 import parse_start
 from wedgeline.formats.wedge_file import write_wedge_file
+from wedgeline.peakfinder.processor import find_hits
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 from wedgeline.worker.wedge import Wedge
 
@@ -60,13 +61,14 @@ def test_marked_pixels_reach_every_reader(tmp_path, dtype, value, start_fields, 
         frame_numbers=range(1),
         iter_frames=lambda: iter([Frame(0, payload)]),
         attachments={"start.cbor": start},
+        metadata={"peakfinder": {"min_pixel_count": 1}},
     )
     expected = ~(IS_MARKED & is_invalid)
     np.testing.assert_array_equal(wedge.find_valid_pixels(image), expected)
     write_wedge_file(tmp_path / "wedge.h5", "run", range(1), [(0, payload)], parse_start(start))
     with h5py.File(tmp_path / "wedge.h5") as file:
         np.testing.assert_array_equal(hit_finder.find_valid_pixels(image, file["/entry/instrument/detector"]), expected)
-    assert json.loads(hit_finder.find_hits(wedge))["peak_count"] == (0 if is_invalid else 24)
+    assert json.loads(find_hits(wedge))["peak_count"] == (0 if is_invalid else 24)
 
 
 @pytest.mark.parametrize("item", [b"\0", encode_array(np.zeros((48, 32), "uint32"), None)])
