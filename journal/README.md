@@ -50,6 +50,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [image-errors](decisions/image-errors.md): An image error must fail the attempt
 - [image-kernels](decisions/image-kernels.md): The bslz4 codec is LLVM IR that each process compiles
 - [images](decisions/images.md): Images
+- [interleaved-failure-domains](decisions/interleaved-failure-domains.md): The primaries of a run interleave the failure domains
 - [internal-errors](decisions/internal-errors.md): Exceptions in the state machine
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
@@ -62,6 +63,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [optional-frames](decisions/optional-frames.md): Gaps are made optional, and only a result excludes them
 - [packing](decisions/packing.md): Packing
 - [past-the-gil](decisions/past-the-gil.md): Past the GIL
+- [peakfinder](decisions/peakfinder.md): The hit finder tests each peak against rays, and needs no geometry
 - [pixel-checksums](decisions/pixel-checksums.md): Pixel chunks carry a checksum that HDF5 verifies
 - [preemption](decisions/preemption.md): Signals to a whole job
 - [program-input](decisions/program-input.md): Pixels and geometry that programs read correctly
@@ -119,6 +121,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [cost-of-recorded-facts](measurements/cost-of-recorded-facts.md): What the redesign of 0.4.0 costs the main job
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
+- [main-job](measurements/main-job.md): Where the time goes in the main job
 - [merge-validation](measurements/merge-validation.md): Checking the merge against known intensities, CrystFEL and DIALS
 - [promise-check-0.2](measurements/promise-check-0.2.md): Independent check of the promises, for 0.2.0
 - [promise-check-0.3](measurements/promise-check-0.3.md): Independent check of the archive and the promises, for 0.3.0
@@ -245,6 +248,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [metadata-block-overflow](bugs/clients/metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
 - [mixed-metadata-text](bugs/clients/mixed-metadata-text.md): Equal metadata values had different texts in a master file
 - [pools-exceed-memory-limit](bugs/clients/pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
+- [read-waits-for-each-receiver-of-a-dead-domain](bugs/clients/read-waits-for-each-receiver-of-a-dead-domain.md): A read waited for each receiver of a dead failure domain in turn
 - [repair-takes-space-of-senders](bugs/clients/repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
 - [repair-takes-space-of-unordered-sender](bugs/clients/repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks (open)
 - [repeats-fill-the-sender-buffer](bugs/clients/repeats-fill-the-sender-buffer.md): Duplicates fill a sender's buffer during a registry outage
@@ -426,6 +430,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [recovery-reuses-epoch](bugs/registry/recovery-reuses-epoch.md): A second recovery or restore reuses an epoch
 - [refused-transaction-retried](bugs/registry/refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
 - [replaced-host-and-concurrent-recovery](bugs/registry/replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
+- [restart-of-many-receivers-never-ends](bugs/registry/restart-of-many-receivers-never-ends.md): After a restart of 192 receivers, the coordinator did not recover
 - [slow-etcd-renews-leases](bugs/registry/slow-etcd-renews-leases.md): A slow etcd renewed a paused worker's lease for ever
 - [takeover-ends-space-reservation](bugs/registry/takeover-ends-space-reservation.md): Repair takes the space of a sender that is paused across a takeover (open)
 - [takeover-forgets-skipped-frames](bugs/registry/takeover-forgets-skipped-frames.md): A skipping sender that was paused across a takeover stopped repair
