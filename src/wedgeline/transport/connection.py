@@ -209,7 +209,7 @@ class Connection:
         if size >= _HUGE_PAGE_THRESHOLD:
             content, view = allocate_bytes(size)
             with view:
-                self._fill_buffer(view)
+                self.fill_buffer(view)
             return content
         chunks = []
         while size:
@@ -220,7 +220,7 @@ class Connection:
             size -= len(chunks[-1])
         return b"".join(chunks)  # Does not copy a single chunk.
 
-    def _fill_buffer(self, buffer: memoryview) -> None:
+    def fill_buffer(self, buffer: memoryview) -> None:
         while buffer:
             self._wait_despite_signals()
             if not (received_size := self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)):

@@ -5,6 +5,7 @@ thread or the leader is behind, no piece is read, and no timeout runs.
 """
 
 import contextlib
+import itertools
 import queue
 import secrets
 import socket
@@ -21,7 +22,7 @@ from wedgeline.gateway.processes import LeaderAddress, start_listener
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
 from wedgeline.gateway.sls.encoding import encode_frame, load_image_kernels
-from wedgeline.protocol.records import compute_checksum
+from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 
@@ -102,23 +103,27 @@ class Assembler:
         connection, collector = Connection(reader_socket), self._collector
         with reader_socket, contextlib.suppress(*CONNECTION_ERRORS):
             while True:
-                message = connection.receive_message(messages.PIECE_DECODER)
-                if isinstance(message, messages.Watermark):
-                    with self._lock:
-                        collector.add_watermark(message, self._now)
-                    continue
-                blocks = reader_socket.recv(message.size, socket.MSG_WAITALL) if message.size else b""
-                if len(blocks) < message.size:
-                    blocks += connection.receive_bytes(message.size - len(blocks))
-                if compute_checksum(blocks) != message.checksum:
-                    raise ProtocolError("the piece does not match its checksum: it was corrupted in transit")
+                batch = connection.receive_message(messages.BATCH_DECODER)
+                pieces = list(zip(batch.pieces, self._receive_blocks(connection, batch.pieces), strict=True))
                 with self._lock:
-                    collector.add_piece(message, blocks, self._now)
-                    self._piece_time = self._now
+                    for watermark in batch.watermarks:
+                        collector.add_watermark(watermark, self._now)
+                    for piece, blocks in pieces:
+                        collector.add_piece(piece, blocks, self._now)
+                        self._piece_time = self._now
                     if collector.has_whole_stripe:
                         self._has_stripe.notify()
                     while collector.emitted_bytes > self._start.transit_limit:
                         self._has_space.wait()
+
+    def _receive_blocks(self, connection: Connection, pieces: list[messages.Piece]) -> list[Payload]:
+        offsets = list(itertools.accumulate((piece.size for piece in pieces), initial=0))
+        buffer = self._pool.allocate_buffer(offsets[-1]) if offsets[-1] else memoryview(b"")
+        connection.fill_buffer(buffer)
+        blocks: list[Payload] = [buffer[start:end] for start, end in itertools.pairwise(offsets)]
+        if list(map(compute_checksum, blocks)) != [piece.checksum for piece in pieces]:
+            raise ProtocolError("a piece does not match its checksum: it was corrupted in transit")
+        return blocks
 
     def _build_images(self) -> None:
         """An offer has a whole stripe if that is complete within `EXPIRY_INTERVAL`, so that it is sent as one batch."""

@@ -144,8 +144,8 @@ LinkMessage = (
 LINK_DECODER: "msgspec.msgpack.Decoder[LinkMessage]" = msgspec.msgpack.Decoder(LinkMessage)
 
 
-class Piece(msgspec.Struct, frozen=True, array_like=True, tag=0):
-    """From a reader to an assembler. `size` bytes of bslz4 blocks follow, or none if no row is valid."""
+class Piece(msgspec.Struct, frozen=True, array_like=True):
+    """The piece has `size` bytes of bslz4 blocks, or none if no row is valid."""
 
     acquisition: AcquisitionInfo
     port_index: int
@@ -158,7 +158,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, tag=0):
     daq_info: int
 
 
-class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
+class Watermark(msgspec.Struct, frozen=True, array_like=True):
     """The reader has sent all its pieces below `next_image_id`. It repeats the message while it holds further ones."""
 
     acquisition: AcquisitionInfo
@@ -166,7 +166,14 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
     next_image_id: int
 
 
-PIECE_DECODER: "msgspec.msgpack.Decoder[Piece | Watermark]" = msgspec.msgpack.Decoder(Piece | Watermark)
+class PieceBatch(msgspec.Struct, frozen=True, array_like=True):
+    """From a reader to an assembler. The blocks of `pieces` follow."""
+
+    pieces: list[Piece]
+    watermarks: list[Watermark]
+
+
+BATCH_DECODER = msgspec.msgpack.Decoder(PieceBatch)
 
 
 def select_assembler(route: list[str], image_id: int) -> str:

@@ -23,7 +23,6 @@ from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
 from wedgeline.gateway.sls.header import EndReceived, ImageReceived, PortParser
 from wedgeline.gateway.sls.port import PortState, Segment
 from wedgeline.gateway.source import Source, drain_sources
-from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -178,7 +177,8 @@ class Reader:
             return False
         outlet.pieces.append(outgoing)
         outlet.size += piece.size
-        outlet.has_work.notify()
+        if (piece.image_id + 1) % messages.STRIPE_SIZE == 0 or len(outlet.pieces) >= messages.STRIPE_SIZE:
+            outlet.has_work.notify()  # Other pieces wait for the rest of their stripe, or for the next watermark.
         return True
 
     def _apply_routes(self, message: messages.SetRoutes) -> None:
@@ -233,17 +233,16 @@ class Reader:
                     outlet.has_work.wait()
                 if outlet.is_closed:
                     return
-                buffers: list[Payload] = list(map(encode_message, outlet.watermarks.values()))
+                batch = [outlet.pieces.popleft() for _ in range(min(len(outlet.pieces), messages.STRIPE_SIZE))]
+                message = messages.PieceBatch([each.piece for each in batch], list(outlet.watermarks.values()))
                 outlet.watermarks.clear()
-                if outgoing := outlet.pieces.popleft() if outlet.pieces else None:
-                    outlet.size -= outgoing.piece.size
-                    buffers += encode_message(outgoing.piece), outgoing.blocks
-                    self._has_piece_space.notify_all()
+                outlet.size -= sum(piece.size for piece in message.pieces)
+                self._has_piece_space.notify_all()
             try:
-                connection.send_buffers(buffers)
+                connection.send_message(message, [outgoing.blocks for outgoing in batch])
             finally:
-                if outgoing:
-                    with self._lock:
+                with self._lock:
+                    for outgoing in batch:
                         self._port.release_image(outgoing.segment, outgoing.piece.image_id)
 
 
