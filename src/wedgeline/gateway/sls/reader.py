@@ -21,7 +21,7 @@ from wedgeline.gateway.processes import RESTART_DELAY, LeaderAddress, connect_to
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
 from wedgeline.gateway.sls.header import EndReceived, ImageReceived, PortParser
-from wedgeline.gateway.sls.port import PortState, Segment
+from wedgeline.gateway.sls.port import AssignedImage, PortState, Segment
 from wedgeline.gateway.source import Source, drain_sources
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.pool import FramePool
@@ -70,7 +70,8 @@ class Reader:
         self._outlets: dict[str, _Outlet] = {}
         self._routes: dict[int, list[str]] = {}
         self._transit_limit = 0  # It is 0 until the leader starts this reader.
-        self._is_stopping = False
+        self._scratch = memoryview(bytearray(MAX_BLOCKS_SIZE))  # It belongs to the thread that receives.
+        self._is_outlet_full = self._is_stopping = False
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -122,17 +123,30 @@ class Reader:
     def _handle_parts(self, parts: list[Payload]) -> None:
         for part in parts:
             for event in self._parser.parse_part(part):
+                if isinstance(event, ImageReceived):
+                    self._add_image(event)
+                    continue
                 with self._lock:
-                    if isinstance(event, ImageReceived):
-                        self._port.add_image(event)
-                        self._has_image.notify()
-                        while self._port.waiting_bytes > self._transit_limit:
-                            self._has_image_space.wait()
-                    elif isinstance(event, EndReceived):
+                    if isinstance(event, EndReceived):
                         self._port.add_end()
                     else:
                         self._port.interrupt_segment()
                         self._leader.send_message(event)
+
+    def _add_image(self, received: ImageReceived) -> None:
+        """While nothing else has arrived, this thread encodes the image itself, which saves waking another."""
+        is_idle = not self._source.has_unread_bytes()
+        with self._lock:
+            is_idle &= not (self._port.waiting_bytes or self._is_outlet_full)
+            self._port.add_image(received)
+            if (image := self._port.take_image() if is_idle else None) is None:
+                self._has_image.notify()
+                while self._port.waiting_bytes > self._transit_limit:
+                    self._has_image_space.wait()
+                return
+        if outgoing := self._encode_image(image, self._scratch):
+            with self._lock:
+                self._queue_piece(outgoing, may_exceed_limit=True)
 
     def _handle_loss(self, size: int, error: str) -> None:
         self._parser.reset()
@@ -152,18 +166,21 @@ class Reader:
                 while (image := self._port.take_image()) is None:
                     self._has_image.wait()
                 self._has_image_space.notify()
-            segment, info, image_id, header, pixels = image
-            try:
-                piece, blocks = self._encoder.encode_piece(info, image_id, header, pixels, scratch)
-            except InvalidRequestError as error:
-                self._leader.send_message(MessageRejected(len(pixels), f"frameNumber {header.frame_number}: {error}"))
-                with self._lock:
-                    self._port.release_image(segment, image_id)
-                continue
-            del image, pixels  # The next image then gets this buffer, which is in the cache.
+            outgoing = self._encode_image(image, scratch)
+            del image  # The next image then gets this buffer, which is in the cache.
             with self._lock:
-                while not self._queue_piece(_OutgoingPiece(segment, piece, blocks), may_exceed_limit=False):
+                while outgoing and not self._queue_piece(outgoing, may_exceed_limit=False):
                     self._has_piece_space.wait()
+
+    def _encode_image(self, image: AssignedImage, scratch: memoryview) -> _OutgoingPiece | None:
+        segment, info, image_id, header, pixels = image
+        try:
+            return _OutgoingPiece(segment, *self._encoder.encode_piece(info, image_id, header, pixels, scratch))
+        except InvalidRequestError as error:
+            self._leader.send_message(MessageRejected(len(pixels), f"frameNumber {header.frame_number}: {error}"))
+            with self._lock:
+                self._port.release_image(segment, image_id)
+            return None
 
     def _queue_piece(self, outgoing: _OutgoingPiece, may_exceed_limit: bool) -> bool:
         """Return False if the piece must wait for space, or for an assembler."""
@@ -173,7 +190,8 @@ class Reader:
             self._port.discarded_count += 1
             return True
         outlet = self._outlets[messages.select_assembler(route, piece.image_id)]
-        if outlet.size > self._transit_limit * QUEUE_SHARE and not may_exceed_limit:
+        self._is_outlet_full = outlet.size > self._transit_limit * QUEUE_SHARE
+        if self._is_outlet_full and not may_exceed_limit:
             return False
         outlet.pieces.append(outgoing)
         outlet.size += piece.size
