@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,10 +11,13 @@ import pytest
 from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import list_gaps, manage_gateways
 from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
+from wedgeline.dashboard.preview import PreviewService
+from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
+from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 
 LONG_TIMEOUT = ("--reorder-timeout", "60s")  # No frame of these tests waits for a silent port.
 
@@ -248,3 +252,36 @@ def test_recorded_streams_of_the_real_receiver(start_gateway, client):
 def test_invalid_options_are_refused_at_the_start(shared_cluster, arguments, error):
     result = run_cli("gateway", *arguments, "--processor", "p", cluster=shared_cluster, expected_status=None)
     assert result.returncode and error in result.stderr
+
+
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_export_and_preview_read_the_stored_frames(start_gateway, client, shared_cluster, tmp_path, is_converted):
+    write_calibration(path := tmp_path / "detector.calibration", 100, module_count=2)
+    geometry_path = JungfrauModel(JungfrauSettings(module_count=2)).write_geometry_file(tmp_path)
+    with ScriptedPorts((1, 2), 512) as ports:
+        options = ("--geometry", geometry_path, *(["--calibration", path] if is_converted else []), *LONG_TIMEOUT)
+        gateway = start_gateway(ports, *options)
+        ports.send_acquisition(range(1, 4), omitted={(1, 2)}, addJsonHeader={"photon_energy_kev": "10"})
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert run.image_format.geometry.wavelength == pytest.approx(1.23984, rel=1e-5)
+    run_cli("export", "frames", run.name, tmp_path / "export", cluster=shared_cluster)
+    (master_path,) = tmp_path.glob("export/**/*_master.h5")
+    with h5py.File(master_path) as file:
+        assert np.array_equal(file["/entry/data/data"][()], [pixels for pixels, _ in read_images(run).values()])
+        assert file["/entry/metadata/missing_row_count"][()].tolist() == [0, 512, 0]
+        assert sum(name.startswith("module") for name in file["/entry/instrument/detector"]) == 16
+    assert PreviewService(client, 60).get_preview(run.name).latest.image_id is not None
+
+
+def test_stop_during_an_acquisition_saves_what_has_arrived(start_gateway, client):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        ports.send_frames(range(7, 12), origin=7)
+        gateway.wait_for_events("run_created")
+        pids = gateway.list_reader_pids()
+        wait_until(lambda: gateway.list_runs(client)[0].get_status().saved_frame_count == 5)
+        gateway.stop()
+    status = gateway.list_runs(client)[0].get_status()
+    assert (status.saved_frame_count, status.is_finished, len(pids)) == (5, False, 3)
+    assert not gateway.list_events("reader_lost") + gateway.list_events("assembler_lost")
+    wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in pids))

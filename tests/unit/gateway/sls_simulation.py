@@ -63,6 +63,7 @@ class Simulation:
             settings, self._buffer, self._describe, self._add_run, self._send_routes, self._assign_segment
         )
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
+        self.assembler_names = {}  # By image id.
         self._readers, self._routes, self._collectors, self._latest_headers = {}, {}, {}, {}
         for port in range(port_count):
             self._start_reader(port)
@@ -104,6 +105,11 @@ class Simulation:
             del self._collectors[self._random.choice(list(self._collectors))]
             self._update_assemblers()
             self.schedule(self.now + RESTART_DELAY, self._start_assembler)
+
+    def set_availability(self, index, is_available):
+        """Report an assembler to the leader as silent, or as available again. It keeps working."""
+        availabilities = dict.fromkeys(self._collectors, True)
+        self.tracker.set_assemblers(availabilities | {list(availabilities)[index]: is_available})
 
     def insert_image(self, port, changes):
         """Deliver the latest image of `port` again, with `changes` to its header."""
@@ -219,6 +225,7 @@ class Simulation:
             collector.set_acquisitions(self.tracker.describe_acquisitions(), self.now)
             floors = collector.expire_frames(self.now)
             for frame in collector.take_frames():
+                self.assembler_names[frame.image_id] = name
                 run = self.runs[frame.acquisition.number]
                 is_new = frame.image_id not in run.series.received_ids
                 self.tracker.add_frames(frame.acquisition.number, [(frame.image_id, b"image", 0)])

@@ -198,3 +198,14 @@ def test_header_with_a_wrong_or_repeated_number_costs_no_other_piece(changes):
     run = simulation.run()[0]
     assert [len(run.frames[image_id]) for image_id in range(400)] == [3] * 400
     assert (len(run.frames), run.acquisition_indexes, run.series.finish.frame_count) == (400, {0}, FrameCount.RECEIVED)
+
+
+def test_route_leaves_and_returns_to_an_assembler_without_splitting_a_frame():
+    simulation = Simulation(3, max_lag=0.4)
+    simulation.add_acquisitions([TrueAcquisition(1, 3000, period=0.001)])
+    simulation.schedule(0.8, simulation.set_availability, 0, False)
+    simulation.schedule(1.6, simulation.set_availability, 0, True)
+    (run,) = simulation.run()
+    assert [len(run.frames[image_id]) for image_id in range(3000)] == [3] * 3000
+    names = simulation.assembler_names
+    assert [len({names[first_id + offset] for offset in range(100)}) for first_id in (1000, 2000, 2900)] == [2, 1, 2]

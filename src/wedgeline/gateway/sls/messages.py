@@ -25,6 +25,10 @@ class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
     photon_energy: float = 0.0  # keV.
 
 
+# Each entry has a first image id, and the names of the assemblers that get the stripes from there on in turn.
+Route = list[tuple[int, list[str]]]
+
+
 class AssemblerAddress(msgspec.Struct, frozen=True):
     name: str
     host: str  # An empty host is that of the leader.
@@ -102,8 +106,7 @@ class SetCalibration(Message, frozen=True):
 
 class SetRoutes(Message, frozen=True):
     assemblers: list[AssemblerAddress]
-    # This maps the number of each open acquisition to the names of the assemblers that get its stripes in turn.
-    routes: dict[int, list[str]]
+    routes: dict[int, Route]  # The keys are the numbers of the open acquisitions.
 
 
 class AssignSegment(Message, frozen=True):
@@ -176,5 +179,6 @@ class PieceBatch(msgspec.Struct, frozen=True, array_like=True):
 BATCH_DECODER = msgspec.msgpack.Decoder(PieceBatch)
 
 
-def select_assembler(route: list[str], image_id: int) -> str:
-    return route[image_id // STRIPE_SIZE % len(route)]
+def select_assembler(route: Route, image_id: int) -> str:
+    names = next(names for first_id, names in reversed(route) if first_id <= image_id)
+    return names[image_id // STRIPE_SIZE % len(names)]

@@ -68,7 +68,7 @@ class Reader:
         self._has_piece_space = threading.Condition(self._lock)
         self._port = PortState(self._leader.send_message)
         self._outlets: dict[str, _Outlet] = {}
-        self._routes: dict[int, list[str]] = {}
+        self._routes: dict[int, messages.Route] = {}
         self._transit_limit = 0  # It is 0 until the leader starts this reader.
         self._scratch = memoryview(bytearray(MAX_BLOCKS_SIZE))  # It belongs to the thread that receives.
         self._is_outlet_full = self._is_stopping = False
@@ -189,8 +189,9 @@ class Reader:
             self._port.release_image(outgoing.segment, piece.image_id)
             self._port.discarded_count += 1
             return True
-        outlet = self._outlets[messages.select_assembler(route, piece.image_id)]
-        self._is_outlet_full = outlet.size > self._transit_limit * QUEUE_SHARE
+        outlet = self._outlets[name := messages.select_assembler(route, piece.image_id)]
+        # An assembler that the route is leaving gets a bounded number of further pieces, and must stop no others.
+        self._is_outlet_full = outlet.size > self._transit_limit * QUEUE_SHARE and name in route[-1][1]
         if self._is_outlet_full and not may_exceed_limit:
             return False
         outlet.pieces.append(outgoing)
@@ -206,7 +207,7 @@ class Reader:
             address.name: LeaderAddress(address.host or self._leader_host, address.port, address.name)
             for address in message.assemblers
         }
-        names = set(addresses).union(*self._routes.values())
+        names = set(addresses).union(*(names for route in self._routes.values() for _, names in route))
         queued_pieces = [outgoing for outlet in self._outlets.values() for outgoing in outlet.pieces]
         for name, outlet in list(self._outlets.items()):
             outlet.pieces.clear()

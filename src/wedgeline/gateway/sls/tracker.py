@@ -1,9 +1,10 @@
 """Makes a series of each acquisition, routes its frames to assemblers, and decides when it is finished. No I/O.
 
 Rules:
-- The route of an acquisition is fixed when it opens, so that all pieces of a frame meet. A stripe moves only if its
-  assembler has ended, is leaving or is silent. A frame that was under way can then be assembled twice, in parts. The
-  first part is stored, with the rest masked.
+- All pieces of a frame must meet, but readers learn of a new route at different frames. So when an assembler joins,
+  is leaving or is silent, the route changes only `ROUTE_LEAD` frames after the highest one that a reader has reported.
+- The stripes of an assembler that has ended move at once. A frame that was under way can then be assembled twice, in
+  parts. The first part is stored, with the rest masked.
 - An absent frame is a gap once it is below the floor of every assembler that has had a stripe of its acquisition.
 - A port is *past* an acquisition when it has delivered an end message or a later acquisition. The frame count is
   declared when every port that has delivered a piece is past it. If only some are, it is declared after `timeout` of
@@ -13,7 +14,7 @@ Rules:
   arrived, or the next acquisition starts with the next number. Otherwise the rest of the armed number is a gap.
 """
 
-from collections import Counter
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -39,6 +40,7 @@ from wedgeline.protocol.records import format_numbers
 from wedgeline.units import format_duration
 
 STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
+ROUTE_LEAD = 1000  # This is 0.45 s at 2,200 frames/s. Readers report every 0.05 s.
 NO_ASSEMBLER = ""
 
 
@@ -56,7 +58,7 @@ class TrackedAcquisition:
     info: messages.AcquisitionInfo
     calibration: LoadedCalibration | None
     series: DetectorSeries
-    route: list[str]
+    route: messages.Route
     floors: dict[str, int]  # The keys are the live assemblers that have had a stripe.
     skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
@@ -105,8 +107,8 @@ class AcquisitionTracker:
     def has_passed_earlier_series(self) -> bool:
         return self._has_new_series
 
-    def list_routes(self) -> dict[int, list[str]]:
-        return {number: list(tracked.route) for number, tracked in self.open_acquisitions.items()}
+    def list_routes(self) -> dict[int, messages.Route]:
+        return {number: tracked.route for number, tracked in self.open_acquisitions.items()}
 
     def describe_acquisitions(self) -> messages.SetAcquisitions:
         acquisitions = [
@@ -124,7 +126,7 @@ class AcquisitionTracker:
             return
         self._assemblers = assemblers
         for tracked in self.open_acquisitions.values():
-            self._repair_route(tracked)
+            self._update_route(tracked)
         self._send_routes()
 
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
@@ -198,11 +200,9 @@ class AcquisitionTracker:
         if start:
             self._buffer.reserve_start(start.payload, is_required=True)
             series.start, series.start_fingerprint, self._has_new_series = start, start.fingerprint, True
-        names = [name for name, is_available in self._assemblers.items() if is_available] or [*self._assemblers]
-        # Each acquisition starts at another assembler, so that short ones use all.
-        first_index = acquisition.number % max(len(names), 1)
-        route = (names[first_index:] + names[:first_index] or [NO_ASSEMBLER]) * STRIPES_PER_ASSEMBLER
-        tracked = TrackedAcquisition(acquisition, info, calibration, series, route, dict.fromkeys(names, 0))
+        names = self._list_assemblers(acquisition.number) or [NO_ASSEMBLER]
+        floors = {name: 0 for name in names if name != NO_ASSEMBLER}
+        tracked = TrackedAcquisition(acquisition, info, calibration, series, [(0, names)], floors)
         self.open_acquisitions[acquisition.number], self._stop_number = tracked, acquisition.number + 1
         self.series_count += 1
         self._on_ready(series)
@@ -216,15 +216,25 @@ class AcquisitionTracker:
         assignment = messages.AssignSegment(index, info, sequence.min_frame_number)
         self._assign_segment(sequence.port.endpoint, sequence.start.port_index, assignment)
 
-    def _repair_route(self, tracked: TrackedAcquisition) -> None:
-        stripe_counts = Counter({name: 0 for name, is_available in self._assemblers.items() if is_available})
-        stripe_counts.update(name for name in tracked.route if name in stripe_counts)
+    def _list_assemblers(self, number: int) -> list[str]:
+        """Return the turns for new frames. Each acquisition starts at another assembler, so that short ones use all."""
+        names = [name for name, is_available in self._assemblers.items() if is_available] or [*self._assemblers]
+        first_index = number % max(len(names), 1)
+        return (names[first_index:] + names[:first_index]) * STRIPES_PER_ASSEMBLER
+
+    def _update_route(self, tracked: TrackedAcquisition) -> None:
         tracked.floors = {name: floor for name, floor in tracked.floors.items() if name in self._assemblers}
-        for index, name in enumerate(tracked.route):
-            if stripe_counts and name not in stripe_counts:
-                tracked.route[index] = successor = min(stripe_counts, key=stripe_counts.__getitem__)
-                stripe_counts[successor] += 1
-                tracked.floors.setdefault(successor, 0)
+        if not (names := self._list_assemblers(tracked.info.number)):
+            return
+        tracked.floors = dict.fromkeys(names, 0) | tracked.floors
+        successors, first_id = itertools.cycle(names), tracked.extent + ROUTE_LEAD
+        first_id -= first_id % messages.STRIPE_SIZE
+        route = [
+            (earlier_id, [name if name in self._assemblers else next(successors) for name in earlier_names])
+            for earlier_id, earlier_names in tracked.route
+            if earlier_id < first_id
+        ]
+        tracked.route = route if route[-1][1] == names else [*route, (first_id, names)]
 
     def _find_finish(self, tracked: TrackedAcquisition, now: float) -> Finish | None:
         members = tracked.acquisition.members.values()
