@@ -124,6 +124,7 @@ def run_command(cluster, *arguments):
 
 def measure_fetch(config_path, run_name, frame_count):
     """Return the CPU seconds for reading every frame wedge by wedge, as a worker does, and the elapsed seconds."""
+    bytearray(30 << 20)  # After freeing this, glibc reuses memory for frames without page faults.
     with wedgeline.connect(config_path) as client:
         run, numbers = client.get_run(run_name), range(frame_count)
         assert sum(1 for _ in run.iter_frames(numbers[:WEDGE_SIZE]))  # This warms the connections and the allocator.
