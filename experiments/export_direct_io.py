@@ -119,7 +119,7 @@ def run_phases(mode, path, barrier, durations):
         evict_file(path)
 
     def read_file():
-        assert sum(1 for _ in wrap(wedge_file.iter_intact_views(path))) == FRAME_COUNT
+        assert sum(1 for _ in wrap(wedge_file.iter_intact_payloads(path))) == FRAME_COUNT
 
     def time_phase(phase):
         barrier.wait()

@@ -195,7 +195,7 @@ def test_interrupted_import_says_what_it_has_left_and_the_advice_works(client, t
 
     create_directory(tmp_path)
     with monkeypatch.context() as patches, pytest.raises(KeyboardInterrupt):
-        patches.setattr("wedgeline.archive.importing.iter_intact_views", interrupt)
+        patches.setattr("wedgeline.archive.importing.iter_intact_payloads", interrupt)
         import_run(client, tmp_path, name)
     assert f"`wedgeline run delete {name} --force`, and import again" in caplog.text
     client.get_run(name).delete(force=True)

@@ -27,7 +27,7 @@ from wedgeline.formats.wedge_file import (
     CORRUPTION_ERRORS,
     WedgeContents,
     encode_contents,
-    iter_intact_views,
+    iter_intact_payloads,
     read_contents,
     read_stored_contents,
     write_wedge_file,
@@ -56,11 +56,11 @@ def take_draft(
             with DiskReader(temporary_path) as reader:
                 if verify_checksum(temporary_path) is not ChecksumState.VALID:
                     raise ValueError("it has no valid checksum")
-                views = iter_intact_views(temporary_path, read_ranges=reader.read_ranges)
+                records = iter_intact_payloads(temporary_path, read_ranges=reader.read_ranges)
                 # A worker does not know where the run ends, so its last wedge has the full length.
                 if (draft := read_contents(temporary_path)) and draft.frame_count == store.wedge_size:
                     frame_numbers = store.get_frame_numbers(wedge_index)
-                name, frames = store.layout.data_name or "", ((row[0], bytes(view)) for row, view in views)
+                name, frames = store.layout.data_name or "", ((row[0], payload) for row, payload in records)
                 contents = write_wedge_file(
                     outline, name, frame_numbers, frames, store.record_start, store.origin, omits_payloads=True
                 )

@@ -23,7 +23,7 @@ from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
-from wedgeline.formats.wedge_file import iter_intact_views, read_contents
+from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -207,8 +207,8 @@ def _send_frames(
                 needed_frames = {
                     number for number in numbers if number not in sent_frames and number not in skipped_frames
                 }
-                for (number, _, _), view in iter_intact_views(path, needed_frames, verifies_chunks=False):
-                    sender.send_frame(number, bytes(view))
+                for (number, _, _), payload in iter_intact_payloads(path, needed_frames, verifies_chunks=False):
+                    sender.send_frame(number, payload)
                     sent_frames.add(number)
                 if contents is None and any(number in sent_frames for number in needed_frames):
                     omissions.append(f"proof that the damaged file {path.relative_to(directory.path)} is this run's")

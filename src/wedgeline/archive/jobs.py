@@ -68,7 +68,8 @@ class Slot:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
         failure_count, has_done_job = 0, False
         while True:
-            time.sleep(compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF))
+            if failure_count:
+                time.sleep(compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF))
             # Otherwise only jobs read the marker, so that a mount which hangs shows as a stall.
             conflict = self._destination.find_marker_conflict() if failure_count or not has_done_job else ""
             claim = control.ClaimArchiveJob(self._settings, CLAIM_WAIT_SECONDS, _format_reason(conflict))
@@ -192,7 +193,7 @@ class Slot:
         self._link_absent_files(files, job.sources, history, job.wedge_index)
         numbers, frames, non_hits = range(job.first_frame, job.stop_frame), job.frames, job.non_hits
         outcome, current_file = files.exporter.export_wedge(
-            job.wedge_index, numbers, decode_bitmap(frames), decode_bitmap(non_hits), history
+            job.wedge_index, numbers, decode_bitmap(frames), decode_bitmap(non_hits), history, job.table
         )
         files.add_outcome(outcome)
         run_files = [files]

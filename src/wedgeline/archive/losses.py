@@ -41,22 +41,26 @@ def iter_readable(
     read_values: Callable[[list[_Key], float], Iterable[_Value]],
     is_lost: Callable[[LostRecords, _Key], bool],
     awaits_receivers: bool = False,
+    is_none_lost: bool = False,
 ) -> Iterator[tuple[_Key, _Value]]:
     """Yield each of `keys` that is not lost, in order, with its value from `read_values(keys, timeout)`.
 
     With `awaits_receivers`, a key is skipped only if no receiver can return with it. Otherwise the caller must retry.
+    `is_none_lost` says that the registry has just found none of `keys` lost, so it is asked only after a failure.
     """
     failure_count = 0
     while keys:
-        lost_records = LostRecords(client, run_id)
-        readable_keys = [key for key in keys if not is_lost(lost_records, key)]
-        if awaits_receivers and len(readable_keys) < len(keys) and not lost_records.is_final:
-            raise UnavailableError(OUTAGE_MESSAGE)
-        if not (keys := readable_keys):
-            return
+        if not is_none_lost:
+            lost_records = LostRecords(client, run_id)
+            readable_keys = [key for key in keys if not is_lost(lost_records, key)]
+            if awaits_receivers and len(readable_keys) < len(keys) and not lost_records.is_final:
+                raise UnavailableError(OUTAGE_MESSAGE)
+            if not (keys := readable_keys):
+                return
+        is_none_lost = False
         read_count = 0
         try:
-            for pair in zip(keys, read_values(keys, READ_TIMEOUTS[failure_count]), strict=True):
+            for pair in zip(keys, read_values(list(keys), READ_TIMEOUTS[failure_count]), strict=True):
                 read_count += 1
                 failure_count = 0
                 yield pair

@@ -15,7 +15,7 @@ from typing import Generic, NamedTuple, Self, TypeVar
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol.limits import validate_range
 
-DEFAULT_PROCESS_COUNT = 8
+DEFAULT_PROCESS_COUNT = 16
 PROCESSES_PER_CORE = 2  # A process also waits for the registry, the receivers and the disk.
 MAX_PROCESS_COUNT = 256
 

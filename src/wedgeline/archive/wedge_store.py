@@ -51,7 +51,7 @@ from wedgeline.formats.wedge_file import (
     FileOrigin,
     FrameStub,
     WedgeContents,
-    iter_intact_views,
+    iter_intact_payloads,
     read_contents,
     read_stored_contents,
     write_wedge_file,
@@ -96,6 +96,7 @@ class WedgeUpdate:
     # The callback moves a verified file with exactly `frames` to the given path, or returns None. It is used only for a
     # wedge's first file.
     take_draft: Callable[[Path], WedgeContents | None] = lambda _: None
+    known_rows: Sequence[Row] = ()  # `frames` were verified against these rows, if the caller has any.
 
 
 @dataclass(frozen=True)
@@ -244,7 +245,7 @@ class WedgeStore:
             if not (first_frames or update.stubs or needs_successor):
                 return self.confirm_wedge(old, has_link)
             frames = heapq.merge(self.iter_frames(old), itertools.chain(first_frames, new_frames))
-            file = self._write_file(temporary_path, frame_numbers, frames, old, [*old.stubs, *update.stubs])
+            file = self._write_file(temporary_path, frame_numbers, frames, update)
         is_whole = len(file.rows) == len(frame_numbers)
         path = self._choose_path(wedge_index, is_whole and not has_link)
         publish_once(temporary_path, path, file.file_version)
@@ -254,13 +255,23 @@ class WedgeStore:
         return UpdatedWedge(Wedge([file], file.rows, file.stubs), file, is_written=True)
 
     def _write_file(
-        self, path: Path, frame_numbers: range, frames: Iterable[tuple[int, bytes]], old: Wedge, stubs: list[FrameStub]
+        self, path: Path, frame_numbers: range, frames: Iterable[tuple[int, bytes]], update: WedgeUpdate
     ) -> RecordFile:
         """Write the staged file `path`, and read it back from the disk."""
+        old, stubs = update.wedge, [*update.wedge.stubs, *update.stubs]
         stop = max(frame_numbers.stop, max(old.frames | old.stub_frames, default=0) + 1)
         name, frame_numbers = self.layout.data_name or self.layout.run_name, range(frame_numbers.start, stop)
         with create_synced_file(path) as output_file:
-            contents = write_wedge_file(output_file, name, frame_numbers, frames, self.record_start, self.origin, stubs)
+            contents = write_wedge_file(
+                output_file,
+                name,
+                frame_numbers,
+                frames,
+                self.record_start,
+                self.origin,
+                stubs,
+                known_rows=update.known_rows,
+            )
         file = RecordFile.read(path)
         expected_rows = old.rows.union(contents.rows)
         if file.contents is None or not file.holds_records(expected_rows, stubs):
@@ -465,7 +476,7 @@ def summarize_file(file: RecordFile) -> WedgeSummary:
 
 def _iter_file_frames(path: Path, rows: frozenset[Row]) -> Iterator[tuple[int, bytes]]:
     return (
-        (row[0], bytes(view))
-        for row, view in iter_intact_views(path, {row[0] for row in rows}, verifies_chunks=False)
+        (row[0], payload)
+        for row, payload in iter_intact_payloads(path, {row[0] for row in rows}, verifies_chunks=False)
         if row in rows
     )

@@ -55,6 +55,7 @@ class _Comparison:
     saved_rows: list[Row]
     absent_rows: list[Row]
     absent_stub_rows: list[Row]
+    is_none_lost: bool  # The registry has said with `table` that none of its frames is lost.
 
 
 class WedgeExporter:
@@ -81,19 +82,23 @@ class WedgeExporter:
         frames: AbstractBitMap,
         non_hits: AbstractBitMap,
         history: LinkHistory,
+        granted_table: control.FrameTable | None = None,
     ) -> tuple[WedgeOutcome, RecordFile | None]:
         """Add the saved `frames` and the stubs of `non_hits`, except what is lost. Also return the current file."""
-        store, comparisons = self._directory.wedges, []
+        store = self._directory.wedges
+        comparisons: list[_Comparison] = []
 
         def compare_files(files: list[RecordFile]) -> _Comparison:
-            comparisons.append(self._compare_files(files, frame_numbers, frames, non_hits))
+            # A table must be at least as new as that of the files' writer, so the grant's serves only a first file.
+            table = None if files or comparisons else granted_table
+            comparisons.append(self._compare_files(files, frame_numbers, frames, non_hits, table))
             return comparisons[-1]
 
         def plan_update(files: list[RecordFile]) -> WedgeUpdate:
             old = compare_files(files)
-            new_frames = self._fetch_frames(old.table, old.absent_rows)
+            new_frames = self._fetch_frames(old, old.absent_rows)
             take_file = partial(self._take_draft, wedge_index, frame_numbers, old.absent_rows)
-            return WedgeUpdate(old.wedge, new_frames, self._fetch_stubs(old), take_file)
+            return WedgeUpdate(old.wedge, new_frames, self._fetch_stubs(old), take_file, old.absent_rows)
 
         files = store.read_files(wedge_index)
         old = compare_files(files) if files else None
@@ -115,10 +120,14 @@ class WedgeExporter:
         return table
 
     def _compare_files(
-        self, files: list[RecordFile], frame_numbers: range, frames: AbstractBitMap, non_hits: AbstractBitMap
+        self,
+        files: list[RecordFile],
+        frame_numbers: range,
+        frames: AbstractBitMap,
+        non_hits: AbstractBitMap,
+        granted_table: control.FrameTable | None,
     ) -> _Comparison:
-        # The table is fetched after the files were read, so that it is at least as new as that of their writer.
-        table = self._fetch_table(frame_numbers)
+        table = granted_table or self._fetch_table(frame_numbers)
         wedge = Wedge.create(files, saved_rows := unpack_rows(table.table))
         saved_rows = restore_lost_rows(saved_rows, [*(stub.row for stub in wedge.stubs), *wedge.rows])
         described_frames = wedge.frames | wedge.stub_frames
@@ -128,6 +137,7 @@ class WedgeExporter:
             saved_rows,
             [row for row in saved_rows if row[0] in frames and row not in wedge.rows],
             [row for row in saved_rows if row[0] in non_hits and row[0] not in described_frames],
+            granted_table is not None,
         )
 
     def _take_draft(
@@ -141,7 +151,7 @@ class WedgeExporter:
 
     def _fetch_stubs(self, old: _Comparison) -> list[FrameStub]:
         """The stub of a frame that is discarded for good is copied from the archive."""
-        stubs = [FrameStub.create(*frame) for frame in self._fetch_frames(old.table, old.absent_stub_rows)]
+        stubs = [FrameStub.create(*frame) for frame in self._fetch_frames(old, old.absent_stub_rows)]
         absent_rows = set(old.absent_stub_rows) - {stub.row for stub in stubs}
         for location in old.table.archived.locations if old.table.archived else ():
             for wedge_index in find_wedges(get_frame_numbers(absent_rows), location.wedge_size):
@@ -150,9 +160,9 @@ class WedgeExporter:
                     absent_rows -= {stub.row for stub in stubs}
         return stubs
 
-    def _fetch_frames(self, first_table: control.FrameTable, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
+    def _fetch_frames(self, old: _Comparison, rows: list[Row]) -> Iterator[tuple[int, bytes]]:
         """Yield the frames among `rows` that are not lost."""
-        client, info, unused_tables = self._client, self._run_info, [first_table]
+        client, info, unused_tables = self._client, self._run_info, [old.table]
         unreadable_frames = {row[0] for row in rows if not row[1]}  # A size of 0 means that the checksum is lost too.
 
         def read_frames(rows: list[Row], timeout: float) -> Iterator[Frame]:
@@ -173,6 +183,7 @@ class WedgeExporter:
             read_frames,
             lambda lost_records, row: row[0] in lost_records.frames or row[0] in unreadable_frames,
             self._awaits_receivers,
+            old.is_none_lost and not unreadable_frames,
         ):
             yield frame.number, frame.payload
 

@@ -37,7 +37,7 @@ def archive_runs(
     directory
         The archive. Any number of hosts can work on it, if it has the same path on each.
     slots
-        The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
+        The number of wedges in progress at once. The default is 16, or twice the number of cores if that is lower.
     release
         While a receiver is over half full, remove archived frames and results from the receivers, processed wedges
         first. Reads and workers then use the archive.

@@ -159,7 +159,7 @@ def purge_earlier_records(
     drop_corrupt
         Also give up the records of which no receiver returns an intact copy. This cannot be undone.
     jobs
-        The number of wedges that are read at once. The default is 8, or twice the number of cores if that is lower.
+        The number of wedges that are read at once. The default is 16, or twice the number of cores if that is lower.
     """
     from wedgeline.archive.pool import disable_blas_threads
     from wedgeline.cluster_export.purge import purge_cluster  # Imports h5py, which no other cluster command needs.

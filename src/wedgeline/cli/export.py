@@ -136,7 +136,7 @@ def write_frames(
     partition
         I/N: export only the wedges whose index modulo N is I, so that N hosts can share one directory.
     jobs
-        The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
+        The number of wedges in progress at once. The default is 16, or twice the number of cores if that is lower.
     """
     disable_blas_threads()
     wedge_partition = parse_partition(partition)
@@ -207,7 +207,7 @@ def write_cluster(
     dump
         A file of `registry dump` from before the loss. It adds the results, counts and names that it knows.
     jobs
-        The number of wedges in progress at once. The default is 8, or twice the number of cores if that is lower.
+        The number of wedges in progress at once. The default is 16, or twice the number of cores if that is lower.
     """
     from wedgeline.cluster_export.export import export_cluster  # Imports the registry, which no other export needs.
 

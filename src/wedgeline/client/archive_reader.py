@@ -174,16 +174,18 @@ def _iter_source_files(archived: control.ArchivedFrames, number: int) -> Iterato
             yield from ((location, path) for path in paths)
 
 
-def _iter_file_views(location: control.FrameLocation, path: Path, rows: list[Row]) -> Iterator[tuple[Row, memoryview]]:
+def _iter_file_payloads(location: control.FrameLocation, path: Path, rows: list[Row]) -> Iterator[tuple[Row, bytes]]:
     """Yield those of `rows` that are intact in `path`."""
-    from wedgeline.formats.wedge_file import iter_intact_views  # Importing h5py would slow the start of every worker.
+    from wedgeline.formats.wedge_file import (
+        iter_intact_payloads,
+    )  # Importing h5py would slow the start of every worker.
 
     if not os.path.isfile(path) or describe_unmigrated_file(path):
         return
     expected_rows = {row[0]: row for row in select_trusted_rows(location, rows)}
-    for row, view in iter_intact_views(path, expected_rows, verifies_chunks=False):
+    for row, payload in iter_intact_payloads(path, expected_rows, verifies_chunks=False):
         if restore_lost_rows([expected_rows[row[0]]], [row]) == [row]:
-            yield row, view
+            yield row, payload
 
 
 def _iter_file_frames(
@@ -191,10 +193,10 @@ def _iter_file_frames(
 ) -> Iterator[tuple[int, bytes]]:
     """Yield the frames of `rows` from the index `start` on, for as long as one wedge file has them."""
     wedge_rows = rows[start : start + location.wedge_size]
-    for expected_row, (row, view) in zip(wedge_rows, _iter_file_views(location, path, wedge_rows), strict=False):
+    for expected_row, (row, payload) in zip(wedge_rows, _iter_file_payloads(location, path, wedge_rows), strict=False):
         if row[0] != expected_row[0]:
             return
-        yield row[0], bytes(view)
+        yield row[0], payload
 
 
 def _find_unreadable_frames(archived: control.ArchivedFrames, rows: list[Row], start: int) -> set[int]:
@@ -204,7 +206,7 @@ def _find_unreadable_frames(archived: control.ArchivedFrames, rows: list[Row], s
     stop = min(stops, default=rows[-1][0] + 1)
     wedge_rows = [row for row in rows[start : start + stop - first_frame] if row[0] < stop]
     sources = _iter_source_files(archived, first_frame)
-    readable = {row[0] for location, path in sources for row, _ in _iter_file_views(location, path, wedge_rows)}
+    readable = {row[0] for location, path in sources for row, _ in _iter_file_payloads(location, path, wedge_rows)}
     return {first_frame} | ({row[0] for row in wedge_rows} - readable)
 
 

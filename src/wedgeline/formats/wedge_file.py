@@ -208,12 +208,15 @@ def write_wedge_file(
     origin: FileOrigin | None = None,
     stubs: Iterable[FrameStub] = (),
     omits_payloads: bool = False,
+    known_rows: Iterable[Row] = (),
 ) -> WedgeContents:
     """Write `frames`, pairs of number and payload from `frame_numbers` in ascending order. Does not sync.
 
     With `omits_payloads`, the images and `BYTES_PATH` stay unwritten. Such an *outline* is for comparisons.
+    The checksums in `known_rows` are not computed again. With a wrong one, the file has that frame as a corrupt one.
     """
-    channels, parsed_frames = _sample_channels(_parse_frame(*frame) for frame in frames)
+    checksums = {number: checksum for number, _, checksum in known_rows}
+    channels, parsed_frames = _sample_channels(_parse_frame(*frame, checksums.get(frame[0])) for frame in frames)
     datasets: list[h5py.Dataset] = []
     rows, frame_cuts, times = [], [], []
     collector = MetadataCollector(len(frame_numbers))
@@ -343,16 +346,16 @@ def read_stub_rows(path: Path) -> set[Row]:
 
 def iter_intact_frames(path: Path) -> Iterator[tuple[int, bytes]]:
     """Yield the number and the payload of each frame that can be restored and matches its checksum."""
-    return ((row[0], bytes(view)) for row, view in iter_intact_views(path))
+    return ((row[0], payload) for row, payload in iter_intact_payloads(path))
 
 
-def iter_intact_views(
+def iter_intact_payloads(
     path: Path,
     frame_numbers: Container[int] | None = None,
     verifies_chunks: bool = True,
     read_ranges: RangeReader | None = None,
-) -> Iterator[tuple[Row, memoryview]]:
-    """Like `iter_intact_frames`, with (number, size, checksum) and a view that the next frame can overwrite.
+) -> Iterator[tuple[Row, bytes]]:
+    """Like `iter_intact_frames`, with (number, size, checksum) in place of the number.
 
     Without `verifies_chunks`, the Fletcher-32 of the chunks is not computed. The frames are as certain, as each has
     its own checksum, but HDF5 may refuse an image. That suits a reader of frames, and never a verification of the file.
@@ -365,11 +368,11 @@ def iter_intact_views(
         with located.path.open("rb", buffering=0) as file:
             read_ranges = read_ranges or partial(read_cached_ranges, file.fileno())
             for row, parts in iter_intact_parts(frames, read_ranges, located.image_offsets if verifies_chunks else ()):
-                yield row, parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
+                yield row, b"".join(parts)
 
 
 def verify_wedge_file(path: Path, read_ranges: RangeReader) -> tuple[set[Row], WedgeContents | None]:
-    """Return the rows that `iter_intact_views` yields and what `read_contents` returns, without copying a frame."""
+    """Return the rows that `iter_intact_payloads` yields and what `read_contents` returns, without copying a frame."""
     require_present_format(path)
     with contextlib.suppress(*CORRUPTION_ERRORS):
         _, frames, image_offsets, contents = _locate_frames(path, reads_contents=True)
@@ -434,17 +437,17 @@ def _decode_stubs(encoded_stubs: bytes) -> dict[int, FrameStub]:
     return {entry[0]: FrameStub(*entry) for entry in cbor2.loads(encoded_stubs)}
 
 
-def _parse_frame(number: int, payload: bytes) -> _ParsedFrame:
+def _parse_frame(number: int, payload: bytes, checksum: int | None) -> _ParsedFrame:
     """The frame is an image if its pixels can be decoded. The checksum comes last, when the payload is in the cache."""
     image = None
     try:
         image = parse_image(payload)
         for pixels in image.channels.values():
             pixels.validate_chunk()  # A corrupt chunk would fail every read that includes it.
+        channels = [Channel(key, data.shape, data.dtype.str, data.compression) for key, data in image.channels.items()]
     except ProtocolError:
-        return _ParsedFrame(number, payload, compute_checksum(payload), image, [])
-    channels = [Channel(name, data.shape, data.dtype.str, data.compression) for name, data in image.channels.items()]
-    return _ParsedFrame(number, payload, compute_checksum(payload), image, channels)
+        channels = []
+    return _ParsedFrame(number, payload, compute_checksum(payload) if checksum is None else checksum, image, channels)
 
 
 def _sample_channels(frames: Iterator[_ParsedFrame]) -> tuple[list[Channel], Iterator[_ParsedFrame]]:

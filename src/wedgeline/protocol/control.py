@@ -630,6 +630,8 @@ class WedgeJob(Message, frozen=True):
     sources: list[FrameLocation]  # An absent file can be linked from these directories of the archive.
     # This bitmap is not empty if the wedge's primary path may ever have been a link file.
     linked_frames: bytes = EMPTY_BITMAP
+    # The reply to `GetFrameTable` for the wedge, if the registry has it at hand and no frame is lost or released.
+    table: "FrameTable | None" = None
 
 
 class RunJob(Message, frozen=True):

@@ -12,7 +12,7 @@ import pytest
 from wedgeline.formats.fletcher32 import MODULUS, compute_fletcher32
 from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import parse_image, parse_start
-from wedgeline.formats.wedge_file import FileOrigin, iter_intact_frames, iter_intact_views, write_wedge_file
+from wedgeline.formats.wedge_file import FileOrigin, iter_intact_frames, iter_intact_payloads, write_wedge_file
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 from wedgeline.worker.program_input import rewrite_images
 
@@ -75,7 +75,7 @@ def test_verification_checks_the_fletcher32(tmp_path):
         chunk = file[PIXEL_PATHS[0]].id.get_chunk_info(0)
     path.write_bytes(flip_bit(path.read_bytes(), chunk.byte_offset + chunk.size - 1, 0))
     assert [number for number, _ in iter_intact_frames(path)] == [2]
-    assert [row[0] for row, _ in iter_intact_views(path, verifies_chunks=False)] == [0, 2]
+    assert [row[0] for row, _ in iter_intact_payloads(path, verifies_chunks=False)] == [0, 2]
 
 
 def test_chunk_that_is_too_large_for_the_chunk_index_is_compressed_again(tmp_path):

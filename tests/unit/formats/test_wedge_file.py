@@ -12,7 +12,7 @@ from wedgeline.formats.pixels import create_array_item
 from wedgeline.formats.stream_v2 import decode_image, parse_image, parse_start
 from wedgeline.formats.wedge_file import (
     iter_intact_frames,
-    iter_intact_views,
+    iter_intact_payloads,
     read_contents,
     write_wedge_file,
 )
@@ -126,7 +126,7 @@ def test_large_images_are_restored_through_the_disk_reader(tmp_path):
     payload = SyntheticSeries(1).encode_image(0, data={"threshold_1": encode_array(pixels, None)})
     write_wedge_file(tmp_path / "wedge.h5", "run", range(2), [(0, payload), (1, payload)], None)
     with DiskReader(tmp_path / "wedge.h5") as reader:
-        views = iter_intact_views(tmp_path / "wedge.h5", read_ranges=reader.read_ranges)
+        views = iter_intact_payloads(tmp_path / "wedge.h5", read_ranges=reader.read_ranges)
         assert [view == payload for _, view in views] == [True, True]
 
 

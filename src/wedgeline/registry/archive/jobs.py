@@ -14,6 +14,7 @@ from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.generations import compute_version, has_current_files, has_master_version
 from wedgeline.registry.archive.planning import JobKey, Planner
 from wedgeline.registry.model.copies import compute_bitmap_checksum
+from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.retention.policy import FilePlan, Retention
 from wedgeline.registry.state import State
@@ -113,7 +114,21 @@ class Jobs:
             bitmaps.serialize_bitmap(job.plan.non_hits | ((numbers & copies.discarded.numbers) - frames)),
             self._list_sources(run, job.key),
             bitmaps.serialize_bitmap(numbers & copies.links.numbers),
+            self._find_table(run, numbers),
         )
+
+    def _find_table(self, run: Run, numbers: BitMap) -> control.FrameTable | None:
+        """Return the table that saves the slot two requests, unless it needs more than the rows, or must wait."""
+        frame_set, state = run.frame_set, self._state
+        released_frames = state.copies.get_frame_copies(frame_set.frame_set_id).released.numbers
+        if numbers.intersect(released_frames) or numbers.intersect(
+            state.locations.find_lost_frames(frame_set.frame_set_id)
+        ):
+            return None
+        try:
+            return control.FrameTable(frame_set.get_rows(numbers).tobytes(), frame_set.record.stripe_size)
+        except PartMissError:
+            return None
 
     def record_links(self, job: Job, frames: BitMap) -> None:
         """The reply waits until this is durable, and the slot publishes the link files only then."""
