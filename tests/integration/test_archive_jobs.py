@@ -5,6 +5,7 @@ import mmap
 
 import h5py
 import pytest
+from msgspec.structs import replace
 
 import wedgeline
 from tests.integration.test_deletion import create_run
@@ -38,7 +39,8 @@ def test_only_a_following_export_waits_out_an_outage_of_the_registry(
         if isinstance(request, request_type):
             monkeypatch.undo()
             raise wedgeline.UnavailableError("the registry did not answer")
-        return call_any(request, *arguments)
+        reply = call_any(request, *arguments)
+        return replace(reply, table=None) if isinstance(reply, control.WedgeJob) else reply  # The slot must fetch it.
 
     outcomes, call_any = (
         create_slot(client, create_run(client), tmp_path, follows).iter_outcomes(),
@@ -50,6 +52,18 @@ def test_only_a_following_export_waits_out_an_outage_of_the_registry(
     else:
         with pytest.raises(wedgeline.UnavailableError, match="did not answer"):
             list(outcomes)
+
+
+def test_first_file_of_a_wedge_needs_only_a_claim_and_a_commit(client, tmp_path, monkeypatch):
+    def record_request(request, *arguments):
+        request_types.append(type(request))
+        return call_any(request, *arguments)
+
+    request_types, call_any = [], client.registry.call_any
+    next(outcomes := create_slot(client, create_run(client), tmp_path).iter_outcomes())
+    monkeypatch.setattr(client.registry, "call_any", record_request)
+    assert next(outcomes).written_bytes
+    assert request_types == [control.CommitArchiveJob, control.ClaimArchiveJob]
 
 
 def test_export_stops_when_its_directory_is_unmounted(client, tmp_path):

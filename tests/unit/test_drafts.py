@@ -1,7 +1,9 @@
 """Which drafts an archiver accepts."""
 
+import io
 import os
 import shutil
+from dataclasses import replace
 
 import h5py
 import numpy as np
@@ -9,8 +11,10 @@ import pytest
 
 from wedgeline.archive.drafts import remove_unneeded_drafts, take_draft
 from wedgeline.archive.wedge_store import WedgeStore
+from wedgeline.formats import wedge_comparison, wedge_file
 from wedgeline.formats.export_layout import ExportLayout, get_draft_path
-from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.nxmx import get_template, load_start_message
+from wedgeline.formats.wedge_comparison import find_difference
 from wedgeline.formats.wedge_file import FileOrigin, iter_intact_frames, write_wedge_file
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
@@ -100,6 +104,50 @@ def link_to_other_file(file):
 def test_draft_with_the_right_frames_and_other_content_is_refused(draft_path, tmp_path, change):
     with h5py.File(draft_path, "r+") as file:
         change(file)
+    assert not is_accepted(tmp_path)
+
+
+def change_module(file):
+    file["/entry/instrument/detector/module/module_offset"].attrs.modify("offset", [1.0, 2.0, 3.0])
+
+
+def replace_instrument(file):
+    file.move("/entry/instrument", "/entry/old")
+    file.copy("/entry/old", "/entry/instrument")
+    change_geometry(file)
+    del file["/entry/old"]
+
+
+def add_cycle(file):
+    file["/entry/sample/cycle"] = file["/entry"]
+
+
+@pytest.mark.parametrize(
+    "change", [None, change_geometry, change_unit, change_module, replace_instrument, link_to_other_file, add_cycle]
+)
+def test_comparison_finds_a_change_without_the_checksum_of_the_file(draft_path, change):
+    contents = write_wedge_file(outline := io.BytesIO(), frames=FRAMES, omits_payloads=True, **ARGUMENTS)
+    if change:
+        with h5py.File(draft_path, "r+") as file:
+            change(file)
+    difference = find_difference(draft_path, outline, get_template(contents.channels, ARGUMENTS["start"]))
+    assert (difference is None) == (change is None)
+
+
+def test_unchanged_instrument_is_compared_as_bytes(draft_path, tmp_path, monkeypatch):
+    names, describe_object = [], wedge_comparison.describe_object
+    monkeypatch.setattr(
+        wedge_comparison, "describe_object", lambda item: names.append(item.name) or describe_object(item)
+    )
+    assert is_accepted(tmp_path)
+    assert "/entry/frames" in names and "/entry/instrument/detector" not in names
+
+
+def test_draft_whose_frame_map_has_other_contents_is_refused(draft_path, tmp_path, monkeypatch):
+    encode_contents = wedge_file.encode_contents
+    with monkeypatch.context() as patches:
+        patches.setattr(wedge_file, "encode_contents", lambda each: encode_contents(replace(each, frame_count=3)))
+        write_wedge_file(draft_path, frames=FRAMES, **ARGUMENTS)
     assert not is_accepted(tmp_path)
 
 

@@ -21,7 +21,7 @@ def migrate_directory(path: Path, /, *, jobs: int | None = None) -> int | None:
     path
         An archive, the directory of one of its runs, or an export.
     jobs
-        The number of processes, each of which needs free space for one wedge file. Default: 8, or fewer on few cores.
+        The number of processes, each of which needs free space for one wedge file. Default: 16, or fewer on few cores.
     """
     from wedgeline.migration.directories import Finding, migrate_path
 
