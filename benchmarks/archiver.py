@@ -22,6 +22,7 @@ import wedgeline
 from benchmarks.commands import start_command
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids, start_cluster
 from benchmarks.roofline import BLOCK_SIZE, allocate_block
+from wedgeline.archive.pool import DEFAULT_PROCESS_COUNT
 from wedgeline.archive.results import ResultExporter
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.formats.export_layout import ExportLayout
@@ -37,7 +38,7 @@ from wedgeline.synthetic.images import ImageSource
 from wedgeline.synthetic.integration import IntegrationSettings
 
 WEDGE_SIZE = 100
-SLOT_COUNT = 8
+SLOT_COUNT = DEFAULT_PROCESS_COUNT
 SAMPLE_COUNT = 5
 DEFAULT_DIRECTORY = Path("/var/tmp")
 ImageKind = Literal["photons", "raw", "jungfrau"]
