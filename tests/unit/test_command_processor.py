@@ -141,10 +141,11 @@ def test_stream_without_one_whole_chunk_per_frame_is_refused(run_command, fault,
         run_command(f"{INDEXER} --fault {fault}", output_format="crystfel")
 
 
-def test_example_hit_finder_reports_its_hits(run_command):
+def test_example_hit_finder_gives_the_same_labels_as_processor_and_as_program(run_command):
     wedge = create_wedge(frame_numbers=range(12))
-    result = run_command(f"{PYTHON} {shlex.quote(hit_finder.__file__)} {{input_list}} {{output}} {{report}}", wedge)
+    result = hit_finder.find_hits(wedge)
     labels = [SERIES.is_hit(number) for number in range(12)]
     assert [json.loads(line)["is_hit"] for line in result.splitlines()] == labels
     assert 0 < wedge.counters["hits"] == sum(labels) < 12
     assert wedge.hit_frames == {number for number in range(12) if labels[number]}
+    assert run_command(f"{PYTHON} {shlex.quote(hit_finder.__file__)} {{input_list}} {{output}}", wedge) == result
