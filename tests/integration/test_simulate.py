@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -110,6 +111,49 @@ def test_stream_v2_series_needs_no_cluster():
         _start, *images, _end = (consumer.recv() for _ in range(5))
     assert report["sent_frame_count"] == 3
     assert [parse_image(image).image_id for image in images] == [0, 1, 2]
+
+
+def test_sls_acquisitions_continue_the_frame_numbers():
+    endpoint = f"ipc://@wedgeline-test-{secrets.token_hex(8)}"
+    with zmq.Context() as context, context.socket(zmq.SUB) as subscriber:
+        subscriber.rcvtimeo, subscriber.linger = 60_000, 0
+        subscriber.subscribe(b"")
+        subscriber.connect(endpoint)
+        options = "--sls", endpoint, "--frames", 2, "--acquisitions", "dark-g1", "beam", "--first-frame-number", 7
+        report = json.loads(run_cli("simulate", *options, "--json").stdout)
+        headers = [json.loads(subscriber.recv_multipart()[0]) for _ in range(6)]
+    assert [acquisition["sent_image_count"] for acquisition in report["acquisitions"]] == [2, 2]
+    assert [header["frameNumber"] for header in headers] == [7, 8, 0, 9, 10, 0]
+    assert (headers[0]["detSpec3"], headers[0]["addJsonHeader"]) == (1 << 12, {"store_only": "true"})
+    assert headers[3]["addJsonHeader"]["photon_energy_kev"] == "9.5372"
+
+
+def test_sls_partition_publishes_only_its_ports():
+    endpoints = [f"ipc://@wedgeline-test-{secrets.token_hex(8)}" for _ in range(2)]
+    with zmq.Context() as context, context.socket(zmq.SUB) as subscriber:
+        subscriber.rcvtimeo, subscriber.linger = 60_000, 0
+        subscriber.subscribe(b"")
+        for endpoint in endpoints:
+            subscriber.connect(endpoint)
+        options = "--sls", *endpoints, "--frames", 2, "--partition", "1/2", "--rate", 100, "--start-time", time.time()
+        run_cli("simulate", *options)
+        headers = [json.loads(subscriber.recv_multipart()[0]) for _ in range(3)]
+    assert [(header["row"], header["detshape"]) for header in headers] == [(1, [1, 2]), (1, [1, 2]), (0, [0, 0])]
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (("--interfaces", 2), "expected 2 for each module"),
+        (("--start-time", "nan"), "--start-time is nan"),
+        (("--partition", "0/2"), "needs --rate, --start-time"),
+        (("--acquisitions", "pedestal"), "a multiple of 4"),
+        (("--images", "raw"), "do not apply to --sls"),
+    ],
+)
+def test_invalid_sls_option_is_a_usage_error(options, message):
+    result = run_cli("simulate", "--sls", "tcp://127.0.0.1:*", "--frames", 1, *options, expected_status=2)
+    assert message in result.stderr
 
 
 @pytest.mark.parametrize(

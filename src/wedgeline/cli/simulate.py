@@ -23,7 +23,7 @@ from wedgeline.cli.common import (
 )
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
-from wedgeline.cli.simulate_sls import SlsOptions, publish_sls_streams
+from wedgeline.cli.simulate_sls import SlsOptions, print_emission_delay, publish_sls_streams
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
@@ -39,7 +39,6 @@ from wedgeline.synthetic.runs import create_or_resume_run, finish_if_last_sender
 from wedgeline.units import format_duration, format_size
 
 PROGRESS_INTERVAL = 0.2
-REPORTED_EMISSION_DELAY = 1.0
 _DEFAULT_INTEGRATION = IntegrationSettings()
 
 
@@ -219,8 +218,8 @@ def _print_summary(run_name: str, summary: DetectorSummary, is_finished: bool, h
     if has_rate and summary.acknowledged_frame_count:
         median, p99, maximum = (format_duration(latency or 0) for latency in latencies)
         print(f"scheduled emission to acknowledgment: median {median}, p99 {p99}, max {maximum}")
-    if has_rate and summary.max_emission_delay_seconds > REPORTED_EMISSION_DELAY:
-        print(f"the rate was not sustained: emission fell {format_duration(summary.max_emission_delay_seconds)} behind")
+    if has_rate:
+        print_emission_delay(summary.max_emission_delay_seconds)
     print(f"run {run_name} is {'finished' if is_finished else 'open until the other partitions have been sent'}")
 
 

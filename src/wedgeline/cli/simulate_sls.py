@@ -1,5 +1,6 @@
 """`wedgeline simulate --sls`."""
 
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -13,6 +14,8 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.synthetic.settings import AcquisitionKind
 from wedgeline.units import format_duration, format_size
 
+REPORTED_EMISSION_DELAY = 1.0
+MAX_START_DELAY = 86_400.0
 _MULTIPLE_VALUES = Parameter(consume_multiple=True, negative=())
 
 
@@ -52,6 +55,11 @@ class SlsOptions:
     detector_files: Path | None = None
 
 
+def print_emission_delay(seconds: float) -> None:
+    if seconds > REPORTED_EMISSION_DELAY:
+        print(f"the rate was not sustained: emission fell {format_duration(seconds)} behind")
+
+
 def publish_sls_streams(
     options: SlsOptions,
     frame_count: int,
@@ -68,8 +76,14 @@ def publish_sls_streams(
     from wedgeline.synthetic.jungfrau import PHOTON_ENERGY, JungfrauModel, JungfrauSettings
 
     module_count, remainder = divmod(len(options.sls), options.interfaces)
-    if remainder:
-        raise InvalidRequestError(f"--sls has {len(options.sls)} endpoints, expected two for each module")
+    if remainder or not module_count:
+        raise InvalidRequestError(
+            f"the number of endpoints in --sls is {len(options.sls)}, expected {options.interfaces} for each module"
+        )
+    if options.start_time is not None and not abs(options.start_time - time.time()) < MAX_START_DELAY:
+        raise InvalidRequestError(
+            f"--start-time is {options.start_time}, expected a Unix time within a day of the present"
+        )
     port_indexes = [
         index for index in range(len(options.sls)) if index // share.block_size % share.count == share.index
     ]
@@ -115,6 +129,7 @@ def publish_sls_streams(
                     f"{report.incomplete_image_count} lost packets, {report.omitted_image_count} were omitted, "
                     f"and {report.dropped_image_count} were dropped for a slow subscriber"
                 )
+                print_emission_delay(report.max_emission_delay_seconds)
     if json:
         print_json({"acquisitions": reports})
     return EXIT_GAPS if any(report.dropped_image_count for report in reports) else 0
