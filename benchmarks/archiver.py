@@ -165,10 +165,16 @@ def measure_bytes(
     frame_size: int = 9_000_000,
     images: ImageKind | None = None,
     slots: int = 2,
+    workers: int = 0,
 ):
-    """Print the CPU time of an archiver that is already running, over that of fetching the same frames."""
-    with start_cluster(directory) as (cluster, client), start_archivers(cluster, client, "archive", 1, slots) as pair:
-        archive, get_archiver_cpu_seconds = pair
+    """Print the CPU time of an archiver that is already running, over that of fetching the same frames.
+
+    With `workers`, the archiver verifies their drafts, except for the wedges that it gets first.
+    """
+    with (
+        start_cluster(directory, worker_count=workers) as (cluster, client),
+        start_archivers(cluster, client, "archive", 1, slots) as (archive, get_archiver_cpu_seconds),
+    ):
         for count in (slots * WEDGE_SIZE // 10, frame_count):  # The first run warms the slots.
             start_cpu_seconds, wedge_size = get_archiver_cpu_seconds(), WEDGE_SIZE if count == frame_count else 2
             stream = send_run(client, count, frame_size, images, wedge_size=wedge_size)

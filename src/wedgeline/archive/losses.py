@@ -31,7 +31,7 @@ class LostRecords:
         self.is_final = reply.is_final
 
     def has_object(self, pointer: ObjectPointer) -> bool:
-        return pointer.row[0] in self._numbers.get(pointer.series, ())
+        return bool(self._numbers) and pointer.row[0] in self._numbers.get(pointer.series, ())
 
 
 def iter_readable(

@@ -11,6 +11,7 @@ class PartReader:
 
     def __init__(self) -> None:
         self._files: dict[Path, BinaryIO] = {}
+        self._file_size = 0  # The open file was last seen with this size.
         weakref.finalize(self, _close_files, self._files)
 
     def read_part(self, path: Path, offset: int, size: int) -> bytes | None:
@@ -18,10 +19,13 @@ class PartReader:
         if (file := self._files.get(path)) is None:
             _close_files(self._files)
             file = self._files[path] = path.open("rb")
-        if not 0 <= offset <= offset + size <= os.fstat(file.fileno()).st_size:
+            self._file_size = 0
+        if offset + size > self._file_size:
+            self._file_size = os.fstat(file.fileno()).st_size
+        if not 0 <= offset <= offset + size <= self._file_size:
             return None
         file.seek(offset)
-        return file.read(size)
+        return part if len(part := file.read(size)) == size else None
 
 
 def _close_files(files: dict[Path, BinaryIO]) -> None:
