@@ -178,6 +178,11 @@ class ImageBuffer:
             self._record_drops(queue, batch.numbers)
             self.release_messages(batch.payloads)
 
+    def record_lost_images(self, queue: ImageQueue, image_ids: BitMap) -> None:
+        """Count images as dropped that the gateway has received, and lost before they reached this buffer."""
+        with self._lock:
+            self._record_drops(queue, list(image_ids))
+
     def list_images(self, queue: ImageQueue) -> list[tuple[int, ImagePayload]]:
         with self._lock:
             return [image for batch in queue.list_batches() for image in zip(*batch, strict=True)]

@@ -15,6 +15,7 @@ from typing import NoReturn, Protocol, TypeVar
 import msgspec
 
 from wedgeline.config import Credential
+from wedgeline.errors import UnavailableError
 from wedgeline.observability import configure_logging, flush_log
 from wedgeline.protocol.messages import Failure
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
@@ -53,7 +54,7 @@ def follow_leader(
                     raise message.to_error()
                 handle_message(message)
         except CONNECTION_ERRORS as error:
-            if is_loss_expected():
+            if is_loss_expected() or isinstance(error, UnavailableError):  # A leader that is stopping refuses a join.
                 exit_process(0)
             fields = {"event": "leader_lost", "endpoint": sys.argv[1], "error": describe_error(error)}
             logger.error("the link to the leading gateway ended", extra=fields)

@@ -71,7 +71,7 @@ class RemoteProcess(threading.Thread, abc.ABC, Generic[_Message]):
                     self._on_outcomes(message.receiver, message.outcomes)
                 elif isinstance(message, link.ReaderStatus):
                     self.is_reachable, self._can_send = message.is_connected, message.can_send
-                    self.is_drained = message.is_drained
+                    self.is_drained |= message.is_drained
                     self._release_images()
                 else:
                     self._handle_message(message)

@@ -100,9 +100,10 @@ class Simulation:
             self._send(("reader", port), self.tracker.matcher.remove_reader, str(port), has_time=True)
             self.schedule(self.now + RESTART_DELAY, self._start_reader, port)
 
-    def kill_assembler(self):
+    def kill_assembler(self, index=None):
         if self._collectors:
-            del self._collectors[self._random.choice(list(self._collectors))]
+            names = list(self._collectors)
+            del self._collectors[self._random.choice(names) if index is None else names[index]]
             self._update_assemblers()
             self.schedule(self.now + RESTART_DELAY, self._start_assembler)
 

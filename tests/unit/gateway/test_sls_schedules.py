@@ -29,7 +29,7 @@ def assert_every_frame_is_accounted_for(simulation):
     for run in simulation.runs:
         series = run.series
         assert series.finish is not None
-        known_ids = series.received_ids | series.skipped_ids
+        known_ids = series.received_ids | series.skipped_ids | series.queue.missing_frames
         assert len(known_ids) == known_ids.max() + 1
 
 
@@ -45,6 +45,7 @@ def assert_one_run_for_each_acquisition(simulation):
     indexes = sorted(index for run in simulation.runs for index in run.acquisition_indexes)
     assert indexes == sorted({index for _, index, _ in simulation.delivered})
     assert not any(run.series.skipped_ids & run.series.received_ids for run in simulation.runs)
+    assert not any(run.series.queue.missing_frames for run in simulation.runs)
 
 
 def run_schedule(port_count, acquisitions, **options):
@@ -183,8 +184,9 @@ def test_reader_that_restarts_in_the_next_acquisition_joins_it(first_numbers):
 def test_killed_assembler_costs_only_the_frames_under_way():
     simulation = Simulation(2, assembler_count=3)
     simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
-    simulation.schedule(2.0, simulation.kill_assembler)
+    simulation.schedule(2.045, simulation.kill_assembler, 1)
     (run,) = simulation.run()
+    assert run.series.queue.missing_frames and not run.series.skipped_ids  # The detector is not at fault.
     assert_every_frame_is_accounted_for(simulation)
     assert sum(len(pieces) == 2 for pieces in run.frames.values()) >= 390
     assert list_finishes(simulation) == [FrameCount.RECEIVED]

@@ -27,6 +27,8 @@ from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from pyroaring import BitMap
+
 from wedgeline.gateway.messages import ConnectionEnded
 from wedgeline.gateway.sls.header import Layout
 from wedgeline.gateway.sls.messages import PortEnded, PortEvent, SegmentAdvanced, SegmentStarted
@@ -69,6 +71,7 @@ class Sequence:
     has_restarted: bool  # The previous sequence of the port has reached this origin.
     is_doubtful: bool
     unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
+    frame_indexes: BitMap = field(default_factory=BitMap)  # The port has delivered these, counted from the origin.
     min_frame_number: int = 0
     acquisition: "Acquisition | None" = None
     successor: "Sequence | None" = None
@@ -164,6 +167,10 @@ class SequenceMatcher:
         elif port.sequences and not (latest := port.sequences[-1]).has_ended:
             match event:
                 case SegmentAdvanced():
+                    origin = latest.start.origin
+                    latest.frame_indexes.add_range(
+                        latest.last_frame_number - origin, event.last_frame_number - origin + 1
+                    )
                     latest.last_frame_number = max(latest.last_frame_number, event.last_frame_number)
                     latest.activity_time = now
                 case PortEnded():
@@ -235,6 +242,7 @@ class SequenceMatcher:
 
     def _extend_sequence(self, sequence: Sequence, start: SegmentStarted, now: float) -> None:
         sequence.last_frame_number, sequence.activity_time = start.first_frame_number, now
+        sequence.frame_indexes.add(start.first_frame_number - start.origin)
         if sequence.acquisition:
             self._on_assign(sequence, sequence.acquisition, start.index)
         else:

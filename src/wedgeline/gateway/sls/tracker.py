@@ -160,7 +160,7 @@ class AcquisitionTracker:
         if self.series_count < MAX_UNSAVED_SERIES_COUNT:
             self.matcher.match_sequences(now)
         for tracked in list(self.open_acquisitions.values()):
-            _skip_missing_ids(tracked, min(min(tracked.floors.values(), default=0), tracked.extent))
+            self._record_gaps(tracked, min(min(tracked.floors.values(), default=0), tracked.extent))
             if (finish := self._find_finish(tracked, now)) is None:
                 continue
             if finish.frame_count is not FrameCount.UNDECLARED:
@@ -174,7 +174,7 @@ class AcquisitionTracker:
     def close_all(self) -> None:
         """Call when every reader has ended. An acquisition that no port is past is left to the next gateway."""
         for tracked in list(self.open_acquisitions.values()):
-            _skip_missing_ids(tracked, tracked.extent)
+            self._record_gaps(tracked, tracked.extent)
             members, finish = tracked.acquisition.members.values(), tracked.series.finish
             if any(member.is_over for member in members) and tracked.extent == tracked.series.armed_count:
                 finish = self._create_declaration(tracked)
@@ -268,9 +268,21 @@ class AcquisitionTracker:
         suffix = f"; {TRUNCATION_REASON}" if reason == END_REASON else ""
         return _create_finish(tracked, FrameCount.ARMED, reason + suffix)
 
+    def _record_gaps(self, tracked: TrackedAcquisition, stop_id: int) -> None:
+        """An absent frame below `stop_id` is dropped if a reader had a piece of it, and is skipped otherwise."""
+        first_id, tracked.skip_limit = tracked.skip_limit, max(tracked.skip_limit, stop_id)
+        if absent_ids := BitMap(range(first_id, stop_id)) - tracked.series.received_ids:
+            lost_ids = BitMap()
+            for member in tracked.acquisition.members.values():
+                lost_ids |= absent_ids & member.frame_indexes.shift(
+                    member.start.origin - tracked.info.first_frame_number
+                )
+            self._buffer.record_lost_images(tracked.series.queue, lost_ids)
+            tracked.series.skipped_ids |= absent_ids - lost_ids
+
     def _close_series(self, tracked: TrackedAcquisition, finish: Finish | None) -> None:
         if finish and finish.frame_count is FrameCount.ARMED:
-            _skip_missing_ids(tracked, tracked.series.armed_count or 0)
+            self._record_gaps(tracked, tracked.series.armed_count or 0)
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
         tracked.series.finish = finish
@@ -285,9 +297,3 @@ def _create_finish(tracked: TrackedAcquisition, frame_count: FrameCount, reason:
             f"{format_numbers(image_ids)}"
         )
     return Finish(frame_count, reason)
-
-
-def _skip_missing_ids(tracked: TrackedAcquisition, stop_id: int) -> None:
-    if stop_id > tracked.skip_limit:
-        tracked.series.skipped_ids |= BitMap(range(tracked.skip_limit, stop_id)) - tracked.series.received_ids
-        tracked.skip_limit = stop_id
