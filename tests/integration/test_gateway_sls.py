@@ -76,6 +76,7 @@ def test_raw_frames_have_their_rows_metadata_and_losses(start_gateway, client):
         gateway.stop()
     status, images = run.get_status(), read_images(run)
     assert (status.frame_count, status.is_frame_count_provisional, list_gaps(run)) == (25, False, [(3, 3)])
+    assert status.incomplete_frame_count == 4
     assert "4 frames lack 772 rows, which are masked: 0, 6, 9-10" in status.finish_reason
     assert (run.info.expected_frame_count, run.metadata["source"]) == (25, "sls")
     assert has_raw_pixels(parse_start(run.attachments[START_ATTACHMENT]))
@@ -168,6 +169,7 @@ def test_dead_port_is_masked_and_its_run_is_declared(start_gateway, client):
         ports.send_acquisition(range(1, 13), port_indexes=[0])
         run = gateway.wait_for_finished_runs(client, 1)["1"]
     assert (run.get_status().frame_count, run.get_status().is_frame_count_provisional) == (12, False)
+    assert "Incomplete frames" in [finding.title for finding in run.get_status().findings]
     images = read_images(run)
     assert len(images) == 12
     for number, (pixels, metadata) in images.items():

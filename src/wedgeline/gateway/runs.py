@@ -82,6 +82,8 @@ class _Destination:
     # The run had these `series_dates` when it was resumed. None means that they were neither recorded nor readable.
     stored_dates: list[str] | None = field(default_factory=list)
     recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
+    stored_incomplete_count: int = 0  # The run had this many incomplete frames when it was resumed.
+    recorded_incomplete_count: int = 0  # This writer has reported this many more.
     is_resumed: bool = False
     is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
     is_mark_requested: bool = False  # The client repeats that request until the registry answers.
@@ -164,6 +166,7 @@ class SeriesRuns:
                     is_flagged=status.pause_reason is not None,
                     start_fingerprint=stored_fingerprint,
                     stored_dates=stored_dates,
+                    stored_incomplete_count=status.incomplete_frame_count,
                     is_resumed=True,
                     is_marked_unordered=status.has_unordered_frames,
                 )
@@ -206,6 +209,14 @@ class SeriesRuns:
         if values != main.recorded_dates and not is_duplicate and max(map(len, values)) <= MAX_TEXT_LENGTH:
             main.recorded_dates = values
             self.client.registry.start_call(control.RecordSeriesFacts(main.run.info.run_id, series_dates=values))
+
+    def record_incomplete_frames(self) -> None:
+        """Request the record without waiting, once the registry knows the run."""
+        main, count = self._main, self._series.incomplete_frame_count
+        if main and count > main.recorded_incomplete_count and not self.get_binding_run():
+            main.recorded_incomplete_count, total_count = count, main.stored_incomplete_count + count
+            request = control.RecordSeriesFacts(main.run.info.run_id, incomplete_frame_count=total_count)
+            self.client.registry.start_call(request)
 
     def mark_unordered_run(self) -> None:
         """Record in the registry that the run is unordered, if it is.

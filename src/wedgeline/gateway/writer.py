@@ -196,6 +196,7 @@ class SeriesWriter:
         self._close_senders()
         self._raise_failure()
         runs.mark_unordered_run()
+        runs.record_incomplete_frames()
         if is_newly_declared and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return
@@ -256,6 +257,7 @@ class SeriesWriter:
         self._raise_failure()
         self._runs.store_late_start()
         self._runs.check_ambiguity()
+        self._runs.record_incomplete_frames()
         self._report_drops()
         self._report_skips()
 

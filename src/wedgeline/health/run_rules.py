@@ -29,6 +29,7 @@ from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, Finding, Gap, Health,
 from wedgeline.units import format_count, format_duration
 
 NO_FRAMES_SECONDS = 10.0
+INCOMPLETE_WARNING_SHARE = 0.01  # A detector loses some packets in normal operation.
 UNSERVED_WARNING_SECONDS = 5.0
 UNSERVED_CRITICAL_SECONDS = 30.0
 FAILURE_BACKOFF_SECONDS = 10.0  # A slot claims nothing for up to 5 s after a failure.
@@ -362,6 +363,12 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"missing; `{format_reprocess_command(run)}` processes every saved frame"
         )
         yield Finding(Health.WARNING, "Frames not processed", detail)
+    if run.incomplete_frame_count > INCOMPLETE_WARNING_SHARE * run.saved_frame_count and not run.is_drained:
+        detail = (
+            f"rows are lost and masked in {format_count(run.incomplete_frame_count, 'frame')}; check that the gateway "
+            "is connected to every port, and that slsReceiver loses no packets"
+        )
+        yield Finding(Health.WARNING, "Incomplete frames", detail)
     if run.is_frame_count_uncertain and run.frame_count is not None:
         cause = (
             "may exist, because no sender has stated where it ends; send any further frames, or if"
@@ -483,6 +490,8 @@ def report_progress(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
     title, detail = _describe_progress(run, storage)
     if run.excluded_frame_count:
         detail += f", without {format_count(run.excluded_frame_count, 'excluded frame')}"
+    if run.incomplete_frame_count:
+        detail += f"; {format_count(run.incomplete_frame_count, 'incomplete frame')}"
     if run.unverified_result_count:
         detail += f"; {format_count(run.unverified_result_count, 'result')} not known to cover every frame"
     if run.is_drained and run.saved_frame_count and (storage.archive or run.is_archived):

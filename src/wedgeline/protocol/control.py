@@ -23,6 +23,7 @@ from wedgeline.protocol.groups import FrameGroup
 from wedgeline.protocol.limits import (
     ARCHIVE_LEASE_DURATION,
     MAX_ATTACHMENT_COUNT,
+    MAX_FRAME_COUNT,
     MAX_SPARE_GRANT_COUNT,
     MAX_STAGE_COUNT,
     MAX_TEXT_LENGTH,
@@ -404,6 +405,8 @@ class RecordSeriesFacts(Message, frozen=True):
     # The list has the `series_date` of the first frame, and then the first other date or, if every further frame has
     # the same date, that one again. It replaces only a list with fewer values, or with fewer distinct values.
     series_dates: Annotated[list[Text], msgspec.Meta(max_length=2)] = []
+    # This many frames lack rows, which are masked. The count replaces only a lower one.
+    incomplete_frame_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_FRAME_COUNT)] = 0
 
 
 class SetPriority(Message, frozen=True):

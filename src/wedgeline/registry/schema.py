@@ -203,9 +203,10 @@ class FrameSetRecord(Record):
     unconfirmed_session_ids: list[int] = []
     # This count is set while a finish is in effect that has declared no count.
     provisional_frame_count: int | None = None
-    # `control.RecordSeriesFacts` describes `has_unordered_frames` and `series_dates`.
+    # `control.RecordSeriesFacts` describes the next three fields.
     has_unordered_frames: bool = False
     series_dates: list[str] = []
+    incomplete_frame_count: int = 0
 
 
 class ArchiveRecord(Record):

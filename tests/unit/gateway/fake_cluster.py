@@ -93,6 +93,7 @@ class FakeRun:
             pause_reason=self.pause_reason,
             has_unordered_frames=frame_set.has_unordered_frames,
             series_dates=frame_set.series_dates,
+            incomplete_frame_count=0,
             finish_reason=frame_set.finish_reason,
             frame_count=extent if frame_set.is_finished else None,
             saved_frame_count=len(frame_set.frames),

@@ -285,6 +285,7 @@ class AcquisitionTracker:
             self._record_gaps(tracked, tracked.series.armed_count or 0)
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
+        tracked.series.incomplete_frame_count = len(tracked.incomplete_ids)
         tracked.series.finish = finish
         tracked.series.is_closed = True
         self._send_routes()

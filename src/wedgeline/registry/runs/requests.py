@@ -161,6 +161,7 @@ class RunRequests:
     def record_series_facts(self, _: PendingCall, request: control.RecordSeriesFacts) -> control.Reply:
         record = self._state.get_run(request.run_id).frame_set.record
         record.has_unordered_frames |= request.has_unordered_frames
+        record.incomplete_frame_count = max(record.incomplete_frame_count, request.incomplete_frame_count)
         record.series_dates = max(
             record.series_dates, request.series_dates, key=lambda dates: (len(dates), len(set(dates)))
         )

@@ -168,6 +168,7 @@ class RunReporter:
             pause_reason=run.record.pause_reason,
             has_unordered_frames=frame_set.record.has_unordered_frames,
             series_dates=frame_set.record.series_dates,
+            incomplete_frame_count=frame_set.record.incomplete_frame_count,
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_gaps(exclusions, 0, gap_limit),
