@@ -1,0 +1,82 @@
+# A series starts from a frame set that was granted in advance
+
+## The problem
+
+A new series waited for `ReserveRun`, `CreateRun` and `OpenSession`, and for a status call that only fed a warning. The default buffer of 4 GiB held 0.4 s of
+the detector's 9.9 GB/s, and a takeover lasts a second or two. So a fault that costs an open sender nothing cost a new series most of its images.
+
+@FIGURES@
+
+## What a grant is
+
+| Option | Verdict |
+|---|---|
+| A real frame set with an open session, and no run | Not built. About 30 lines of the registry take `min(frame_set.run_ids)` or walk the active sessions. Each would need an exception, and 64 idle sessions would be sealed, counted in status and scanned in every step |
+| A hidden run that is renamed later | Not built. `RunInfo` is immutable, and workers, archivers and clients cache it |
+| Ids that the gateway invents | Not built. The registry could not tell such frames from those of a deleted frame set, and could never prove that no further one exists |
+| A record that holds only ids, and that becomes a run and a session in one transaction | Chosen. The rest of the registry needed four facts: receivers accept its session, its collections have no orphans, it records disk losses, and an absent disk is not abandoned while it has one |
+
+The safety argument is at the top of `registry/runs/grant_recovery.py`.
+
+## One path, and no fallback
+
+A fallback would try `create_run`, and take a grant after a timeout. It needs a timeout on the detector's path, it must find out whether the abandoned
+`CreateRun` took effect, and it would run only in outages. So every series starts from a grant, and every test of the gateway exercises that. It has three costs.
+
+| Cost | Remedy |
+|---|---|
+| Runs are listed by id, and a spare grant can be hours old. A run that an operator had created would look newer than the next 64 series | The gateway renews each second, and exchanges its spare grants when a later run exists. Its own runs take the lowest ids, so they cause no exchange |
+| The primaries of a grant would omit a receiver that joined later | A grant has none. The gateway derives them from the membership that it has cached |
+| `export cluster` concluded that a run was deleted if a run with a higher id had its name. A descriptor can now have a name that was taken | Such descriptors have `has_granted_ids`, and take no part in that proof. A deleted run of a gateway that a receiver still holds is then exported like any other, unless a dump has its tombstone |
+
+Grants share their object ids, since an address includes the run's id. Otherwise an exchange would use 64 times 68 ids instead of about 260, out of 2^32 in an epoch.
+
+## Who binds
+
+The first plan was to recover a grant when its gateway was found dead. That is a second liveness rule beside that of sessions, and the frames of a
+gateway that is alive but cut off would get no repair. Instead the registry binds any grant whose descriptor a receiver lists, with an *open* session.
+Sealing, repair and status then need nothing new. Liveness matters only for unused grants, where a wrong verdict costs nothing, so their timeout can be 10 minutes.
+A successor with the same endpoints has them revoked at once, which keeps restarts from accumulating them.
+
+The gateway sends `BindGrant` and goes on without its reply. No sender needed a change for that: calls are handled in order, and that handler never parks.
+For the same reason it is exempt from the quota of etcd.
+
+## The finish
+
+Without it, a gateway that ended during the outage would leave 64 open runs. Its successor finishes such a run only after a new series or five minutes, and lists
+the rest of an early stop as a gap. So the gateway stores the finish as one more object, but only if the binding has no answer when the series closes.
+The registry waits while two failure domains are absent and no finish is listed. Without that wait, receivers that return one by one would have lost it.
+
+The first version recorded in the metadata that a series is unordered, and made a series that became so later wait for the registry, as an older run does.
+With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that is bound without one counts as unordered.
+
+## Threads and senders
+
+A writer that blocked in its finish kept its thread, and there are 24. A writer whose series is stored now parks, and keeps only its sender, which has the
+rows to report. Aborting that sender would have freed it too, but would make every outage end in 64 seals, which need all failure domains but one.
+
+| 64 parked senders, six receivers | The idle gateway's CPU |
+|---|---|
+| Each is ticked every 10 ms, like any sender with unreported frames | 0.29 cores |
+| One that waits only for the registry is ticked four times a second | 0.14 |
+| It also no longer makes the loop wake every 10 ms | 0.08 |
+| No parked sender | 0.01 |
+
+These are single measurements over 4 s on a shared machine. What remains is probably the 768 heartbeats a second, which keep the sessions open when the registry returns.
+
+## What still waits
+
+A series without a start message, or with ids that an earlier run has, needs the lookup of that run. With repeated ids, the lookup also pauses earlier
+unordered runs, and a successor takes the new run as proof that this was done. Deferring it would lose those pauses with the gateway, so it was not built.
+Such a series has the buffer, as before. A gateway that starts during the outage has no grants: grants on its own disk would need a proof that it has not used them.
+
+## What the simulation found
+
+`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under six faults. 2,500 further random plans found no lost frame.
+
+| Finding | Change |
+|---|---|
+| After a suffix, the descriptor with the requested name stayed on two receivers for good | A descriptor that the coordinator has replaced is an orphan |
+| `run list` kept a cached row "One copy" after the repair of an unreported frame | Such a frame now prevents the caching |
+| The mutation that deletes a revoked grant without the inventories survived at first, because the one prompt receiver usually had the descriptor | The fault now also delays all receivers |
+| The mutation that returns a taken grant survived in an outage, because `BindGrant` precedes the next renewal | It is caught with a slow gateway |
