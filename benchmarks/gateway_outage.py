@@ -2,7 +2,8 @@
 
 The detector is open-loop, and its endpoints take the images in turn. The gateway has its default settings, and the
 receivers discard the frames. `takeover` kills the active coordinator, and `outage` every registry node, just before the
-first start message. After an outage, the registry returns once the gateway has stopped saving.
+first start message. After an outage, the registry returns 3 s after the last image. An emitter that is late
+has not delivered the rate, because the gateway's connections could not carry it.
 """
 
 import signal
@@ -154,7 +155,7 @@ def run_benchmark(
             dropped_count += status.missing_frame_count
             check_checksums(client, run, messages, images)
     print(
-        f"{fault}: {series} series at {rate * frame_size / 1e9:.1f} GB/s, at most {delay:.2f} s late; "
+        f"{fault}: {series} series due at {rate * frame_size / 1e9:.1f} GB/s, sent up to {delay:.2f} s late; "
         f"buffer peak {peak_bytes / 1e9:.1f} of {capacity / 1e9:.1f} GB; {early_count:.0f} images saved before the "
         f"restart of the registry, and every run finished {return_seconds:.1f} s after it"
     )
