@@ -5,7 +5,23 @@
 A new series waited for `ReserveRun`, `CreateRun` and `OpenSession`, and for a status call that only fed a warning. The default buffer of 4 GiB held 0.4 s of
 the detector's 9.9 GB/s, and a takeover lasts a second or two. So a fault that costs an open sender nothing cost a new series most of its images.
 
-@FIGURES@
+`python -m benchmarks.gateway_outage`, with default settings, eight endpoints, 9 MB images and six discarding receivers on one idle 32-core VM with 128 GiB.
+a3707d1f and the new code ran alternately, three times each:
+
+| Case | Images dropped before | After | The buffer's peak before | After |
+|---|---|---|---|---|
+| The active coordinator is killed, and 3,000 images are due at 9.9 GB/s | 0, 716, 909 | 0, 0, 0 | 2.1, 4.0, 4.0 GB | 0.4, 0.2, 0.3 GB |
+| Every registry node is killed, and 64 series of 47 images follow at 4.5 GB/s | 2,625 of 3,008 each time | 0, 0, 0 | 4.0 GB | 0.2, 0.2, 0.3 GB |
+
+The first case did not deliver its rate. One machine carries about 5 GB/s through emitters, gateway and receivers, so the emitters ended 2.2 to 4.0 s late,
+which is 4.0 to 5.5 GB/s. The old run without a drop was the slowest of those. In the second case the old code saved no image during the outage, and the new one all.
+Every run was finished 2.3 to 2.8 s after the registry's processes were started, against 2.8 to 3.1 s.
+
+## The buffer's default
+
+It is now half of the memory limit, from the function that sizes a receiver's pool: 67.6 GB on that VM, or by calculation 5.5 s of 9 MB images at 1,100 a second. Memory is taken only
+as the buffer fills. The buffer alone would cover a takeover on such a host, but not on one with 32 GB, and its images die with the gateway. With grants, it
+remains for the receivers' outages, and for the series that still need the registry.
 
 ## What a grant is
 
