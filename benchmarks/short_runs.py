@@ -77,8 +77,9 @@ class Load:
 class Services(contextlib.ExitStack):
     """The processes that a local cluster does not have."""
 
-    def __init__(self, cluster, archive_directory, output_directory):
+    def __init__(self, cluster, archive_directory, output_directory, may_release=True):
         super().__init__()
+        self._archiver_options = ["--slots", 4, *["--release"] * may_release]
         self._cluster, self._archive_directory, self._output_directory = cluster, archive_directory, output_directory
         self.processes = collections.defaultdict(collections.deque)
         output_directory.mkdir(parents=True, exist_ok=True)
@@ -93,7 +94,7 @@ class Services(contextlib.ExitStack):
         self.processes[name].append(process)
 
     def start_archiver(self):
-        self.start_command("archive", self._archive_directory, "--slots", 2, "--release")
+        self.start_command("archive", self._archive_directory, *self._archiver_options)
 
     def replace_archiver(self):
         self.processes["archive"].popleft().kill()

@@ -54,8 +54,8 @@ def create_run(client, name, numbers, **options):
 
 
 def create_result(processor, wedge_index):
-    """The receivers store the result of an odd wedge. That of an even one is inline."""
-    return f"{processor} result {wedge_index}".encode().ljust(wedge_index % 2 * (MAX_INLINE_RESULT_SIZE + 1))
+    """The receivers store the result of an odd wedge. That of an even one is inline, and two fill a stored part."""
+    return f"{processor} result {wedge_index}".encode().ljust(MAX_INLINE_RESULT_SIZE + wedge_index % 2)
 
 
 def commit_results(client, processor, wedge_count, hit_offset=None):

@@ -43,9 +43,9 @@ def corrupt_every_copy(cluster, pattern):
 def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path):
     cluster = create_cluster(receiver_count=2, cluster_settings={"pack_delay": "200ms"})
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", "processor", wedge_size=2)
+        run = client.create_run("run", "processor", wedge_size=50)  # Its frame table is too large to be inline.
         with run.open_sender() as sender:
-            sender.send_frames(0, map(create_payload, range(6)))
+            sender.send_frames(0, map(create_payload, range(150)))
         run.finish()
         for _ in range(3):
             lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
@@ -57,7 +57,7 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
             cluster.start_node(name)
         # A part starts with the format version and the MessagePack header of its table. The first one holds frame 0.
         row = pack_rows([(0, len(create_payload(0)), compute_checksum(create_payload(0)))])
-        corrupt_every_copy(cluster, re.escape(bytes([FORMAT_VERSION])) + b"\xc4." + re.escape(row))
+        corrupt_every_copy(cluster, re.escape(bytes([FORMAT_VERSION])) + b"\xc5.." + re.escape(row))
         corrupt_every_copy(cluster, create_payload(1))
         corrupt_every_copy(cluster, b"<result 1>")
         for node in cluster.get_nodes():
@@ -73,17 +73,17 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
             run.wait_until_complete(timeout=1)
         frames, results = [], []
         with pytest.raises(wedgeline.UnavailableError, match="frame 1 "):
-            frames.extend(frame.payload for frame in run.iter_frames(range(6)))
+            frames.extend(frame.payload for frame in run.iter_frames(range(150)))
         with pytest.raises(wedgeline.UnavailableError, match="results of wedges 1 "):
             results.extend(result.payload for result in run.iter_results())
-        assert frames == [create_payload(number) for number in (0, 2, 3, 4, 5)]
+        assert frames == [create_payload(number) for number in (0, *range(2, 150))]
         assert results == [create_result(0), create_result(2)]
         for kind in ("frames", "results"):
             run_cli("export", kind, "run", tmp_path / kind, "--allow-incomplete", cluster=cluster, expected_status=3)
         assert (tmp_path / "results").read_bytes() == create_result(0) + create_result(2)
 
         with run.open_sender() as sender:
-            sender.send_frames(0, map(create_payload, range(6)))
+            sender.send_frames(0, map(create_payload, range(150)))
         assert run.read_frame(1) == create_payload(1)
 
 

@@ -206,17 +206,18 @@ def test_invalid_bytes_and_a_reader_that_never_reads_affect_nobody_else(cluster,
 
 
 def test_packed_run_is_read_after_a_takeover_and_the_loss_of_a_receiver(create_cluster):
+    """Both parts are too large to be inline."""
     cluster = create_cluster(cluster_settings={"pack_delay": "200ms"})
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.create_run("run", processor="processor", wedge_size=10)
+        run = client.create_run("run", processor="processor", wedge_size=100)
         with run.open_sender() as sender:
-            sender.send_frames(0, [b"frame %d" % number for number in range(25)])
-        run.finish(frame_count=25)
+            sender.send_frames(0, [b"frame %d" % number for number in range(250)])
+        run.finish(frame_count=250)
         for _ in range(3):
             lease = client.claim_wedge(processor="processor", timeout=TIMEOUT, lease_duration=TIMEOUT)
-            lease.commit(b"result %d" % lease.wedge_index)
+            lease.commit(b"result %1000d" % lease.wedge_index)
         wait_until(lambda: run.get_status().is_packed)
         cluster.signal_node(get_leader_name(cluster, "coordinator"), signal.SIGKILL)
         cluster.signal_node("receiver-0", signal.SIGKILL)
-        assert [result.payload for result in run.iter_results()] == [b"result 0", b"result 1", b"result 2"]
-        assert run.read_frame(24) == b"frame 24"
+        assert [result.payload for result in run.iter_results()] == [b"result %1000d" % index for index in range(3)]
+        assert run.read_frame(249) == b"frame 249"

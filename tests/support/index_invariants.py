@@ -36,6 +36,11 @@ def _check_run_index(state):
     queues = [queue for each in index._queues.values() for queue in each.values()]
     for runs in (*index._undrained_runs.values(), *index._busy_runs.values(), index._incomplete_runs, *queues):
         assert runs.keys() <= state.runs.keys(), "no deleted run is indexed"
+    assert index.session_run_ids <= set(index.active_ids) <= set(index.undrained_ids) <= state.runs.keys()
+    wedge_counts = [sum(counts[column] for counts in index._wedge_counts.values()) for column in (0, 1)]
+    assert [index.backlog_wedge_count, index.failing_wedge_count] == wedge_counts, (
+        "the sums of wedges match their terms"
+    )
     for frame_set in _list_indexed_frame_sets(state, index._subscription):
         for run in state.list_runs(frame_set):
             processor, run_id, is_undrained = run.info.processor, run.run_id, not run.is_drained
@@ -43,6 +48,10 @@ def _check_run_index(state):
             assert (run_id in index._incomplete_runs) == (is_undrained and is_incomplete(frame_set)), (
                 "incomplete runs are indexed"
             )
+            has_session, backlog_count = bool(frame_set.active_sessions), run.backlog_wedge_count
+            memberships = [run_id in ids for ids in (index.undrained_ids, index.session_run_ids, index.active_ids)]
+            assert memberships == [is_undrained, has_session, has_session or backlog_count > 0], "each set has its runs"
+            assert index._wedge_counts.get(run_id, (0, 0)) == (backlog_count, len(run.failing)), "wedges are counted"
             assert not run.leased or run_id in index._busy_runs[processor], "busy runs are indexed"
             run_classes = [key for key, queue in index._queues.get(processor, {}).items() if run_id in queue]
             assert run_classes == list(filter(None, [get_run_class(run)])), "a run with work is in its queue"

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator
 
-import numpy as np
 from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
@@ -50,17 +49,19 @@ def _render_indicators(rows: Iterable[Indicator]) -> Table:
     return table
 
 
-def _render_wedge_map(wedge_map: bytes, width: int) -> Iterator[Text]:
-    states = np.frombuffer(wedge_map, np.uint8)
-    cell_size = -(-len(states) // (width * MAP_ROW_COUNT))
-    ranks = np.argsort(list(STATE_SYMBOLS)).astype(np.uint8)[states]
-    symbols = list(STATE_SYMBOLS.values())
-    cells = [symbols[rank] for rank in np.maximum.reduceat(ranks, range(0, len(states), cell_size))]
+def _render_wedge_map(wedge_map: bytes, skipped_count: int, width: int) -> Iterator[Text]:
+    """A cell shows its last state in `STATE_SYMBOLS`. A wedge without frames is drawn, but not counted, as done."""
+    cell_size = -(-len(wedge_map) // (width * MAP_ROW_COUNT))
+    cell_states = (wedge_map[start : start + cell_size] for start in range(0, len(wedge_map), cell_size))
+    cells = [STATE_SYMBOLS[next(filter(states.__contains__, reversed(STATE_SYMBOLS)))] for states in cell_states]
     for start in range(0, len(cells), width):
         yield Text.assemble(*cells[start : start + width])
     legend = Text()
     for state in WedgeState:
-        legend.append(*STATE_SYMBOLS[state]).append(f" {state.name.lower()} {wedge_map.count(state):,}  ")
+        count = max(wedge_map.count(state) - skipped_count * (state == WedgeState.DONE), 0)
+        legend.append(*STATE_SYMBOLS[state]).append(f" {state.name.lower()} {count:,}  ")
+    if skipped_count:
+        legend.append(*STATE_SYMBOLS[WedgeState.DONE]).append(f" skipped {skipped_count:,}  ")
     yield legend.append(f"({format_count(cell_size, 'wedge')} a cell)", "dim")
 
 
@@ -118,8 +119,8 @@ def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: byte
         ]
     if run and run.groups and (groups := create_group_table(run)):
         parts += ["", *_render_groups(groups)]
-    if wedge_map:
-        parts += ["", *_render_wedge_map(wedge_map, width)]
+    if run and wedge_map:
+        parts += ["", *_render_wedge_map(wedge_map, run.skipped_wedge_count, width)]
     parts += ["", _render_indicators(indicators.list_node_indicators(cluster))]
     if other_runs := [other for other in reversed(cluster.runs) if run is None or other.name != run.name]:
         rows = [indicators.describe_finding(other.name, other.findings[0]) for other in other_runs]

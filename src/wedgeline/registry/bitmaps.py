@@ -62,6 +62,10 @@ def iter_from(identifiers: BitMap64, first: int) -> Iterator[int]:
         yield from identifiers.iter_equal_or_larger(first)
 
 
+def list_highest(identifiers: BitMap64, count: int) -> list[int]:
+    return list(iter_from(identifiers, identifiers[max(len(identifiers) - count, 0)])) if identifiers and count else []
+
+
 def find_range_bounds(numbers: BitMap) -> tuple[BitMap, BitMap]:
     """Return the first and the last numbers of the maximal ranges."""
     return numbers - numbers.shift(1), numbers - numbers.shift(-1)

@@ -336,14 +336,14 @@ class Coordinator:
         }
         if core.machine and core.is_active:
             state = core.machine.state
-            undrained_runs = state.run_index.list_all_undrained_runs()
+            state.run_index.apply_changes()
             metrics |= {
                 "runs": len(state.runs),
                 "sender_sessions": len(core.machine.sessions.active),
                 "leases": len(core.machine.scheduler.leases),
                 "waiting_claims": len(state.parked.list_claims(None)),
-                "backlog_wedges": sum(run.backlog_wedge_count for run in undrained_runs),
-                "failing_wedges": sum(len(run.failing) for run in undrained_runs),
+                "backlog_wedges": state.run_index.backlog_wedge_count,
+                "failing_wedges": state.run_index.failing_wedge_count,
                 "receivers_up": sum(receiver.is_readable for receiver in state.locations.receivers.values()),
                 "under_replicated_records": sum(map(len, state.locations.under_replicated.values())),
                 "lost_records": sum(map(len, state.locations.lost.values())),

@@ -5,6 +5,8 @@ One atomic group appends a summary of them and deletes their keys. A collection 
 and entirely once it has had no new frame or result for `pack_delay`, whether or not it is finished. That delay doubles
 with each further small part of a run that is not drained, so a slow trickle does not add a summary at every pause.
 
+A small part, such as that of a short run, is *inline*: its summary holds it, and no receiver does.
+
 Nothing that a job packs can change meanwhile: a saved row and a completed wedge are immutable. Nothing is unpacked,
 and no summary is rewritten. The state is the sum of the summaries, in order, and of the keys that remain.
 """
@@ -31,6 +33,7 @@ from wedgeline.registry.model.run import PackedWedges, Run, add_counters, count_
 from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
+MAX_INLINE_PART_COUNT = 32  # One step makes at most this many inline parts.
 MAX_LOG_KEY_COUNT = 1000  # One job stops adding log sections once it has this many keys to delete.
 FREE_SMALL_PART_COUNT = 4  # A collection gets this many parts under half their full size after the plain `pack_delay`.
 MAX_MERGED_FAILURE_SIZE = 1 << 20  # The merged failures of one summary take at most this many bytes.
@@ -70,6 +73,7 @@ class Packer:
         self._loaded_results: list[tuple[RecordSet, int]] = []
         self._subscription = state.changes.create_subscription()
         self._changed_ids: dict[int, None] = {}  # These collections may have a full part.
+        self._inline_part_count = 0  # The present step has made this many.
         self._retry_time = 0.0
         self._loss_scan_time = 0.0
 
@@ -85,9 +89,9 @@ class Packer:
             return
         times, idle_time = state.change_times, state.clock.service - state.settings.pack_delay
         idle_ids = itertools.takewhile(lambda collection_id: times[collection_id] <= idle_time, times)
-        examined_ids = []
+        examined_ids, self._inline_part_count = [], 0
         for collection_id in itertools.chain(self._changed_ids, idle_ids):
-            if len(self._jobs) >= MAX_JOB_COUNT:
+            if len(self._jobs) >= MAX_JOB_COUNT or self._inline_part_count >= MAX_INLINE_PART_COUNT:
                 break
             if collection_id in times and collection_id not in self._jobs:
                 self._pack_collection(collection_id, state.clock.service - times[collection_id])
@@ -145,8 +149,12 @@ class Packer:
         payload = schema.encode_stored(content)
         pointer = ObjectPointer.create(collection_id, self._state.allocate_id(), payload)
         part = schema.PackedPart(pointer, numbers.min(), numbers.max(), len(numbers))
-        self._jobs[collection_id] = Job(part, payload, save_summary)
-        self._state.part_cache.requests.append(WritePart(pointer, primaries, payload))
+        if len(payload) <= self._state.settings.max_inline_part_size:
+            self._inline_part_count += 1
+            save_summary([msgspec.structs.replace(part, payload=payload)])
+        else:
+            self._jobs[collection_id] = Job(part, payload, save_summary)
+            self._state.part_cache.requests.append(WritePart(pointer, primaries, payload))
 
     def _replace_keys(self, summary: schema.Record, keys: list[bytes]) -> None:
         batches = self._state.batches
@@ -159,7 +167,7 @@ class Packer:
         locations, position = self._state.locations, self._state.batches.position
         for records, byte_count in required:
             locations.require_records(records.series, records.decode_numbers(), byte_count, position)
-        locations.require_metadata((part.pointer for part in parts), position)
+        locations.require_metadata((part.pointer for part in parts if part.payload is None), position)
 
     def finish_page(self) -> None:
         """Require the objects of the summaries just loaded. One step for each series keeps a takeover short."""

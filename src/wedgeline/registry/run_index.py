@@ -4,6 +4,8 @@ from collections import OrderedDict
 from collections.abc import Collection, Mapping
 from typing import NamedTuple, TypeVar
 
+from pyroaring import BitMap64
+
 from wedgeline.registry.changes import ChangeFeed
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
@@ -53,6 +55,12 @@ class RunIndex:
         self._queues: dict[str | None, dict[RunClass, RunQueue]] = {}
         self._run_classes: dict[int, RunClass] = {}  # This maps the id of each run in `_queues` to its class.
         self._incomplete_runs: dict[int, Run] = {}
+        # Call `apply_changes` before reading the following attributes.
+        self.undrained_ids = BitMap64()
+        self.active_ids = BitMap64()  # These undrained runs have a backlog or an active session.
+        self.session_run_ids: set[int] = set()  # These runs have an active session.
+        self.backlog_wedge_count = self.failing_wedge_count = 0
+        self._wedge_counts: dict[int, tuple[int, int]] = {}  # This maps a run id to its terms in those two sums.
 
     def apply_changes(self) -> None:
         for frame_set_id in self._subscription.take_changes():
@@ -73,7 +81,24 @@ class RunIndex:
             self._incomplete_runs[run_id] = run
         else:
             self._incomplete_runs.pop(run_id, None)
-        run_class = get_run_class(run) if is_undrained else None
+        self._count_wedges(run, is_undrained)
+        has_session = is_undrained and bool(run.frame_set.active_sessions)
+        (self.undrained_ids.add if is_undrained else self.undrained_ids.discard)(run_id)
+        (self.session_run_ids.add if has_session else self.session_run_ids.discard)(run_id)
+        (self.active_ids.add if has_session or run_id in self._wedge_counts else self.active_ids.discard)(run_id)
+        self._queue_run(run, get_run_class(run) if is_undrained else None)
+
+    def _count_wedges(self, run: Run, is_undrained: bool) -> None:
+        backlog_count, failing_count = self._wedge_counts.pop(run.run_id, (0, 0))
+        self.backlog_wedge_count -= backlog_count
+        self.failing_wedge_count -= failing_count
+        if is_undrained and (backlog_count := run.backlog_wedge_count):
+            self._wedge_counts[run.run_id] = backlog_count, len(run.failing)
+            self.backlog_wedge_count += backlog_count
+            self.failing_wedge_count += len(run.failing)
+
+    def _queue_run(self, run: Run, run_class: RunClass | None) -> None:
+        processor, run_id = run.info.processor, run.run_id
         if run_class == self._run_classes.get(run_id):
             return
         queues = self._queues.setdefault(processor, {})
@@ -88,10 +113,6 @@ class RunIndex:
     def list_undrained_runs(self, processor: str | None) -> Collection[Run]:
         self.apply_changes()
         return self._undrained_runs[processor].values() if processor in self._undrained_runs else ()
-
-    def list_all_undrained_runs(self) -> list[Run]:
-        self.apply_changes()
-        return [run for runs in self._undrained_runs.values() for run in runs.values()]
 
     def list_busy_runs(self, processor: str | None) -> list[Run]:
         """Return the runs that have a lease, or had a recent failure at their last change. None: of all processors."""

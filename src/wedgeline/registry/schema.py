@@ -291,6 +291,7 @@ class PackedPart(msgspec.Struct, frozen=True, array_like=True):
     first: int
     last: int
     entry_count: int
+    payload: bytes | None = None  # An inline part has its bytes here, and the receivers do not store it.
 
 
 class FrameSummaryRecord(Record):

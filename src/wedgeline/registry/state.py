@@ -56,6 +56,8 @@ class Settings:
     reservation_timeout: float = 60.0
     part_frame_count: int = 1 << 17
     part_wedge_count: int = 1000
+    # A part up to this size stays in its summary. On the receivers it would take five files of 12 kB.
+    max_inline_part_size: int = 2048
     # etcd holds at most this many bytes of inline results. Further results must be stored on the receivers.
     max_inline_bytes: int = 64 << 20
     scrub_interval: float = 5.0  # The least time between two checks of archive files.

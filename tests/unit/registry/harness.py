@@ -26,6 +26,8 @@ from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
 STEP = 0.05
 REPAIR_DELAY = 4.0
 PACK_DELAY = 60.0
+# The runs of the tests are tiny, and the receivers store their parts as they would those of a long run.
+DEFAULT_SETTINGS = {"scrub_interval": math.inf, "max_inline_part_size": 0}
 
 
 def create_rows(numbers, salt=0):
@@ -348,7 +350,7 @@ class Harness:
         self.archive_objects, self.is_archive_reachable, self.archive_requests = {}, True, None
         infos = [ReceiverInfo(f"receiver-{index}", "host", 1 + index, domain) for index, domain in enumerate(domains)]
         self._settings, self._operation_limit = (
-            Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key", **{"scrub_interval": math.inf} | settings),
+            Settings(infos, REPAIR_DELAY, PACK_DELAY, b"key", **DEFAULT_SETTINGS | settings),
             operation_limit,
         )
         self.receivers = [ModelReceiver(self, info) for info in infos]

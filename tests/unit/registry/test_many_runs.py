@@ -3,19 +3,22 @@
 import sys
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from tests.unit.registry import harness as harness_module
-from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness
+from tests.unit.registry.harness import PACK_DELAY, REPAIR_DELAY, Harness, create_rows
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_retention import overfill_receivers
 from wedgeline import registry
 from wedgeline.protocol import control
+from wedgeline.protocol.records import pack_rows
 from wedgeline.protocol.status import RunRow
 from wedgeline.registry.archive import planning
 from wedgeline.registry.runs import claims
-from wedgeline.registry.status import catalog
+from wedgeline.registry.state import Settings
+from wedgeline.registry.status import catalog, observer
 
 REGISTRY_DIRECTORY = str(Path(registry.__file__).parent)
 FEW_RUNS, MANY_RUNS = 20, 200
@@ -104,8 +107,23 @@ def count_lines_of_claims(run_count):
     return count_registry_lines(lambda: [admin.commit_result(admin.claim_wedge()) for _ in range(3)])
 
 
+def count_lines_beside_a_backlog(run_count):
+    """No status is requested, because the load of all waiting runs is summed once a second for that."""
+    harness, _ = create_cluster(run_count, "processor")
+    harness.advance_time(13)  # The rates of all runs have fallen to zero.
+    with mock.patch.object(observer, "MAX_SAMPLED_RUN_COUNT", 10):
+        return count_registry_lines(lambda: harness.advance_time(2))
+
+
 @pytest.mark.parametrize(
-    "count_lines", [count_lines_of_one_run, count_lines_of_archive_jobs, count_lines_of_releases, count_lines_of_claims]
+    "count_lines",
+    [
+        count_lines_of_one_run,
+        count_lines_beside_a_backlog,
+        count_lines_of_archive_jobs,
+        count_lines_of_releases,
+        count_lines_of_claims,
+    ],
 )
 def test_work_does_not_grow_with_the_number_of_runs(skip_invariants, count_lines):
     assert count_lines(MANY_RUNS) < count_lines(FEW_RUNS) + MANY_RUNS - FEW_RUNS
@@ -181,3 +199,23 @@ def test_stage_has_no_position_in_the_order_by_hit_rate(admin):
     grant = admin.wait_for_reply(control.ClaimWedge("key", "worker", "index", "v1", 10, 0))
     admin.commit_result(grant, counters={"hits": 10})
     assert [status.name for status in admin.call(control.SearchRuns("", True, 0, 5)).runs] == ["run", "run.index"]
+
+
+def test_small_parts_stay_in_their_summaries_and_need_no_receiver():
+    harness = Harness(max_inline_part_size=Settings.max_inline_part_size)
+    admin = harness.create_client()
+    short_run, long_run = create_short_run(admin, "short"), admin.create_run("long", processor=None)
+    admin.save_frames(long_run, range(1000))
+    admin.complete_wedges()
+    results = admin.call(control.ListResults(short_run.run_id, 0, 0))
+    harness.advance_time(PACK_DELAY + 1)
+    assert admin.get_status(short_run).is_packed
+    assert [pointer.collection_id for pointer in harness.archive_objects] == [long_run.frame_set_id]
+    harness.restart_coordinator()
+    harness.is_archive_reachable = False
+    assert admin.call(control.ListResults(short_run.run_id, 0, 0)) == results
+    assert admin.call(control.GetFrameTable(short_run.run_id, 0, 10, False)).table == pack_rows(create_rows(range(10)))
+    assert admin.get_status(short_run).is_complete
+    new_run = admin.create_run("again", source=short_run)
+    grant = admin.claim_wedge()
+    assert (grant.run_id, grant.table) == (new_run.run_id, pack_rows(create_rows(range(10))))

@@ -108,6 +108,8 @@ class PartCache:
         return error if self._clock.monotonic < retry_time else None
 
     def get_cached_payload(self, part: PackedPart) -> bytes | None:
+        if part.payload is not None:
+            return part.payload
         if (payload := self._payloads.get(part.pointer)) is not None:
             self._payloads.move_to_end(part.pointer)
         return payload
@@ -117,7 +119,7 @@ class PartCache:
             self.get_payloads(parts, primaries)
 
     def get_payloads(self, parts: Sequence[PackedPart], primaries: list[str]) -> list[bytes]:
-        pointers = [part.pointer for part in parts]
+        pointers = [part.pointer for part in parts if part.payload is None]
         missing_pointers = [pointer for pointer in pointers if pointer not in self._payloads]
         for pointer in missing_pointers:
             if problem := self.find_problem(pointer):
@@ -131,7 +133,7 @@ class PartCache:
         for pointer in pointers:
             self._payloads.move_to_end(pointer)
             self._pin_deadlines.pop(pointer, None)
-        return [self._payloads[pointer] for pointer in pointers]
+        return [part.payload or self._payloads[part.pointer] for part in parts]
 
     def store_payload(self, pointer: ObjectPointer, payload: bytes) -> None:
         self._reading.discard(pointer)

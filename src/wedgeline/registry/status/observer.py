@@ -7,12 +7,12 @@ One sample covers at most `MAX_SAMPLED_RUN_COUNT` busy runs and as many idle one
 """
 
 import heapq
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from typing import NamedTuple
 
-from pyroaring import BitMap
+from pyroaring import BitMap, BitMap64
 
 from wedgeline.health.demand import SharedLoad, estimate_demand
 from wedgeline.health.findings import LIST_LIMIT, StorageStatus, report_defects
@@ -100,6 +100,8 @@ class Observer:
         self.defects: list[Finding] = []  # These defects occurred in the last sample.
         self._histories: dict[int, RunHistory] = {}  # This maps the id of each run that is not drained to its history.
         self._shared_loads: dict[str, SharedLoad] = {}  # The loads are keyed by processor, and last for one sample.
+        self._arriving_run_ids: set[int] = set()  # The last sample of each of these runs had arriving wedges.
+        self._sampled_idle_run_id = 0  # The next sample continues after this id.
         self._next_sample_time = 0.0
         self._recovery_deadline = 0.0
         self._recovery_position = Position()
@@ -154,8 +156,9 @@ class Observer:
         if not self.is_recovering:
             self._confirmed_down_nodes = self._list_silent_nodes()
             self._confirmed_members = dict(self._store_status.members)
-        runs = {run.run_id: run for run in state.run_index.list_all_undrained_runs()}
-        self._histories = {run_id: history for run_id, history in self._histories.items() if run_id in runs}
+        state.run_index.apply_changes()
+        for run_id in BitMap64(self._histories) - state.run_index.undrained_ids:
+            del self._histories[run_id]
         holder_ids: dict[str | None, set[str]] = defaultdict(set)
         for run in state.run_index.list_busy_runs(None):
             holder_ids[run.info.processor].update(run.lease_counts)
@@ -167,24 +170,29 @@ class Observer:
         self.defects, self._shared_loads = [], {}
         with report_defects(self.defects):
             self._space_history.add_sample(now, storage)
-            for run in self._select_sampled_runs(runs.values()):
+            for run in self._select_sampled_runs():
                 self._sample_run(run)
 
-    def _select_sampled_runs(self, runs: Iterable[Run]) -> list[Run]:
-        def get_sample_time(run: Run) -> float:
-            return history.latest_sample.sample_time if (history := self._histories.get(run.run_id)) else -math.inf
+    def _select_sampled_runs(self) -> list[Run]:
+        def get_sample_time(run_id: int) -> float:
+            return history.latest_sample.sample_time if (history := self._histories.get(run_id)) else -math.inf
 
-        groups: tuple[list[Run], list[Run]] = ([], [])  # The groups are indexed by whether the run is busy.
-        for run in runs:
-            history = self._histories.get(run.run_id)
-            was_arriving = history and history.latest_sample.wedge_rate
-            groups[bool(run.leased or run.frame_set.active_sessions or was_arriving)].append(run)
-        return [run for group in groups for run in heapq.nsmallest(MAX_SAMPLED_RUN_COUNT, group, get_sample_time)]
+        index, cursor = self._state.run_index, self._sampled_idle_run_id
+        self._arriving_run_ids = set(filter(index.undrained_ids.__contains__, self._arriving_run_ids))
+        busy_ids = index.session_run_ids | self._arriving_run_ids
+        busy_ids.update(run.run_id for run in index.list_busy_runs(None) if run.leased)
+        earlier_ids = itertools.takewhile(cursor.__ge__, index.undrained_ids)
+        rotated_ids = itertools.chain(bitmaps.iter_from(index.undrained_ids, cursor + 1), earlier_ids)
+        idle_ids = list(itertools.islice((key for key in rotated_ids if key not in busy_ids), MAX_SAMPLED_RUN_COUNT))
+        self._sampled_idle_run_id = idle_ids[-1] if idle_ids else 0
+        run_ids = idle_ids + heapq.nsmallest(MAX_SAMPLED_RUN_COUNT, sorted(busy_ids), get_sample_time)
+        return [self._state.runs[run_id] for run_id in run_ids]
 
     def _sample_run(self, run: Run) -> None:
         run.activity.expire_failures(self._state.clock.service)
         sample, history = self._create_sample(run), self._get_history(run)
         history.add_sample(sample)
+        (self._arriving_run_ids.add if sample.wedge_rate else self._arriving_run_ids.discard)(run.run_id)
         if run.run_id < self._first_new_run_id and sample.sample_time < self._recovery_deadline - REMEASUREMENT_SECONDS:
             history.restart_trend(sample)
             for meter in (run.frame_set.frame_rate, run.frame_set.byte_rate, run.full_rate, run.completion_rate):

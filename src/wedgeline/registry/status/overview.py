@@ -2,12 +2,15 @@
 
 import itertools
 
+from pyroaring import BitMap64
+
 from wedgeline.health.cluster_rules import assess_cluster
 from wedgeline.migration.restored_frames import list_leftover_findings
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, ReceiverStatus, RunStatus
+from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.report_barrier import find_unconfirmed_frames, mark_pending_gaps
 from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.replica_policy import count_records
@@ -134,22 +137,15 @@ class Overview:
         """Return the newest runs and those that need attention, oldest first."""
         state, catalog = self._state, self._catalog
         catalog.apply_changes()
-        undrained_runs = state.run_index.list_all_undrained_runs()
-        active_runs = (run for run in undrained_runs if run.backlog_wedge_count or run.frame_set.active_sessions)
+        state.run_index.apply_changes()
         damaged_ids = {series.collection_id for series in (*state.locations.under_replicated, *state.locations.lost)}
         damaged_run_ids = damaged_ids & state.runs.keys()
         for frame_set in filter(None, map(state.frame_sets.get, damaged_ids | catalog.damaged_frame_set_ids)):
             damaged_run_ids.update(frame_set.run_ids)
-        run_count = len(state.run_ids)
-        run_ids = {state.run_ids[index] for index in range(max(run_count - NEWEST_RUN_COUNT, 0), run_count)}
-        for candidate_ids in (
-            [run.run_id for run in active_runs],
-            [run.run_id for run in undrained_runs],
-            list(damaged_run_ids),
-            list(itertools.chain(*catalog.incomplete_run_ids.values())),
-        ):
-            candidate_ids.sort(reverse=True)
-            run_ids.update(candidate_ids[: MAX_RUN_COUNT - len(run_ids)])
+        incomplete_run_ids = BitMap64(itertools.chain(*catalog.incomplete_run_ids.values()))
+        index, run_ids = state.run_index, set(bitmaps.list_highest(state.run_ids, NEWEST_RUN_COUNT))
+        for candidate_ids in (index.active_ids, index.undrained_ids, BitMap64(damaged_run_ids), incomplete_run_ids):
+            run_ids.update(bitmaps.list_highest(candidate_ids, MAX_RUN_COUNT - len(run_ids)))
         return [state.runs[run_id] for run_id in sorted(run_ids)]
 
     def _summarize_runs(self, runs: list[Run]) -> list[RunStatus]:
