@@ -240,8 +240,8 @@ def run_raster_shift(
     *,
     load: Annotated[Load, cyclopts.Parameter(name="*")] = Load(),
     run_count: int = 10_000,
-    long_run_bytes: float = 1.2e9,
-    long_run_seconds: float = 60.0,
+    long_run_bytes: float = 2e9,
+    long_run_seconds: float = 100.0,
     held_share: float = 0.1,
     archiver_kill_interval: float = 120.0,
     directory: Path = Path("/var/tmp"),
@@ -250,7 +250,7 @@ def run_raster_shift(
 ):
     """Short runs and then a long one, with archivers killed, and a receiver lost for good halfway.
 
-    The receivers together hold two copies of `held_share` of the frames. The archive needs 7 GB by default.
+    The receivers together hold two copies of `held_share` of the frames. The archive needs 8 GB by default.
     Exits with 1 if a frame is refused.
     """
     plans = list(itertools.islice(load.iter_plans(), run_count))

@@ -178,7 +178,7 @@ def test_dump_adds_results_counts_and_names_and_hides_no_later_frame(lost_cluste
         assert (runs[name]["frame_count"], runs[name]["is_frame_count_uncertain"]) == (10, False)
     assert open_directory(tmp_path / "finished").read_manifest().finish_reason == "the shutter closed"
     assert read_results(tmp_path / "finished") == {index: create_result("finished", index) for index in range(3)}
-    assert (tmp_path / "finished.index/finished.index_results.bin").read_bytes() == b"index result 0"
+    assert (tmp_path / "finished.index/finished.index_results.bin").read_bytes() == create_result("index", 0)
     assert read_frames(tmp_path / "undescribed") == create_frames("undescribed", range(5))
     assert (runs["growing"]["frame_count"], runs["growing"]["is_frame_count_uncertain"]) == (10, True)
     assert read_frames(tmp_path / "growing") == create_frames("growing", [*range(8), 9])
