@@ -3,7 +3,8 @@
 from tests.simulation import records
 from tests.simulation.scheduler import Process
 from tests.simulation.store import STORE_NAME, STORE_TIMEOUT, Revisions
-from tests.support.registry_invariants import check_invariants, describe_durable_state
+from tests.support.index_invariants import check_indexes
+from tests.support.registry_invariants import check_state, describe_durable_state
 from wedgeline.config import Role
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol import control
@@ -13,6 +14,13 @@ from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.store import ReadPage, Transaction
 
 TICK_INTERVAL = 0.2  # Longer than the product's, to save steps, but below `core.OVERDUE_SECONDS`.
+
+
+def check_invariants(machine):
+    """The indexes would double the time of a seed. A missed change stays missed, so one batch in 16 finds it."""
+    check_state(machine)
+    if machine.state.batches.position.batch % 16 == 0:
+        check_indexes(machine)
 
 
 class Coordinator(Process):

@@ -18,6 +18,11 @@ from wedgeline.registry.schema import SessionState
 
 def check_invariants(machine: StateMachine) -> None:
     """Raise `AssertionError` with the name of the first invariant that is broken."""
+    check_state(machine)
+    check_indexes(machine)
+
+
+def check_state(machine: StateMachine) -> None:
     state, locations = machine.state, machine.state.locations
     for frame_set in state.frame_sets.values():
         _check_frame_set(machine, frame_set)
@@ -36,7 +41,6 @@ def check_invariants(machine: StateMachine) -> None:
         assert _is_subset(inventory, locations.required), "only required records are assessed"
     for series, numbers in locations.required.items():
         assert not numbers.intersect(locations.get_droppable_records(series)), "no required record has the target none"
-    check_indexes(machine)
 
 
 def _is_subset(inventory: Inventory, other: Inventory) -> bool:

@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from wedgeline.protocol.records import RecordSet, Series
 
 MAX_MESSAGE_BYTES = 8 << 20
+MAX_MESSAGE_SERIES_COUNT = 2000  # The coordinator applies a message in one step, at about 10 microseconds a series.
 MAX_QUARANTINE_BYTES = 1 << 20
 
 
@@ -83,7 +84,7 @@ class InventoryChanges:
         size = 0
         with self._lock:
             for changes, record_sets in ((self._removed, removed), (self._added, added)):
-                while changes and size < MAX_MESSAGE_BYTES:
+                while changes and size < MAX_MESSAGE_BYTES and len(added) + len(removed) < MAX_MESSAGE_SERIES_COUNT:
                     series, numbers = changes.popitem()
                     if numbers:
                         numbers.run_optimize()

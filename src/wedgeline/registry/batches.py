@@ -90,6 +90,15 @@ class BatchQueue:
             self._close_batch()
         return self._closed.popleft()
 
+    def take_heartbeat(self) -> Batch:
+        """Return an empty batch that precedes the queued ones, which move to later positions. None may have answers."""
+        batches = [*self._closed, self._open]
+        heartbeat = Batch(batches[0].position)
+        for batch in batches:
+            batch.position = Position(batch.position.epoch, batch.position.batch + 1)
+        self.position, self.next_batch_number = self._open.position, self.next_batch_number + 1
+        return heartbeat
+
     def _close_batch(self) -> None:
         self._closed.append(self._open)
         self._open_batch(Position(self.position.epoch, self.next_batch_number))

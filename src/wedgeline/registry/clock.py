@@ -1,6 +1,5 @@
 """The times that the state machine is given, and rates over them."""
 
-from collections import deque
 from dataclasses import dataclass
 
 RATE_WINDOW = 10
@@ -19,15 +18,15 @@ class RateMeter:
     """The mean rate over the last `RATE_WINDOW` seconds, or since the first amount after an idle window."""
 
     def __init__(self) -> None:
-        # Each bucket holds its start time and its amount.
-        self._buckets: deque[list[float]] = deque(maxlen=RATE_WINDOW + 1)
+        # Each bucket holds its start time and its amount. Each run has four meters, and an empty deque takes 760 bytes.
+        self._buckets: list[list[float]] = []
         self._start_time = 0.0
 
     def add_amount(self, now: float, amount: float) -> None:
         if not self._buckets or now - self._buckets[-1][0] > RATE_WINDOW:
             self._start_time = now
         if not self._buckets or now - self._buckets[-1][0] >= 1:
-            self._buckets.append([now, 0.0])
+            self._buckets = [*self._buckets[-RATE_WINDOW:], [now, 0.0]]
         self._buckets[-1][1] += amount
 
     def clear(self) -> None:

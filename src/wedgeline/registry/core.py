@@ -21,7 +21,7 @@ same request object.
 import copy
 import enum
 import hmac
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import get_args
 
@@ -152,6 +152,7 @@ class CoordinatorCore:
         self._in_flight: InFlight | None = None
         self._read: ReadHead | ReadPage | None = None
         self._load = Load(0, [], [])
+        self._restore_steps: Iterator[None] | None = None  # Every page is loaded, and these steps remain.
         # The digest covers the records that are loaded, or written by a batch that has started.
         self._digest = RecordDigest()
         # The loads since the last complete one have found these damaged records.
@@ -166,7 +167,7 @@ class CoordinatorCore:
         self._is_suspended = False
         self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
         self._next_store_time = self._next_timer_time = self._next_claim_time = self._transaction_time = 0.0
-        self.deferral_deadline: float | None = None  # The batch that `take_outputs` has deferred starts at this time.
+        self.deferral_deadline: float | None = None  # `take_outputs` has deferred a batch or a step until this time.
         self._client_ids: dict[int, str] = {}  # This maps a connection id to its client id, from `Hello` on.
         # This maps a client id to its route number and its connection id.
         self._routes: dict[str, tuple[int, int]] = {}
@@ -209,6 +210,8 @@ class CoordinatorCore:
     def take_outputs(self) -> list[Output]:
         """Run the timers, start the next store request if it is due, and return what the driver has to do."""
         now, self.deferral_deadline = self.clock.monotonic, None
+        if self._restore_steps:
+            self._take_restore_step()
         is_overdue = self._in_flight is not None and self._in_flight.age >= OVERDUE_SECONDS
         if self.machine and self.is_active:
             if now >= self._next_timer_time and not is_overdue:
@@ -225,6 +228,10 @@ class CoordinatorCore:
             part_cache.requests = []
         if self.phase in (Phase.STANDBY, Phase.HALTED) and self._read is None and now >= self._next_store_time:
             self._start_read(ReadHead())
+        elif self.machine and self._restore_steps:
+            self.deferral_deadline = now
+            if self._in_flight is None and now >= self._next_store_time:
+                self._start_batch(self.machine.state.batches.take_heartbeat())
         elif self.machine and self._in_flight is None:
             batches = self.machine.state.batches
             if batches.is_deferrable and not self.halt_reason and now < self._transaction_time + DEFERRAL_SECONDS:
@@ -485,7 +492,7 @@ class CoordinatorCore:
         was_active = self.phase == Phase.ACTIVE
         self.phase = Phase.STANDBY
         self._is_suspended = False
-        self.machine = self._in_flight = self._read = self.halt_reason = None
+        self.machine = self._in_flight = self._read = self._restore_steps = self.halt_reason = None
         self._part_requests = []
         if was_active:
             self._close_connections()
@@ -549,6 +556,15 @@ class CoordinatorCore:
             if not self._damaged_records.errors:
                 raise LoadError(f"a record is changed or missing on every etcd member that answers; {REMEDY}")
             self._digest.accept_damage(digest, self._damaged_records.errors)
+        self._restore_steps = machine.iter_restore_steps()
+        self._take_restore_step()
+
+    def _take_restore_step(self) -> None:
+        machine = self.machine
+        assert machine is not None and self._restore_steps is not None
+        for _ in self._restore_steps:
+            return
+        self._restore_steps = None
         machine.finish_restore()
         self._damaged_records, self._load_error = DamagedRecords(), None
         self.phase = Phase.ACTIVE

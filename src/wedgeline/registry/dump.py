@@ -92,7 +92,8 @@ def load_dump(path: Path) -> State:
                 prefix = record_type.format_key()
                 keys = sorted(key for key in dump if key.startswith(prefix))
                 machine.restore_page(record_type, {key: dump[key] for key in keys}, is_retry=error_count > 0)
-            machine.finish_restore()
+            for _ in machine.iter_restore_steps():
+                pass
         except LoadError as error:
             if len(damaged_records.errors) == error_count:
                 raise InvalidRequestError(f"{path} is corrupt: {error}") from None

@@ -12,9 +12,9 @@ import hashlib
 import itertools
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.migration import registry_state
@@ -74,7 +74,9 @@ MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of un
 CLAIM_BASE_COST = 16
 GRANT_COST = 2
 CLAIM_COST_LIMIT = 5000
+RESTORE_STEP_SIZE = 250  # One step of `iter_restore_steps` handles this many frame sets, in at most about 30 ms.
 
+_Item = TypeVar("_Item")
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
 # These change no durable state, so an exception in one fails only that call. Clients poll them.
 QueryRequest = (
@@ -104,6 +106,14 @@ class HandlerError(Exception):
         super().__init__(f"the handler of {type(call.request).__name__} failed")
         self.call = call
         self.failure = failure
+
+
+def _iter_steps(function: Callable[[_Item], None], items: list[_Item]) -> Iterator[None]:
+    """Call `function` with each of `items`, and yield after every `RESTORE_STEP_SIZE` of them."""
+    for count, item in enumerate(items, 1):
+        function(item)
+        if count % RESTORE_STEP_SIZE == 0:
+            yield
 
 
 class StateMachine:
@@ -239,7 +249,7 @@ class StateMachine:
     # Loading
 
     def restore_page(self, record_type: type[schema.Record], values: dict[bytes, bytes], is_retry: bool) -> None:
-        """Pages arrive in `registry_state.LOAD_ORDER`, and in key order within a type. `finish_restore` follows them.
+        """Pages arrive in `registry_state.LOAD_ORDER`, and in key order within a type. `iter_restore_steps` follows.
 
         With `is_retry`, each record is completed by itself. That is slower, but shows which one an exception is due to.
         """
@@ -299,25 +309,41 @@ class StateMachine:
             case schema.ExclusionRecord():
                 state.runs[record.run_id].exclusions.restore_record(record)
 
-    def finish_restore(self) -> None:
+    def iter_restore_steps(self) -> Iterator[None]:
+        """Derive the state from the loaded records. No batch may leave before the end, which `finish_restore` follows.
+
+        The caller sends heartbeats between the steps. A standby would otherwise depose each coordinator that loads
+        thousands of runs, and then be deposed itself.
+        """
         state, damaged_records = self.state, self.state.damaged_records
         damaged_records.validate_load(state.frame_sets)
         registry_state.migrate_records(state, self.scheduler, self._converted_records, self._old_records)
-        for frame_set in state.frame_sets.values():
-            state.restore_releases(frame_set)
-        for run in state.runs.values():
-            with damaged_records.record_errors(run.record):
-                self._finish_run_restore(run)
+        yield from _iter_steps(state.restore_releases, list(state.frame_sets.values()))
+        yield from _iter_steps(self._finish_run_restore, list(state.runs.values()))
         self._receivers.finish_load()
-        for frame_set in state.frame_sets.values():
-            with damaged_records.record_errors(frame_set.record):
-                state.attach_stages(frame_set)
-                state.update_all_wedges(frame_set)
+        yield from _iter_steps(self._restore_wedge_states, list(state.frame_sets.values()))
         damaged_records.validate_load(state.frame_sets)
         state.history.finish_load()
         self.sessions.finish_load()
+        yield from _iter_steps(self._derive_frame_set_state, sorted(state.changed_frame_set_ids))
         self._derive_states()
         state.changes.restart_subscriptions()
+        for start in range(0, len(state.frame_sets), RESTORE_STEP_SIZE):
+            if start:
+                yield
+            state.run_index.apply_changes(RESTORE_STEP_SIZE)
+            self.catalog.apply_changes(RESTORE_STEP_SIZE)
+
+    def _restore_wedge_states(self, frame_set: FrameSet) -> None:
+        state = self.state
+        with state.damaged_records.record_errors(frame_set.record):
+            state.attach_stages(frame_set)
+            state.update_all_wedges(frame_set)
+        if frame_set.record.frame_count is not None and len(frame_set.run_ids) == 1:
+            state.changed_frame_set_ids.discard(frame_set.frame_set_id)  # No finish or other run can change it.
+
+    def finish_restore(self) -> None:
+        state = self.state
         # Each holder has lost its connection, which only the previous coordinator could have seen.
         holder_ids = (lease.terms.client_id for lease in self.scheduler.leases.values())
         self._grace_periods = dict.fromkeys(holder_ids, GracePeriod(state.clock.service))
@@ -325,16 +351,17 @@ class StateMachine:
 
     def _finish_run_restore(self, run: Run) -> None:
         state = self.state
-        if state.runs_by_name[run.info.name] is not run:  # A later run took the name while this record was damaged.
-            run.info = run.record.info = state.find_unused_name(run.info)
-            state.runs_by_name[run.info.name] = run
-            state.batches.put_record(run.record)
-            state.batches.end_group()
-        run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
-        pointers = list_result_objects(run.committed)
-        for group in group_objects(itertools.filterfalse(state.locations.is_object_released, pointers)):
-            state.locations.require_records(*group, state.batches.position)
-        run.advance_watermark()
+        with state.damaged_records.record_errors(run.record):
+            if state.runs_by_name[run.info.name] is not run:  # A later run took the name while this record was damaged.
+                run.info = run.record.info = state.find_unused_name(run.info)
+                state.runs_by_name[run.info.name] = run
+                state.batches.put_record(run.record)
+                state.batches.end_group()
+            run.committed.sort(key=lambda wedge: wedge.result.cursor if wedge.result else 0)
+            pointers = list_result_objects(run.committed)
+            for group in group_objects(itertools.filterfalse(state.locations.is_object_released, pointers)):
+                state.locations.require_records(*group, state.batches.position)
+            run.advance_watermark()
 
     def compute_position_proof(self, position: Position) -> bytes:
         """Return a message authentication code that shows that a coordinator has issued `position`."""
@@ -466,16 +493,18 @@ class StateMachine:
         state = self.state
         state.skip_empty_wedges()
         while state.changed_frame_set_ids:
-            frame_set_id = min(state.changed_frame_set_ids)
-            if frame_set := state.frame_sets.get(frame_set_id):
-                self._timer_failures.run_task(
-                    "the release of wedges", partial(self._derive_frame_set_state, frame_set), state.clock.monotonic
-                )
-            state.changed_frame_set_ids.discard(frame_set_id)
+            self._derive_frame_set_state(min(state.changed_frame_set_ids))
 
-    def _derive_frame_set_state(self, frame_set: FrameSet) -> None:
-        self._finisher.apply_stored_finish(frame_set)
-        self.state.update_all_wedges(frame_set)
+    def _derive_frame_set_state(self, frame_set_id: int) -> None:
+        def derive_state(frame_set: FrameSet) -> None:
+            self._finisher.apply_stored_finish(frame_set)
+            state.update_all_wedges(frame_set)
+
+        state = self.state
+        if frame_set := state.frame_sets.get(frame_set_id):
+            task = partial(derive_state, frame_set)
+            self._timer_failures.run_task("the release of wedges", task, state.clock.monotonic)
+        state.changed_frame_set_ids.discard(frame_set_id)
 
     def _run_claims(self, topic: Topic) -> None:
         while calls := self.state.parked.by_topic.get(topic):

@@ -62,8 +62,8 @@ class RunIndex:
         self.backlog_wedge_count = self.failing_wedge_count = 0
         self._wedge_counts: dict[int, tuple[int, int]] = {}  # This maps a run id to its terms in those two sums.
 
-    def apply_changes(self) -> None:
-        for frame_set_id in self._subscription.take_changes():
+    def apply_changes(self, pass_limit: int | None = None) -> None:
+        for frame_set_id in self._subscription.take_changes(pass_limit):
             if frame_set := self._frame_sets.get(frame_set_id):
                 for run in map(self._runs.__getitem__, frame_set.run_ids):
                     self._index_run(run, not run.is_drained)

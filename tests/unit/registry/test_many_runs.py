@@ -15,7 +15,9 @@ from wedgeline import registry
 from wedgeline.protocol import control
 from wedgeline.protocol.records import pack_rows
 from wedgeline.protocol.status import RunRow
+from wedgeline.registry import machine
 from wedgeline.registry.archive import planning
+from wedgeline.registry.core import Phase
 from wedgeline.registry.runs import claims
 from wedgeline.registry.state import Settings
 from wedgeline.registry.status import catalog, observer
@@ -219,3 +221,29 @@ def test_small_parts_stay_in_their_summaries_and_need_no_receiver():
     new_run = admin.create_run("again", source=short_run)
     grant = admin.claim_wedge()
     assert (grant.run_id, grant.table) == (new_run.run_id, pack_rows(create_rows(range(10))))
+
+
+def test_load_of_many_runs_sends_heartbeats_and_writes_nothing_before_its_end(harness, admin, monkeypatch):
+    """A standby would depose a coordinator without heartbeats, and its own load would be as long."""
+
+    def write_and_restore(self, run):
+        self.state.batches.put_record(run.record)
+        self.state.batches.end_group()
+        finish_run_restore(self, run)
+
+    runs = [create_short_run(admin, f"scan-{index}") for index in range(20)]
+    finish_run_restore = machine.StateMachine._finish_run_restore
+    monkeypatch.setattr(machine.StateMachine, "_finish_run_restore", write_and_restore)
+    monkeypatch.setattr(machine, "RESTORE_STEP_SIZE", 1)
+    harness.nodes.clear()
+    successor, standby = harness.start_node("coordinator-0"), harness.start_node("coordinator-1")
+    transactions, execute = [], harness.store.execute
+    monkeypatch.setattr(harness.store, "execute", lambda request: (transactions.append(request), execute(request))[1])
+    harness.advance_time(2)
+    assert (successor.core.phase, standby.core.phase) == (Phase.LOADING, Phase.STANDBY)
+    assert not any(getattr(request, "writes", None) for request in transactions)
+    harness.wait_until(lambda: successor.core.is_active)
+    admin.complete_wedges()
+    monkeypatch.undo()
+    harness.restart_coordinator()  # The digest of the records and the clients' positions are valid.
+    assert all(admin.get_status(run).is_complete for run in runs)

@@ -236,9 +236,8 @@ class Sealer:
         examined_series = self._sessions.adoption_series | dict.fromkeys(session.series for session in sealing)
         self.single_copy_frames = {}
         self._adoptable_frames = {}
-        for series in examined_series:
-            if self._is_adoptable(series):
-                self._state.retain_unreported_repeats(series, self._state.frame_sets[series.collection_id].saved)
+        for series in filter(self._is_adoptable, examined_series):
+            self._state.retain_unreported_repeats(series, self._state.frame_sets[series.collection_id].saved)
             single_copy_frames, adoptable_frames = self._find_candidates(series)
             bitmaps.add_numbers(self.single_copy_frames, series, single_copy_frames)
             bitmaps.add_numbers(self._adoptable_frames, series, adoptable_frames)

@@ -25,9 +25,9 @@ from wedgeline.registry.status.run_status import RunReporter
 ROW_PAGE_SIZE = 5000
 MAX_COMPUTED_ROW_COUNT = 100  # One page has at most this many rows that are not cached.
 TRANSIENT_TITLES = (ARCHIVE_TITLE, DEFECT_TITLE)
+FIRST_STEP_DELAY = 1.0  # The first calls after a takeover precede the steps.
 STEP_INTERVAL = 0.1
 STEP_FRAME_SET_COUNT = 40  # One step caches the rows of at most this many frame sets.
-STEP_PASS_LIMIT = 500  # After a takeover, one step indexes this many frame sets. A query indexes all the others.
 
 
 def compute_hit_rate(run: Run) -> float:
@@ -44,7 +44,7 @@ class RunCatalog:
         self._observer = observer
         self._subscription = state.changes.create_subscription()
         self._archives = state.copies.describe_archives()
-        self._step_time = 0.0
+        self._step_time = state.clock.service + FIRST_STEP_DELAY
         self.hit_rates: dict[int, float] = {}  # The rates are keyed by run id.
         self._run_ids: dict[int, list[int]] = {}  # This maps a frame set id to its keys in `hit_rates`.
         self._rows: dict[int, RunRow] = {}  # The rows are keyed by run id.
@@ -58,7 +58,7 @@ class RunCatalog:
         state = self._state
         if (archives := state.copies.describe_archives()) != self._archives:
             self._archives, self._rows = archives, {}
-            self._subscription.request_full_pass()
+            self._uncached_ids = dict.fromkeys(self._run_ids)
         for frame_set_id in self._subscription.take_changes(pass_limit):
             for run_id in self._run_ids.pop(frame_set_id, ()):
                 del self.hit_rates[run_id]
@@ -86,7 +86,7 @@ class RunCatalog:
         if state.clock.service < self._step_time:
             return
         self._step_time = state.clock.service + STEP_INTERVAL
-        self.apply_changes(STEP_PASS_LIMIT)
+        self.apply_changes()
         if not self._uncached_ids or not self._is_cache_valid(self._describe_storage()):
             return
         doubtful_ids, runs = state.locations.list_doubtful_collections(), []
@@ -94,7 +94,7 @@ class RunCatalog:
             del self._uncached_ids[frame_set_id]
             if _is_doubtful(frame_set := state.frame_sets[frame_set_id], doubtful_ids):
                 self._uncached_ids[frame_set_id] = None
-            else:
+            elif all(run.is_drained for run in state.list_runs(frame_set)):
                 runs += state.list_runs(frame_set)
         self._compute_rows(runs, doubtful_ids, may_cache=True)
 
