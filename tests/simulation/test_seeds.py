@@ -108,6 +108,15 @@ def test_batched_leases_and_inline_results_keep_the_promises(first_seed):
     assert [event for event in EXPECTED_BATCH_EVENTS if not coverage[event]] == []
 
 
+def test_inline_parts_keep_the_promises():
+    coverage = Counter()
+    for seed in range(BATCH_SEEDS.start + 500, BATCH_SEEDS.start + 520):
+        world = World(seed)
+        assert world.registry_settings.max_inline_part_size
+        coverage.update(world.run())
+    assert coverage["registry: packed"] and coverage["check: reload"]
+
+
 def test_runs_end_only_on_evidence():
     coverage = Counter()
     for seed in FINISH_SEEDS[:60]:

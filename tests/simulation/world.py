@@ -49,7 +49,7 @@ class World:
             object_threshold=choose([0, 0, 0.05]),
             scrub_interval=choose([0.5, 2.0]),
             max_inline_bytes=choose([150, 1 << 20]) if has_batches(seed) else 0,
-            max_inline_part_size=200 if has_batches(seed) and seed % 4 == 3 else 0,
+            max_inline_part_size=200 if has_batches(seed) and seed % 1000 >= 500 else 0,
         )
         self.operation_limit = self._choose_operation_limit()
         self.sync_interval, self.sync_latency = choose([0.2, 0.5, 0.8, 0.8]), choose([0.002, 0.02, 0.08])
