@@ -38,7 +38,7 @@ from wedgeline.registry.state import State
 
 PLANNING_INTERVAL = 0.1
 PASS_INTERVAL = 0.04
-PASS_STEP_SIZE = 100  # A pass over all frame sets plans this many in each `PASS_INTERVAL`.
+PASS_STEP_SIZE = 40  # A pass over all frame sets plans this many in each `PASS_INTERVAL`.
 # While a run changes, the pause between its run jobs is at least this long, and at least `RUN_JOB_PAUSE_FACTOR` times
 # the duration of the last job.
 RUN_JOB_INTERVAL = 10.0

@@ -387,14 +387,11 @@ class Locations(ReplicaPolicy):
                 return
 
     def count_unassessed_records(self) -> int:
-        record_count = 0
-        unassessed_series = self.unsettled.keys() | self._dirty.keys() | self._needs_full_assessment.keys()
-        for series in unassessed_series & self.required.keys():
-            required = self.required[series]
-            pending = self.unsettled.get(series, BitMap()) | self._dirty.get(series, BitMap())
-            record_count += (
-                len(required) if series in self._needs_full_assessment else required.intersection_cardinality(pending)
-            )
+        record_count = sum(map(len, filter(None, map(self.required.get, self._needs_full_assessment))))
+        for series in (self.unsettled.keys() | self._dirty.keys()) - self._needs_full_assessment.keys():
+            if required := self.required.get(series):
+                pending = self.unsettled.get(series, BitMap()) | self._dirty.get(series, BitMap())
+                record_count += required.intersection_cardinality(pending)
         return record_count
 
     def assess_series(self, series: Series) -> None:
