@@ -9,6 +9,9 @@ from wedgeline.protocol.control import ReceiverDirective
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import Series
 
+# A write to a collection that was deleted before this many others is stored, and the registry then has it deleted.
+MAX_DELETED_ID_COUNT = 1024
+
 
 class Admission:
     def __init__(self, name: str) -> None:
@@ -18,7 +21,7 @@ class Admission:
         self.membership = Membership(-1, [])
         self._receivers: dict[str, ReceiverInfo] = {}
         self._sessions: tuple[frozenset[int], int] = frozenset(), 0
-        self._deleted_collection_ids: set[int] = set()
+        self._deleted_collection_ids: dict[int, None] = {}  # The ids of the latest directive are last.
 
     @property
     def is_serving(self) -> bool:
@@ -26,7 +29,9 @@ class Admission:
 
     def apply_directive(self, directive: ReceiverDirective) -> None:
         self._sessions = frozenset(directive.open_session_ids), directive.next_id
-        self._deleted_collection_ids.update(directive.deleted_collection_ids)
+        if deleted_ids := directive.deleted_collection_ids:
+            earlier_ids = list(self._deleted_collection_ids)[-MAX_DELETED_ID_COUNT:]
+            self._deleted_collection_ids = dict.fromkeys([*earlier_ids, *deleted_ids])
         self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}
         state = self._receivers[self._name].state
         self.refusal = directive.disk_refusal if state == ReceiverState.ACTIVE else f"{self._name} is {state}"

@@ -56,10 +56,13 @@ def take_lowest(numbers: BitMap, count: int) -> BitMap:
     return numbers.copy() if len(numbers) <= count else numbers & create_range(0, numbers[count])
 
 
-def iter_from(identifiers: BitMap64, first: int) -> Iterator[int]:
-    """Yield the `identifiers` from `first` on, in ascending order."""
-    if identifiers and first <= identifiers.max():
-        yield from identifiers.iter_equal_or_larger(first)
+def iter_from(numbers: BitMap | BitMap64, first: int = 0) -> Iterator[int]:
+    """Yield the `numbers` from `first` on, in ascending order.
+
+    pyroaring 1.2.0 leaks the iterator of `iter_equal_or_larger`, and that of any `BitMap64`, if it yields no number.
+    """
+    if numbers and first <= numbers.max():
+        yield from numbers.iter_equal_or_larger(first)
 
 
 def list_highest(identifiers: BitMap64, count: int) -> list[int]:

@@ -206,6 +206,7 @@ class Coordinator:
         finally:
             connection.abort()
             del self._connections[connection_id]
+            del connection.receive_calls  # It refers to the connection, and the garbage collector seldom runs.
             if relay_task := self._relay_tasks.pop(connection_id, None):
                 relay_task.cancel()
             self._deliver_event(self._core.close_connection, connection_id)

@@ -1,10 +1,14 @@
 """The registry's bookkeeping does not grow with the age of a cluster."""
 
+import ctypes
+import gc
+import itertools
 from collections import Counter
 
 import pytest
 
 from tests.support.containers import count_entries
+from tests.unit.registry import harness as harness_module
 from tests.unit.registry.harness import PACK_DELAY
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
@@ -102,3 +106,30 @@ def test_only_the_latest_skips_are_kept_and_clients_of_every_range_are_served(ha
     assert count_keys(harness, schema.SkipRecord) == 3
     harness.restart_coordinator()
     assert all(client.call(control.GetMembership()) for client in clients)
+
+
+def test_idle_coordinator_with_an_archive_leaks_no_iterator_of_a_bitmap(harness, admin, run, monkeypatch):
+    """An iterator of pyroaring that yields nothing is never freed, and no Python object shows that."""
+
+    class MallocInfo(ctypes.Structure):
+        _fields_ = [
+            ("other_counts", ctypes.c_size_t * 7),
+            ("used_bytes", ctypes.c_size_t),
+            ("rest", ctypes.c_size_t * 2),
+        ]
+
+    def measure_heap_after_polls():
+        for _ in range(300):
+            archiver.client.call(control.ClaimArchiveJob(archiver.settings, 0))
+            admin.get_status(run)
+        gc.collect()
+        return get_malloc_info().used_bytes
+
+    monkeypatch.setattr(harness_module, "check_invariants", lambda _: None)
+    get_malloc_info = ctypes.CDLL(None).mallinfo2
+    get_malloc_info.restype = MallocInfo
+    archiver = ModelArchiver(harness)
+    complete_all_jobs(harness, archiver)
+    # Another thread of this process can allocate during a measurement, whereas a leak shows in each.
+    used_bytes = [measure_heap_after_polls() for _ in range(5)]
+    assert min(later - earlier for earlier, later in itertools.pairwise(used_bytes)) < 300 * 16

@@ -259,7 +259,7 @@ class Planner:
             pending_frames = frame_set.saved - frames - copies.released.numbers - copies.discarded.numbers
             indexes = bitmaps.find_overlapping_blocks(frames, owner.info.file_wedge_size)
             indexes -= bitmaps.find_overlapping_blocks(pending_frames, owner.info.file_wedge_size)
-            for index in indexes.iter_equal_or_larger(last_index + 1 if frame_set_id == last_id else 0):
+            for index in bitmaps.iter_from(indexes, last_index + 1 if frame_set_id == last_id else 0):
                 archive.scrubbed_wedge = frame_set_id, index
                 return JobKey(owner.run_id, index)
         archive.scrubbed_wedge = 0, 0

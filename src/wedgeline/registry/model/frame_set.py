@@ -142,10 +142,10 @@ class GapClass(NamedTuple):
 
     def iter_gaps(self, first_frame: int, reason_size: int) -> Iterator[Gap]:
         reason = self.reason.encode()[:reason_size].decode(errors="ignore")
-        firsts: Iterable[int] = self.firsts.iter_equal_or_larger(first_frame)
+        firsts: Iterable[int] = bitmaps.iter_from(self.firsts, first_frame)
         if first_frame in self.frames and first_frame not in self.firsts:
             firsts = itertools.chain([first_frame], firsts)
-        for first, last in zip(firsts, self.lasts.iter_equal_or_larger(first_frame), strict=True):
+        for first, last in zip(firsts, bitmaps.iter_from(self.lasts, first_frame), strict=True):
             yield Gap(first, last, reason, self.is_pending)
 
 

@@ -92,5 +92,5 @@ class PlanIndex:
 
     def iter_plans(self, kind: WorkKind) -> Iterator[Plan]:
         """Yield the plans with work of `kind`, oldest first. The index must not change until the last use."""
-        plans = map(self.plans.__getitem__, self._frame_set_ids[kind])
+        plans = map(self.plans.__getitem__, bitmaps.iter_from(self._frame_set_ids[kind]))
         return (plan for plan in plans if plan.run.run_id in plan.run.frame_set.run_ids)

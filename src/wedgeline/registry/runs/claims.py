@@ -18,6 +18,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control, limits
+from wedgeline.registry import bitmaps
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall, Topic, TopicKind
@@ -180,7 +181,7 @@ class ClaimHandler:
     ) -> dict[int, bytes]:
         """Return the tables of up to `count` ready wedges after `first_index`, by wedge index."""
         tables = {}
-        for index in itertools.islice(run.ready.iter_equal_or_larger(first_index + 1), count):
+        for index in itertools.islice(bitmaps.iter_from(run.ready, first_index + 1), count):
             if index in omitted_wedges or has_lost_lease(run.wedges.get(index)):
                 break
             try:

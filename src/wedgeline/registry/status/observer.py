@@ -157,7 +157,7 @@ class Observer:
             self._confirmed_down_nodes = self._list_silent_nodes()
             self._confirmed_members = dict(self._store_status.members)
         state.run_index.apply_changes()
-        for run_id in BitMap64(self._histories) - state.run_index.undrained_ids:
+        for run_id in bitmaps.iter_from(BitMap64(self._histories) - state.run_index.undrained_ids):
             del self._histories[run_id]
         holder_ids: dict[str | None, set[str]] = defaultdict(set)
         for run in state.run_index.list_busy_runs(None):
@@ -181,7 +181,7 @@ class Observer:
         self._arriving_run_ids = set(filter(index.undrained_ids.__contains__, self._arriving_run_ids))
         busy_ids = index.session_run_ids | self._arriving_run_ids
         busy_ids.update(run.run_id for run in index.list_busy_runs(None) if run.leased)
-        earlier_ids = itertools.takewhile(cursor.__ge__, index.undrained_ids)
+        earlier_ids = itertools.takewhile(cursor.__ge__, bitmaps.iter_from(index.undrained_ids))
         rotated_ids = itertools.chain(bitmaps.iter_from(index.undrained_ids, cursor + 1), earlier_ids)
         idle_ids = list(itertools.islice((key for key in rotated_ids if key not in busy_ids), MAX_SAMPLED_RUN_COUNT))
         self._sampled_idle_run_id = idle_ids[-1] if idle_ids else 0

@@ -11,6 +11,7 @@ from wedgeline.health.stage_rules import add_stages
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
 from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, Finding, RunStatus
+from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.generations import is_archived, is_exported
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import GapClass, list_gaps
@@ -66,7 +67,7 @@ class RunReporter:
                 has_processor_error(run.wedges[index]),
                 sum(kind == "expired" for kind, *_ in run.wedges[index].events),
             )
-            for index in itertools.islice(run.failing.iter_equal_or_larger(first_index), limit)
+            for index in itertools.islice(bitmaps.iter_from(run.failing, first_index), limit)
         ]
 
     def describe_runs(self, runs: Sequence[Run], gap_limit: int) -> list[RunStatus]:
