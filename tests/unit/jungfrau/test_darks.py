@@ -61,6 +61,14 @@ def test_moments_equal_those_of_numpy_on_every_target(monkeypatch, target):
         np.testing.assert_allclose(deviations[stage, ::16][has_deviation], expected_deviations, atol=1e-3)
 
 
+def test_pedestals_equal_those_of_aare(modules):
+    aare = pytest.importorskip("aare")
+    darks = np.repeat(create_darks(), 3, axis=0)
+    darks += np.random.default_rng(0).integers(0, 30, darks.shape, "u2")
+    expected = aare.calculate_pedestal_float(darks[:, 0])
+    np.testing.assert_array_equal(create_calibration(sum_darks(darks), modules).pedestals[:, 0], expected)
+
+
 def test_padding_saturation_and_the_invalid_gain_code_are_no_dark_samples():
     images = np.full((2, *SHAPE), G2 + 100, "u2")
     images[0, 0, 0, :5] = [G2 + 8000, G2, 0xFFFF, G2 + 1, 0x8000 + 7]
