@@ -12,6 +12,7 @@ from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import list_gaps, manage_gateways
 from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
 from wedgeline.dashboard.preview import PreviewService
+from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
@@ -112,12 +113,7 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
         ports.send_acquisition(range(4, 6), armed_count=2)
         ports.send_acquisition(range(6, 8), addJsonHeader={"store_only": "true"})
         ports.send_acquisition(range(8, 10), detSpec3=1)  # The calibration is not for high gain.
-        ports.send_acquisition(range(10, 12), armed_count=2)
-        ports.send_acquisition(range(12, 14), armed_count=1000)
-        runs = gateway.wait_for_finished_runs(client, 6)
-    assert [CALIBRATION_ATTACHMENT in runs[name].attachments for name in ("10", "12")] == [False, True]
-    checksums = [runs[name].metadata["calibration_checksum"] for name in ("1", "4", "10")]
-    assert checksums[0] != checksums[1] == checksums[2]
+        runs = gateway.wait_for_finished_runs(client, 4)
     for first_number, pedestal, payload in ((1, 100, first_payload), (4, 200, path.read_bytes())):
         run = runs[str(first_number)]
         assert run.attachments[CALIBRATION_ATTACHMENT] == payload
@@ -133,6 +129,26 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
     assert (runs["6"].processor, runs["8"].processor) == (None, gateway.prefix)
     assert "high gain" in runs["8"].metadata["conversion_error"]
     assert len(gateway.list_events("not_converted")) == 1
+
+
+def test_scan_stores_its_calibration_once_and_again_after_a_deletion(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 321)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number in (1, 2, 3):
+            ports.send_acquisition([number], armed_count=1)
+        name = gateway.wait_for_events("calibration_stored")[0]["run"]
+        client.get_run(name).delete(force=True)
+        ports.send_acquisition([4], armed_count=1)
+        gateway.wait_for_events("calibration_stored", 2)
+        ports.send_acquisition([5], armed_count=1)
+        ports.send_acquisition([6], armed_count=1000)
+        runs = gateway.wait_for_finished_runs(client, 6)
+    assert [CALIBRATION_ATTACHMENT in runs[number].attachments for number in "12356"] == [True] * 3 + [False, True]
+    holder = client.get_run(runs["5"].metadata["calibration_run"])
+    assert (holder.attachments[CALIBRATION_ATTACHMENT], holder.get_status().health) == (path.read_bytes(), "ok")
+    with pytest.raises(InvalidRequestError, match="cannot change its frames"):
+        runs["5"].reprocess(f"{gateway.prefix}-again", "processor", metadata={"photon_energy_kev": 20})
 
 
 def test_invalid_messages_cost_no_other_frame(start_gateway, client):

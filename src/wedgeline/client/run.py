@@ -177,7 +177,7 @@ class Run(RunReader):
         attachments = {**inherited, **(attachments or {})}
         if geometry is not None:
             attachments[START_ATTACHMENT] = replace_geometry(attachments.get(START_ATTACHMENT), geometry)
-        if CALIBRATION_ATTACHMENT in attachments:
+        if CALIBRATION_ATTACHMENT in attachments or "calibration_checksum" in self.metadata:
             validate_calibration(self, metadata or {}, attachments, CALIBRATION_ATTACHMENT in replaced_attachments)
         if START_ATTACHMENT in attachments and attachments[START_ATTACHMENT] == inherited.get(START_ATTACHMENT):
             warn_about_geometry_keys(metadata or {})

@@ -38,8 +38,7 @@ RESERVED_METADATA_KEYS = {
     *("source", "endpoints", "joined_endpoints", "origin_id", "first_image_id", "series_id", "series_unique_id"),
     *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
     *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by"),
-    *("may_repeat_frame_numbers"),
-    *("calibration_checksum", "conversion_error"),
+    *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
 }
 
 

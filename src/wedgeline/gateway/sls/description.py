@@ -20,19 +20,17 @@ from wedgeline.gateway.earlier_runs import get_series_key, list_gateway_runs, sh
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
+from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name, split_calibration
 from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile
 from wedgeline.gateway.sls.matching import Acquisition
 from wedgeline.gateway.sls.messages import AcquisitionInfo
 from wedgeline.gateway.sls.tracker import Description
 from wedgeline.gateway.user_data import is_store_only
-from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration
+from wedgeline.jungfrau.calibration import Calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, RAW_DTYPE, get_photon_energy
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE
 from wedgeline.protocol.records import Payload, compute_checksum
 
 logger = logging.getLogger(__name__)
-
-MIN_ATTACHING_FRAME_COUNT = 1000
 
 
 class EarlierRun(NamedTuple):
@@ -54,16 +52,6 @@ def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | 
     return EarlierRun(get_series_key(runs[-1]), str(runs[-1].metadata.get("start_fingerprint")), extent)
 
 
-def _split_calibration(payload: bytes) -> dict[str, Payload]:
-    """Return the attachments that hold a calibration file. The parts of a large one are numbered from 1."""
-    if len(payload) <= MAX_OBJECT_SIZE:
-        return {CALIBRATION_ATTACHMENT: payload}
-    return {
-        f"{CALIBRATION_ATTACHMENT}.{number}": memoryview(payload)[offset : offset + MAX_OBJECT_SIZE]
-        for number, offset in enumerate(range(0, len(payload), MAX_OBJECT_SIZE), 1)
-    }
-
-
 def _validate_calibration(
     loaded: LoadedCalibration, acquisition: Acquisition, module_ids: list[int | None]
 ) -> LoadedCalibration:
@@ -83,12 +71,13 @@ class AcquisitionDescriber:
     def __init__(
         self,
         settings: GatewaySettings,
+        store: CalibrationStore,
         calibration_file: WatchedFile[LoadedCalibration] | None,
         geometry_file: WatchedFile[Geometry] | None,
     ) -> None:
         self._settings, self._calibration_file, self._geometry_file = settings, calibration_file, geometry_file
         self.earlier_run: EarlierRun | None = None
-        self._stored_checksum: int | None = None  # The latest converted run has the calibration with this checksum.
+        self._store = store
         if calibration_file:  # This checks the files against each other, and compiles the kernels.
             calibration = calibration_file.get_content().calibration
             geometry = geometry_file and convert_geometry(geometry_file.get_content(), calibration.shape)
@@ -141,7 +130,11 @@ class AcquisitionDescriber:
         }
         format_payload = _encode_format(layout.image_shape, calibration and calibration.calibration, geometry)
         payload = replace_map_entries(memoryview(format_payload), start_fields)
-        attachments = self._select_attachments(calibration, armed_count) if calibration else {}
+        attachments: dict[str, Payload] = {}
+        if calibration and self._store.needs_attachment(calibration, armed_count):
+            attachments = split_calibration(calibration.payload)
+        elif calibration:
+            metadata["calibration_run"] = get_run_name(calibration)
         start = SeriesStart(parse_start(payload), payload, fingerprint, metadata, attachments)
         return Description(info, key, start, armed_count, calibration)
 
@@ -156,12 +149,6 @@ class AcquisitionDescriber:
         if geometry or self._calibration_file:
             return get_photon_energy({}, geometry.wavelength if geometry else None), geometry
         return None, None
-
-    def _select_attachments(self, calibration: LoadedCalibration, armed_count: int | None) -> dict[str, Payload]:
-        """A calibration is as large as about 70 converted frames, so of the short runs only the first one gets it."""
-        is_stored, self._stored_checksum = calibration.checksum == self._stored_checksum, calibration.checksum
-        is_short = armed_count is not None and armed_count < MIN_ATTACHING_FRAME_COUNT
-        return {} if is_stored and is_short else _split_calibration(calibration.payload)
 
     def _select_geometry(self, shape: tuple[int, ...]) -> Geometry | None:
         try:

@@ -15,7 +15,7 @@ from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.gateway.sls.assembly import Frame
 from wedgeline.gateway.sls.header import COLUMN_COUNT, MODULE_ROW_COUNT, Header, Layout, count_missing_rows
 from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetCalibration
-from wedgeline.jungfrau.calibration import Calibration, decode_calibration
+from wedgeline.jungfrau.calibration import Calibration, decode_calibration, encode_calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, INVALID_COUNT, RAW_DTYPE, Converter
 from wedgeline.jungfrau.detector import GAIN_CODES, PADDING_VALUE
 from wedgeline.protocol.records import Payload, compute_checksum
@@ -39,7 +39,8 @@ class PieceEncoder:
 
     def __init__(self) -> None:
         planes = np.ones((len(GAIN_CODES), 1, COLUMN_COUNT), np.float32)
-        Converter(Calibration(planes, planes, planes, np.zeros(planes.shape[1:], np.uint32)), 1.0)
+        calibration = Calibration(planes, planes, planes, np.zeros(planes.shape[1:], np.uint32))
+        Converter(decode_calibration(encode_calibration(calibration)), 1.0)
         load_image_kernels()
         self._payloads: dict[tuple[int, int], bytes] = {}  # The keys are a calibration id and a module index.
         self._lock = threading.Lock()

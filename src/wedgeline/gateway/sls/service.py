@@ -20,6 +20,7 @@ from wedgeline.gateway.remote_process import RemoteProcess
 from wedgeline.gateway.service import REPORT_INTERVAL, GatewayService
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
 from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
 from wedgeline.gateway.sls.tracker import AcquisitionTracker
@@ -95,7 +96,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         calibration_file = WatchedFile(calibration_path, load_calibration) if calibration_path else None
         geometry_file = WatchedFile(geometry_path, load_geometry) if geometry_path else None
         self._files = [file for file in (calibration_file, geometry_file) if file]
-        self._describer = AcquisitionDescriber(settings, calibration_file, geometry_file)
+        self._calibration_store = CalibrationStore(lambda: self._index.client)
+        self._describer = AcquisitionDescriber(settings, self._calibration_store, calibration_file, geometry_file)
         super().__init__(client, settings)
         self._tracker = AcquisitionTracker(
             settings,
@@ -167,6 +169,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             self._describer.earlier_run = find_earlier_run(self._index.client, self._settings)
 
     def _start_sources(self) -> None:
+        self._calibration_store.start()
         for thread in (self._lookup, *self._files, *self._assembler_supervisors, *self._reader_supervisors):
             thread.start()
 
