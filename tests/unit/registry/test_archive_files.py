@@ -183,6 +183,18 @@ def test_releases_precede_the_run_jobs_of_runs_whose_wedges_are_archived(harness
     assert (get_counts(admin, run)[1], archiver.run_job_count) == (20, 0)
 
 
+def test_run_jobs_get_a_small_share_of_an_archiver_that_never_catches_up_with_the_releases(harness, admin):
+    runs = [create_finished_run(admin, f"run-{index}", frame_count=50) for index in range(10)]
+    overfill_receivers(harness)
+    archiver = ModelArchiver(harness)
+    for _ in range(30):
+        job = archiver.claim_job()
+        harness.advance_time(0.2)
+        archiver.commit_job(job)
+    assert archiver.files.masters[runs[0].run_id][1], "frames are released without a master file"
+    assert 2 <= archiver.run_job_count <= 3
+
+
 def test_backlog_of_short_runs_takes_one_run_job_for_each(harness, admin):
     runs = [create_finished_run(admin, f"run-{index}", frame_count=10) for index in range(5)]
     archiver = ModelArchiver(harness)

@@ -8,6 +8,8 @@ precede the wedges.
 - A frame set is planned again only when it has changed (`changes`), and the next job is taken from an index (`plans`).
   After a takeover or a change of the archive, all frame sets are planned in bounded steps, newest first.
 - Once a frame set has a wedge in the archive, its run jobs precede its new wedges, so a long backlog has a master file.
+  One of them at a time precedes even the releases, for about one part in `RUN_JOB_PAUSE_FACTOR` of one slot's time.
+  An archiver that never catches up would otherwise release frames without writing their manifest and attachments.
 - A wedge waits while its worker writes a draft. So does the next wedge of each such worker. A longer backlog is
   archived at once, and workers then read it from the archive. Releases wait for neither.
 - A *repair* is a wedge that a run's directory lacks, although another directory of this archive has it, or
@@ -79,6 +81,7 @@ class Planner:
         self._archived_frame_set_ids = BitMap64()  # The present archive has a frame of each of these.
         # This maps a run id and an export id to the earliest start of the next run job.
         self._run_job_times: dict[tuple[int, int], float] = {}
+        self._early_run_job_time = 0.0  # From this time on, a run job may precede the releases.
         self._suspects: dict[JobKey, None] = {}
         # These run jobs have failed and have not committed since. They are ordered by the time of the failure.
         self._failed_run_keys: dict[JobKey, None] = {}
@@ -192,9 +195,12 @@ class Planner:
     def iter_archive_jobs(
         self, archive: schema.ArchiveRecord, needs_release: bool, run_jobs_fail: bool, omitted_run_ids: Collection[int]
     ) -> Iterator[JobKey]:
-        """A key may be yielded twice. The jobs of `omitted_run_ids` are omitted only among the releases."""
+        """A key may be yielded twice. The jobs of `omitted_run_ids` are omitted only up to the last release."""
         state, plans, failed_keys = self._state, self.plans, self._failed_run_keys
         if needs_release:
+            if state.clock.service >= self._early_run_job_time:
+                run_keys = self._iter_run_jobs(plans.iter_plans(WorkKind.RUN_FILES_WITH_ARCHIVED_FRAMES))
+                yield from itertools.islice((key for key in run_keys if key.run_id not in omitted_run_ids), 1)
             yield from itertools.starmap(JobKey, self._retention.iter_release_jobs(plans, omitted_run_ids))
         retry_keys = [
             key
@@ -307,6 +313,8 @@ class Planner:
             self._run_job_times[run.run_id, key.export_id] = now + pause
         if key.export_id:
             return
+        if key.wedge_index is None:
+            self._early_run_job_time = now + RUN_JOB_PAUSE_FACTOR * duration
         self._suspects.pop(key, None)
         self._failed_run_keys.pop(key, None)
         for scrub in self._scrubs:

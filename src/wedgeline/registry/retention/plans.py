@@ -19,6 +19,7 @@ class WorkKind(enum.Enum):
     COPIES = enum.auto()
     RUN_FILES = enum.auto()
     RUN_FILES_WITHOUT_NEW_WEDGES = enum.auto()
+    RUN_FILES_WITH_ARCHIVED_FRAMES = enum.auto()
 
 
 @dataclass(slots=True)
@@ -48,6 +49,7 @@ class Plan:
             WorkKind.COPIES: self.copy_wedges,
             WorkKind.RUN_FILES: self.outdated_run_ids,
             WorkKind.RUN_FILES_WITHOUT_NEW_WEDGES: not self.unarchived_wedges and self.outdated_run_ids,
+            WorkKind.RUN_FILES_WITH_ARCHIVED_FRAMES: self.has_archived_frames and self.outdated_run_ids,
         }
         return [kind for kind, items in work.items() if items]
 
