@@ -7,7 +7,7 @@ FAULT_TESTS := tests/simulation/test_mutations.py tests/faults
 # Together these use every dependency in the way that the product does.
 DEPENDENCY_TESTS := tests/unit/formats tests/unit/gateway tests/unit/merging tests/unit/protocol \
 	tests/unit/test_command_line.py tests/unit/test_config.py tests/unit/test_observability.py \
-	tests/unit/test_peakfinder.py tests/integration/test_gateway_sls.py \
+	tests/unit/jungfrau tests/unit/test_peakfinder.py tests/integration/test_gateway_sls.py \
 	tests/compatibility/test_stored_data.py tests/integration/test_cluster_commands.py \
 	tests/integration/test_etcd_tls.py tests/integration/test_export_frames.py tests/integration/test_gateway.py \
 	tests/integration/test_images.py tests/integration/test_interpreters.py tests/integration/test_main_job.py \

@@ -42,6 +42,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [gateway-readers](decisions/gateway-readers.md): One series through several processes and hosts
 - [gateway-receive-path](decisions/gateway-receive-path.md): The gateway's receive path
 - [gateway](decisions/gateway.md): Gateway
+- [granted-frame-sets](decisions/granted-frame-sets.md): A series starts from a frame set that was granted in advance
 - [green-status](decisions/green-status.md): When status may be green
 - [groups](decisions/groups.md): Groups
 - [health](decisions/health.md): One health model
@@ -52,6 +53,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [images](decisions/images.md): Images
 - [interleaved-failure-domains](decisions/interleaved-failure-domains.md): The primaries of a run interleave the failure domains
 - [internal-errors](decisions/internal-errors.md): Exceptions in the state machine
+- [jungfrau-calibration](decisions/jungfrau-calibration.md): A JUNGFRAU's counts are int16, and a raw run is converted by attaching a calibration
+- [jungfrau-conversion](decisions/jungfrau-conversion.md): One kernel converts JUNGFRAU pixels as the encoder asks for them
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
 - [master-file-guards](decisions/master-file-guards.md): Each source of the master file has a guard
@@ -94,6 +97,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [slow-uploads](decisions/slow-uploads.md): A slow uploader costs only itself
 - [small-frames](decisions/small-frames.md): Small frames
 - [stages](decisions/stages.md): Stages
+- [synthetic-jungfrau](decisions/synthetic-jungfrau.md): The synthetic JUNGFRAU has known photons, and the real receiver's messages
 - [transfers](decisions/transfers.md): Fewer transfers
 - [undeclared-results](decisions/undeclared-results.md): When a result must declare its frames
 - [unknown-is-not-zero](decisions/unknown-is-not-zero.md): A run and its stages are one thing, and an unknown figure is not zero
@@ -215,6 +219,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [slow-verify-clears-newer-loss](bugs/archive/slow-verify-clears-newer-loss.md): A slow `verify` cleared a newer loss report
 - [stale-copies-block-archived-reads](bugs/archive/stale-copies-block-archived-reads.md): Stale copies block reads of archived hits
 - [stubs-wait-for-dead-receiver](bugs/archive/stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
+- [two-unexplained-refusals](bugs/archive/two-unexplained-refusals.md): A refused deletion and refused drafts, which a soak test of 0.3.3 left unexplained
 - [unreported-repeat-counts-as-discarded](bugs/archive/unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
 - [unverified-hdf5-metadata](bugs/archive/unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bugs/archive/upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
