@@ -15,6 +15,7 @@ from tests.compatibility.old_directories import (
     read_user_view,
     unpack_fixture,
 )
+from wedgeline.formats import frame_map
 from wedgeline.storage import fenced_file
 
 CHANGING_FUNCTIONS = ("link", "mkdir", "rename", "replace", "rmdir", "unlink")
@@ -107,11 +108,16 @@ def test_full_disk_fails_the_run_and_keeps_its_old_files(tmp_path, monkeypatch):
     assert (migrate_directory(tmp_path), read_user_view(tmp_path)) == ({}, expected_view)
 
 
+def has_frames(path):
+    """A wedge file of 0.3.3 is larger than 200 kB, and a present one has a frame map."""
+    return path.stat().st_size > 200_000 or (path.is_file() and frame_map.MAGIC in path.read_bytes())
+
+
 def test_migration_needs_space_for_one_wedge_file(tmp_path, monkeypatch):
     archive, file_counts, link = unpack_fixture("shared_archives/0.3.3", tmp_path) / "archive", [], os.link
 
     def count_files(*arguments, **keywords):
-        file_counts.append(len({path.stat().st_ino for path in archive.rglob("*") if path.stat().st_size > 200_000}))
+        file_counts.append(len({path.stat().st_ino for path in archive.rglob("*") if has_frames(path)}))
         link(*arguments, **keywords)
 
     monkeypatch.setattr(os, "link", count_files)
