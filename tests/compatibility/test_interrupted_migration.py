@@ -15,7 +15,7 @@ from tests.compatibility.old_directories import (
     read_user_view,
     unpack_fixture,
 )
-from wedgeline.formats import frame_map
+from wedgeline.formats.frame_map import FrameMap, read_frame_map
 from wedgeline.storage import fenced_file
 
 CHANGING_FUNCTIONS = ("link", "mkdir", "rename", "replace", "rmdir", "unlink")
@@ -109,8 +109,9 @@ def test_full_disk_fails_the_run_and_keeps_its_old_files(tmp_path, monkeypatch):
 
 
 def has_frames(path):
-    """A wedge file of 0.3.3 is larger than 200 kB, and a present one has a frame map."""
-    return path.stat().st_size > 200_000 or (path.is_file() and frame_map.MAGIC in path.read_bytes())
+    """A wedge file of 0.3.3 with frames is larger than 200 kB. A present one lists them in its frame map."""
+    frame_map = read_frame_map(path, FrameMap[list]) if path.is_file() else None
+    return path.stat().st_size > 200_000 or bool(frame_map and frame_map.frames)
 
 
 def test_migration_needs_space_for_one_wedge_file(tmp_path, monkeypatch):
