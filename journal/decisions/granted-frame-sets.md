@@ -61,7 +61,11 @@ For the same reason it is exempt from the quota of etcd.
 
 Without it, a gateway that ended during the outage would leave 64 open runs. Its successor finishes such a run only after a new series or five minutes, and lists
 the rest of an early stop as a gap. So the gateway stores the finish as one more object, but only if the binding has no answer when the series closes.
-The registry waits while two failure domains are absent and no finish is listed. Without that wait, receivers that return one by one would have lost it.
+
+The first version read that object only while it bound the grant, and waited while two failure domains were absent. An independent review showed that this misses the
+usual order for a gateway that is cut off from a live registry: the run is bound within a second, the finish comes later, and was dropped as an orphan. The simulation had
+no such fault, and its check excused a run that the gateway had bound. The frame set now records the id, the finish is applied whenever it appears, and the wait is gone.
+The same review found that a successor replaced the reason of a stored finish that had not taken effect yet.
 
 The first version recorded in the metadata that a series is unordered, and made a series that became so later wait for the registry, as an older run does.
 With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that is bound without one counts as unordered.
@@ -88,7 +92,7 @@ Such a series has the buffer, as before. A gateway that starts during the outage
 
 ## What the simulation found
 
-`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under six faults. 2,500 further random plans found no lost frame.
+`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 2,500 further random plans found no lost frame.
 
 | Finding | Change |
 |---|---|

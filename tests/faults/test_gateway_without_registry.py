@@ -127,14 +127,20 @@ def test_jungfrau_acquisitions_are_saved_without_the_registry(cluster, tmp_path)
         ports.wait_for_subscriptions(ports.endpoints)
         kill_registry(cluster, gateway)
         for index, frame_numbers in enumerate([range(1, 6), range(6, 11)]):
-            ports.send_acquisition(frame_numbers, armed_count=5)
+            ports.send_acquisition(frame_numbers, armed_count=5, omitted=[(1, frame_numbers[2])])
             gateway.wait_for_events("saved_without_registry", index + 1)
     cluster.start_registry_nodes()
     with wedgeline.connect(cluster.config_path) as client:
         wait_until(lambda: len(client.list_runs()) == 2, timeout=120)
         for run in client.list_runs():
             assert wait_for_declared_count(run).frame_count == len(list(run.iter_frames(range(5)))) == 5
+            assert run.get_status().incomplete_frame_count == 1
             assert run.image_format.shape[-2:] == (512, 1024)
+
+
+def wait_for_saved_images(metrics_port, image_count):
+    url = f"http://127.0.0.1:{metrics_port}/metrics"
+    wait_until(lambda: f"saved_frames_total {image_count}.0" in urllib.request.urlopen(url).read().decode())
 
 
 def save_first_half(cluster, start_gateway, detector, series):
@@ -142,7 +148,7 @@ def save_first_half(cluster, start_gateway, detector, series):
     gateway = start_gateway("--metrics-port", port := allocate_port())
     kill_registry(cluster, gateway)
     detector.send_messages(series.encode_start(), *map(series.encode_image, range(5)))
-    wait_until(lambda: b"saved_frames_total 5.0" in urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics").read())
+    wait_for_saved_images(port, 5)
     gateway.kill()
     return gateway
 
@@ -158,6 +164,25 @@ def test_successor_continues_the_run_that_a_killed_gateway_never_bound(cluster, 
         (run,) = client.list_runs()
         assert_images(run, series, range(10))
         assert (wait_for_declared_count(run).frame_count, run.processor) == (10, gateway.prefix)
+
+
+def test_successor_keeps_the_stored_finish(cluster, start_gateway, detector):
+    """It finishes abandoned runs oldest first, so it has examined the first one when it finishes the second."""
+    gateway, open_series = start_gateway("--metrics-port", port := allocate_port()), create_series(20, series_id=2)
+    kill_registry(cluster, gateway)
+    detector.send_series(create_series(20), range(7))
+    detector.send_messages(open_series.encode_start(), open_series.encode_image(0))
+    wait_for_saved_images(port, 8)
+    gateway.wait_for_events("saved_without_registry")
+    gateway.kill()
+    successor = start_gateway(prefix=gateway.prefix)
+    detector.send_series(create_series(3, series_id=3))
+    cluster.start_registry_nodes()
+    finished_names = {event["run"] for event in successor.wait_for_events("run_finished", 2)}
+    assert finished_names == {f"{gateway.prefix}-{series_id}" for series_id in (2, 3)}
+    with wedgeline.connect(cluster.config_path) as client:
+        status = wait_for_declared_count(client.get_run(f"{gateway.prefix}-1"))
+        assert status.frame_count == 7 and status.finish_reason.startswith("the detector sent the end message")
 
 
 def test_series_that_is_split_between_two_runs_is_reported(create_cluster, detector, tmp_path):

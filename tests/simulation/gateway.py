@@ -40,7 +40,15 @@ STEP_COUNTS = {
     "never": 1,
 }
 STEPS = [(event, index) for event, count in STEP_COUNTS.items() for index in range(count)]
-FAULTS = ("none", "slow gateway", "outage", "outage, receiver down", "outage, disk lost", "outage, late inventories")
+FAULTS = (
+    "none",
+    "slow gateway",
+    "cut off",
+    "outage",
+    "outage, receiver down",
+    "outage, disk lost",
+    "outage, late inventories",
+)
 
 
 class Plan(NamedTuple):
@@ -118,6 +126,7 @@ class Gateway(Sender):
                 assert self.world.has_revoked_grants, "grant: an object of a valid grant is deleted"
                 self.crash()
                 yield Future()
+            self.has_stored_finish = pointer.object_id == self.grant.finish_id
             self.record_event("gateway: object stored", pointer)
             return
 
@@ -148,7 +157,6 @@ class Gateway(Sender):
             payload = encode_finish(SeriesFinish(frame_count=FRAME_COUNT, reason=FINISH_REASON))
             self.history.finishing.record_request(self.run, control.FinishRun(self.run.run_id, FRAME_COUNT), [])
             yield from self._store_object(ObjectPointer.create(self.run.run_id, self.grant.finish_id, payload), payload)
-            self.has_stored_finish = True
         self.stays_open = False
 
 
@@ -183,11 +191,13 @@ class GatewayDeath(Script):
         world, fault = self.world, self.world.plan.fault
         if has_namesake := self.scheduler.draw_chance(0.5):
             yield from self._create_namesake()
-        self._gateway = gateway = Gateway(world, is_slow=fault == "slow gateway")
+        self._gateway = gateway = Gateway(world, is_slow=fault in ("slow gateway", "cut off"))
         yield from self.wait_for_event("keeper: grants renewed")
         yield from self.wait_until(self._are_receivers_serving, "the start of the receivers")
         for name in world.coordinator_names if fault.startswith("outage") else ():
             self.scheduler.processes[name].crash()
+        cut_links = [(gateway.name, name) for name in world.coordinator_names if fault == "cut off"]
+        world.network.block_links(cut_links)
         gateway.series_start.resolve()
         yield from self.wait_until(
             lambda: not gateway.is_alive or gateway.is_paused or gateway.is_closing, "the end of the series"
@@ -200,6 +210,7 @@ class GatewayDeath(Script):
         world.has_revoked_grants = True
         yield from renew_grants(registry, stock)
         yield self.random.choice([0.3, 5])
+        world.network.unblock_links(cut_links)
         gateway.resume()
         self._has_resumed = True
         if restore_receivers:
@@ -260,15 +271,13 @@ class GatewayDeath(Script):
         self.history.reserved_ids.discard(gateway.run.frame_set_id)
         for run in runs:
             self.history.record_run(run)
-        while (status := (yield from self.user.read_status(runs[0]))).sender_count:
+        deadline = self.scheduler.now + 20
+        while gateway.has_stored_finish and (yield from self.user.read_status(runs[0])).finish_reason != FINISH_REASON:
+            assert self.scheduler.now < deadline, "grant: the stored finish is not applied"
             yield 0.5
-        if status.finish_reason == FINISH_REASON:
+        if gateway.has_stored_finish:
             self.record_event("script: stored finish applied")
         else:
-            was_bound_by_gateway = (
-                self.scheduler.coverage["gateway: run bound"] or "outage" not in self.world.plan.fault
-            )
-            assert was_bound_by_gateway or not gateway.has_stored_finish, "grant: the stored finish is not applied"
             yield from self.user.request_finish(runs[0], FRAME_COUNT)
 
 

@@ -27,9 +27,9 @@ def test_death_at_any_step_breaks_no_promise(fault, is_pause):
     assert coverage["script: race completed"] == len(STEPS)
     death_counts = {event: coverage[f"script: death after {event}"] for event in STEP_COUNTS.keys() - {"never"}}
     assert all(death_counts.values())
-    if "outage" in fault:  # Without one, the gateway stores no finish.
+    if "outage" in fault or fault == "cut off":  # Otherwise the gateway stores no finish.
         assert death_counts["gateway: object stored"] == STEP_COUNTS["gateway: object stored"]
-        assert coverage["script: stored finish applied"] or is_pause  # A gateway that resumes can bind its run first.
+        assert coverage["script: stored finish applied"]
 
 
 def collect_granted_objects_as_orphans(monkeypatch):
@@ -45,6 +45,10 @@ def delete_revoked_grants_without_inventories(monkeypatch):
 
 def ignore_stored_descriptors(monkeypatch):
     monkeypatch.setattr(GrantRecovery, "_is_listed", lambda *_: False)
+
+
+def ignore_late_finishes(monkeypatch):
+    monkeypatch.setattr(GrantRecovery, "_apply_late_finish", lambda *_: None)
 
 
 def return_taken_grants(monkeypatch):
@@ -63,6 +67,7 @@ def return_taken_grants(monkeypatch):
         (collect_granted_objects_as_orphans, "slow gateway", "grant: an object of a valid grant is deleted"),
         (delete_revoked_grants_without_inventories, "outage, late inventories", "promise 1"),
         (ignore_stored_descriptors, "outage", "promise 1"),
+        (ignore_late_finishes, "cut off", "grant: the stored finish is not applied"),
         (return_taken_grants, "slow gateway", "grant: an object of a valid grant is deleted"),
     ],
     ids=lambda value: getattr(value, "__name__", ""),

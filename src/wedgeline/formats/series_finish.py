@@ -14,7 +14,9 @@ class SeriesFinish(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     frame_count: int | None  # The count is None if the finish declares none.
     reason: str
-    has_unordered_frames: bool = True  # See `control.RecordSeriesFacts`.
+    # `control.RecordSeriesFacts` describes `has_unordered_frames` and `incomplete_frame_count`.
+    has_unordered_frames: bool = True
+    incomplete_frame_count: int = 0
 
 
 def encode_finish(finish: SeriesFinish) -> bytes:

@@ -40,8 +40,10 @@ SILENCE_FINISH = Finish(
 
 
 def _is_settled(status: RunStatus) -> bool:
+    """A stored finish has its reason in `status` before it takes effect."""
     is_finished_by_silence = (status.finish_reason or "").startswith(SILENCE_REASON_PREFIX)
-    return is_declared(status) or (status.is_finished and not is_finished_by_silence)
+    has_finish = status.is_finished or status.finish_reason is not None
+    return is_declared(status) or (has_finish and not is_finished_by_silence)
 
 
 class AbandonedRunFinisher(threading.Thread):

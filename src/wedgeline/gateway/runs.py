@@ -302,7 +302,13 @@ class SeriesRuns:
         series = self._series
         extent = max(series.extent, series.skipped_ids.max() + 1 if series.skipped_ids else 0)
         description = _describe_finish(run, finish, saved_count, extent, series.armed_count)
-        run.store_finish(replace(description, has_unordered_frames=self._is_unordered()))
+        run.store_finish(
+            replace(
+                description,
+                has_unordered_frames=self._is_unordered(),
+                incomplete_frame_count=series.incomplete_frame_count,
+            )
+        )
 
     def bypass_held_run(self) -> None:
         """Send all further images to a refusal run. The sender that holds the run is left to finish it."""

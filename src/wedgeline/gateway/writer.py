@@ -38,7 +38,7 @@ IDLE_INTERVAL = 0.5
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 DROP_REASON = (
-    f"the gateway's buffer was full, one of its processes ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
+    f"the gateway's buffer was full, a reader or an assembler ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
 )
 RESET_REASON = "the image was saved before the registry was reset; `wedgeline export cluster` recovers it"
 SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"

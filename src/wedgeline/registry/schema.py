@@ -207,6 +207,12 @@ class FrameSetRecord(Record):
     has_unordered_frames: bool = False
     series_dates: list[str] = []
     incomplete_frame_count: int = 0
+    # A gateway may store a `SeriesFinish` with this id in the collection of the first run. None once that is applied.
+    finish_id: int | None = None
+
+    @property
+    def awaited_finish_id(self) -> int | None:
+        return self.finish_id if self.finish is None else None
 
 
 class ArchiveRecord(Record):

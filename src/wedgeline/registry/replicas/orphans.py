@@ -83,6 +83,8 @@ class OrphanCollector:
         return bool(run and run.record.descriptor and object_id < run.record.descriptor.object_id)
 
     def _is_in_use(self, collection_id: int, object_id: int) -> bool:
+        if (run := self._state.runs.get(collection_id)) and object_id == run.frame_set.record.awaited_finish_id:
+            return True
         return object_id in self._scheduler.leases or self._packer.has_job(collection_id)
 
     def _forget_dropped_orphans(self) -> None:

@@ -12,12 +12,14 @@ A frame that had two would be listed by one of them. So no frame of the grant wa
 more domains are uncertain, the grant stays until every receiver has answered with all its disks.
 
 Binding needs no verdict on the gateway. A stored descriptor is the statement that the run exists, and `BindGrant` would
-create the same run. Whether the gateway is alive is then a question about an ordinary session.
+create the same run. Whether the gateway is alive is then a question about an ordinary session. A stored finish is
+applied whenever a receiver lists it, before or after the binding, unless the frame set has a finish by then.
 
 Frames whose descriptor has no copy left get a run without a processor, once the grant is revoked and no receiver can
 return with a copy. Its attachments are numbered, because only the descriptor had their names.
 """
 
+import contextlib
 import logging
 import math
 
@@ -42,8 +44,9 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
-from wedgeline.registry.runs.grants import GrantIssuer
+from wedgeline.registry.runs.grants import GrantIssuer, apply_stored_finish
 from wedgeline.registry.schema import GrantRecord, PackedPart
 from wedgeline.registry.state import State
 
@@ -83,9 +86,12 @@ class GrantRecovery:
         self._scan_time = state.clock.service + SCAN_INTERVAL
         self._issuer.revoke_expired_grants()
         self._undescribed_objects = {}
-        self._pointers = {key: pointer for key, pointer in self._pointers.items() if key[0] in grants.collection_ids}
         previous_positions, self._listing_positions = self._listing_positions, {}
-        unclaimed_ids = {series.collection_id for series in self._locations.unclaimed} if grants.records else set()
+        unclaimed_ids = {series.collection_id for series in self._locations.unclaimed}
+        self._pointers = {key: pointer for key, pointer in self._pointers.items() if key[0] in unclaimed_ids}
+        for run_id in sorted(unclaimed_ids & state.runs.keys()):
+            with contextlib.suppress(PartMissError, WedgelineError):  # The next scan tries again.
+                self._apply_late_finish(state.runs[run_id])
         for record in list(grants.records.values()):
             may_be_used = record.grant.run_id in unclaimed_ids or record.frame_set_id in unclaimed_ids
             if (may_be_used or record.is_revoked) and self._is_listed(record):
@@ -139,6 +145,20 @@ class GrantRecovery:
         uncertain_domains = {receiver.info.failure_domain for receiver in absent_receivers}
         return not absent_receivers or len(uncertain_domains.union(record.disk_loss_domains)) == 1
 
+    def _apply_late_finish(self, run: Run) -> None:
+        """A gateway stores the finish whenever it has no answer to `BindGrant`, so the run may exist by then."""
+        record = run.frame_set.record
+        if record.awaited_finish_id and (pointers := self._find_pointers([(run.run_id, record.awaited_finish_id)])):
+            (payload,) = self._read_objects(pointers, record.primaries).values()
+            apply_stored_finish(record, decode_finish(payload))
+            self._state.batches.put_record(record)
+            self._state.batches.end_group()
+            self._state.notify_frame_set_waiters(run.frame_set)
+
+    def _read_objects(self, pointers: dict[Address, ObjectPointer], primaries: list[str]) -> dict[Address, bytes]:
+        parts = [PackedPart(pointer, 0, 0, 1) for pointer in pointers.values()]
+        return dict(zip(pointers, self._state.part_cache.get_payloads(parts, primaries), strict=True))
+
     def _try_binding(self, record: GrantRecord) -> None:
         try:
             info = self._bind_stored_run(record)
@@ -154,15 +174,12 @@ class GrantRecovery:
         grant, primaries = record.grant, self._state.list_active_receivers()
         finish_address, descriptor_addresses = (grant.run_id, grant.finish_id), [(key, 0) for key in grant.run_ids]
         pointers = self._find_pointers([finish_address, *descriptor_addresses])
-        if finish_address not in pointers and self._locations.count_unlisted_domains() > 1:
-            raise UnavailableError(f"two failure domains are absent, and may hold their finish; {RECEIVER_REMEDY}")
         if descriptor_addresses[0] not in pointers:
             self._require_final_loss(record)
             return self._issuer.create_granted_run(
                 record, control.BindGrant(self._describe_unnamed_run(grant), primaries)
             )
-        parts = [PackedPart(pointer, 0, 0, 1) for pointer in pointers.values()]
-        payloads = dict(zip(pointers, self._state.part_cache.get_payloads(parts, primaries), strict=True))
+        payloads = self._read_objects(pointers, primaries)
         finish_payload = payloads.pop(finish_address, None)
         descriptors = [decode_descriptor(payload) for payload in payloads.values()]
         info, *stages = (descriptor.to_run_info() for descriptor in descriptors)

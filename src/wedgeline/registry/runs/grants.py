@@ -30,10 +30,24 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.requests import RunRequests
-from wedgeline.registry.schema import Finish, GrantRecord, SessionRecord
+from wedgeline.registry.schema import Finish, FrameSetRecord, GrantRecord, SessionRecord
 from wedgeline.registry.state import State
 
 HOLDER_TIMEOUT = 600.0  # A gateway that reaches the receivers, but not the registry, keeps its grants for this long.
+
+
+def apply_stored_finish(record: FrameSetRecord, finish: SeriesFinish) -> None:
+    """Make `finish` take effect when no session is open, as the gateway's `FinishRun` would. The caller saves."""
+    record.finish_id, record.finish_reason = None, finish.reason
+    record.has_unordered_frames |= finish.has_unordered_frames
+    record.incomplete_frame_count = max(record.incomplete_frame_count, finish.incomplete_frame_count)
+    record.finish = Finish(
+        finish.frame_count,
+        stopped_early=True,
+        may_lack_last_frames=finish.frame_count is None,
+        abandons_partitions=True,
+        until_next_sender=True,
+    )
 
 
 class GrantIssuer:
@@ -111,16 +125,10 @@ class GrantIssuer:
                 run.record.needs_descriptor = True
                 state.undescribed_run_ids.add(run.run_id)
                 state.batches.put_record(run.record)
-        if finish:
-            frame_set.record.finish_reason = finish.reason
-            frame_set.record.finish = Finish(
-                finish.frame_count,
-                stopped_early=True,
-                may_lack_last_frames=finish.frame_count is None,
-                abandons_partitions=True,
-                until_next_sender=True,
-            )
         frame_set.record.has_unordered_frames = request.has_unordered_frames
+        frame_set.record.finish_id = record.grant.finish_id
+        if finish:
+            apply_stored_finish(frame_set.record, finish)
         state.batches.put_record(frame_set.record)
         session = SessionRecord(
             record.frame_set_id,
