@@ -62,7 +62,7 @@ from wedgeline.protocol.gaps import format_gaps, format_intervals, get_gap_frame
 from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
-from wedgeline.storage.disk_reader import evict_file
+from wedgeline.storage.disk_reader import evict_file, limit_page_cache
 from wedgeline.storage.fenced_file import Staging, update_file
 from wedgeline.storage.files import sync_file
 
@@ -352,7 +352,7 @@ class ResultExporter:
 
     def _write_results(self, output_file: BinaryIO, results: Iterable[tuple[AcceptedResult, bytes]]) -> None:
         index = self._index
-        for entry, payload in results:
+        for entry, payload in limit_page_cache(results, output_file.fileno()):  # The disk then works during the fetch.
             try:
                 if self._group is not None:
                     if self._format == "raw":
