@@ -21,6 +21,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO, cast
 
 import msgspec
 from pyroaring import BitMap
@@ -261,7 +262,8 @@ class WedgeStore:
         old, stubs = update.wedge, [*update.wedge.stubs, *update.stubs]
         stop = max(frame_numbers.stop, max(old.frames | old.stub_frames, default=0) + 1)
         name, frame_numbers = self.layout.data_name or self.layout.run_name, range(frame_numbers.start, stop)
-        with create_synced_file(path) as output_file:
+        with create_synced_file(path) as writer:
+            output_file, frames = cast(BinaryIO, writer), writer.iter_until_error(frames)
             contents = write_wedge_file(
                 output_file,
                 name,

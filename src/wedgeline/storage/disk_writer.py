@@ -2,15 +2,18 @@
 
 The end of the file, its *tail*, is in an aligned buffer, which goes to the disk with O_DIRECT whenever it is full.
 Whatever precedes the tail is read and written through the page cache. HDF5 does that only for its metadata.
+
+No method that HDF5 calls raises the error of a disk. HDF5 would go on calling methods while that exception is pending,
+and h5py then reports an unrelated one. So the writer keeps the first error, and discards what it is given afterwards.
 """
 
 import contextlib
 import errno
 import io
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any, BinaryIO, cast
+from typing import Any, TypeVar
 
 from wedgeline.storage.disk_reader import borrow_buffer, open_direct_descriptor
 from wedgeline.storage.files import sync_file, write_all
@@ -18,25 +21,51 @@ from wedgeline.storage.layout import ALIGNMENT
 
 TAIL_SIZE = 8 << 20
 
+_Item = TypeVar("_Item")
+
 
 @contextlib.contextmanager
-def create_synced_file(path: Path) -> Iterator[BinaryIO]:
+def create_synced_file(path: Path) -> Iterator["DiskWriter"]:
     """Yield the empty file `path`. It is complete and synced only if the block ends without an exception."""
     with (
         path.open("w+b", buffering=0) as file,
         open_direct_descriptor(path, os.O_WRONLY) as direct_descriptor,
         borrow_buffer() as buffer,
-        _DiskWriter(path, file.fileno(), direct_descriptor, buffer[:TAIL_SIZE]) as writer,
+        DiskWriter(path, file.fileno(), direct_descriptor, buffer[:TAIL_SIZE]) as writer,
     ):
-        yield cast(BinaryIO, writer)
-        writer.write_tail()
+        try:
+            yield writer
+            writer.write_tail()
+        finally:
+            writer.raise_error()  # It is the cause of any other exception.
         sync_file(file.fileno())
 
 
-class _DiskWriter(io.RawIOBase):
+class DiskWriter(io.RawIOBase):
     def __init__(self, path: Path, descriptor: int, direct_descriptor: int, buffer: memoryview) -> None:
         self._path, self._descriptor, self._direct_descriptor, self._tail = path, descriptor, direct_descriptor, buffer
         self._tail_offset = self._tail_size = self._position = 0
+        self._error: OSError | None = None
+
+    def raise_error(self) -> None:
+        if self._error:
+            raise self._error
+
+    def iter_until_error(self, items: Iterable[_Item]) -> Iterator[_Item]:
+        """Pass the file's `items` through, and raise the disk's error before the next one is produced."""
+        for item in items:
+            yield item
+            self.raise_error()
+
+    def _write_range(self, view: memoryview, offset: int, is_direct: bool = False) -> None:
+        try:
+            if view and not self._error:
+                write_all(self._direct_descriptor if is_direct else self._descriptor, [view], offset)
+        except OSError as error:
+            if is_direct and error.errno == errno.EINVAL:
+                self._write_range(view, offset)  # A size limit has cut the write to an unaligned size. This names it.
+            else:
+                self._error = error
 
     def __repr__(self) -> str:
         return os.fspath(self._path)  # Error messages name the file with it.
@@ -59,7 +88,10 @@ class _DiskWriter(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         view, start = memoryview(buffer).cast("B"), self._position
         if (head_size := min(self._tail_offset - start, len(view))) > 0:
-            self._position += os.preadv(self._descriptor, [view[:head_size]], start)
+            try:
+                self._position += os.preadv(self._descriptor, [view[:head_size]], start)
+            except OSError as error:
+                self._error = self._error or error
             view = view[head_size:]
         if self._position >= self._tail_offset:
             part = self._tail[self._position - self._tail_offset : self._tail_size][: len(view)]
@@ -70,7 +102,7 @@ class _DiskWriter(io.RawIOBase):
     def write(self, data: Any) -> int:
         view, start = memoryview(data).cast("B"), self._position
         if (head_size := min(self._tail_offset - start, len(view))) > 0:
-            write_all(self._descriptor, [view[:head_size]], start)
+            self._write_range(view[:head_size], start)
             self._position, view = start + head_size, view[head_size:]
         self._extend_file(self._position)
         while view:
@@ -95,13 +127,6 @@ class _DiskWriter(io.RawIOBase):
     def write_tail(self) -> None:
         """No write may follow, unless the tail is full."""
         aligned_size = self._tail_size - self._tail_size % ALIGNMENT
-        try:
-            if aligned_size:
-                write_all(self._direct_descriptor, [self._tail[:aligned_size]], self._tail_offset)
-        except OSError as error:
-            if error.errno != errno.EINVAL:
-                raise
-            aligned_size = 0  # A limit on the file's size has cut the write to an unaligned size. The next names it.
-        if aligned_size < self._tail_size:
-            write_all(self._descriptor, [self._tail[aligned_size : self._tail_size]], self._tail_offset + aligned_size)
+        self._write_range(self._tail[:aligned_size], self._tail_offset, is_direct=True)
+        self._write_range(self._tail[aligned_size : self._tail_size], self._tail_offset + aligned_size)
         self._tail_offset, self._tail_size = self._tail_offset + self._tail_size, 0

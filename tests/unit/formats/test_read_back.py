@@ -1,6 +1,8 @@
 """The read-back of a wedge file by byte ranges, the copy of its contents in the frame map, and shared templates."""
 
 import errno
+import itertools
+import os
 import random
 from datetime import datetime, timedelta, timezone
 from functools import partial
@@ -24,6 +26,7 @@ from wedgeline.formats.wedge_file import (
     verify_wedge_file,
     write_wedge_file,
 )
+from wedgeline.storage import disk_writer
 from wedgeline.synthetic.stream_v2 import SyntheticSeries, encode_array
 
 SHAPE = (32, 48)
@@ -128,3 +131,21 @@ def test_runs_of_one_detector_share_a_template():
 def test_another_value_of_the_instrument_gives_another_template(change):
     starts = [parse_start(SERIES.encode_start(**overrides)) for overrides in ({}, change)]
     assert len({get_template(CHANNELS, start, is_master=True).content for start in starts}) == 2
+
+
+@pytest.mark.parametrize("has_images", [False, True])
+@pytest.mark.parametrize("write_count", range(8))
+def test_disk_that_fills_at_any_write_gives_one_error_and_leaks_no_file(tmp_path, monkeypatch, has_images, write_count):
+    def write_until_full(*arguments):
+        if next(write_numbers) >= write_count:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        write_all(*arguments)
+
+    write_numbers, write_all, path = itertools.count(), disk_writer.write_all, tmp_path / "wedge.h5"
+    monkeypatch.setattr(disk_writer, "write_all", write_until_full)
+    monkeypatch.setattr(disk_writer, "TAIL_SIZE", 8192)
+    frames = [(number, SERIES.encode_image(number) if has_images else bytes(9000)) for number in range(8)]
+    file_count = h5py.h5f.get_obj_count(types=h5py.h5f.OBJ_FILE)
+    with pytest.raises(OSError, match="No space left"), disk_writer.create_synced_file(path) as file:
+        write_wedge_file(file, "run", range(8), frames, parse_start(SERIES.encode_start()))
+    assert h5py.h5f.get_obj_count(types=h5py.h5f.OBJ_FILE) == file_count

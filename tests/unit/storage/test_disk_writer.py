@@ -1,3 +1,4 @@
+import errno
 import io
 import os
 import random
@@ -37,3 +38,16 @@ def test_reader_returns_unaligned_ranges_that_exceed_its_buffer_or_the_file(tmp_
     ranges = [range(5, 6), range(4095, 9000), range(1, BUFFER_SIZE + 1), range(len(content) - 3, len(content) + 9)]
     with DiskReader(path) as reader:
         assert list(map(bytes, reader.read_ranges(ranges))) == [content[each.start : each.stop] for each in ranges]
+
+
+def test_failed_write_stops_the_input(tmp_path, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(disk_writer, "TAIL_SIZE", TAIL_SIZE)
+    monkeypatch.setattr(disk_writer, "write_all", fail_write)
+    sizes = iter([TAIL_SIZE, 1, 2])
+    with pytest.raises(OSError, match="full"), disk_writer.create_synced_file(tmp_path / "file") as file:
+        for size in file.iter_until_error(sizes):
+            file.write(bytes(size))
+    assert list(sizes) == [2]
