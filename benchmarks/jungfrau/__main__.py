@@ -69,7 +69,7 @@ def run_trial(host, client, rate, seconds, start_time, title="", kills_process=F
 
 
 @contextlib.contextmanager
-def start_single_host(directory, module_count, slot_count, assembler_count, discards_frames, gateway_options=()):
+def start_single_host(directory, module_count, slot_count, assembler_count, discards_frames):
     """Yield the host, its cluster and a client, after a short acquisition that warms up every process."""
     command = discarding_receiver.COMMAND if discards_frames else None
     with contextlib.ExitStack() as stack:
@@ -89,7 +89,6 @@ def start_single_host(directory, module_count, slot_count, assembler_count, disc
             slot_count=slot_count,
             assembler_count=assembler_count,
             discards_frames=discards_frames,
-            gateway_options=list(gateway_options),
         )
         host = stack.enter_context(Host(plan, LOOPBACK, cluster.config_path, cluster.directory))
         host.pids["receivers"] = list_pids(cluster, "receiver")

@@ -29,6 +29,7 @@ from wedgeline.synthetic.sls_stream import BLOCKING_HIGH_WATER_MARK, HIGH_WATER_
 PLAN_FILE = "plan.json"
 FIRST_CLUSTER_PORT = 7400
 START_TIMEOUT = 300.0
+SILENCE_TIMEOUT = 10.0  # It ends a run whose end messages an overloaded gateway has made the detector drop.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,7 +43,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     slot_count: int  # On each worker host.
     assembler_count: int | None = None  # On each gateway host.
     discards_frames: bool = True
-    gateway_options: list[str] = []
 
     def list_modules(self, hosts, address):
         """Return the indexes of the modules that `address` serves as one of `hosts`."""
@@ -181,7 +181,7 @@ class Host(contextlib.ExitStack):
             calibration_path = self.directory / "calibration"
             calibration_path.write_bytes(encode_calibration(create_calibration(create_model(plan.module_count))))
             options = ["--processor", "peakfinder", "--name", "jungfrau-{series_id}", "--exclude-gaps"]
-            options += ["--calibration", calibration_path, *plan.gateway_options]
+            options += ["--calibration", calibration_path, "--silence-timeout", SILENCE_TIMEOUT]
             options += ["--listen", leader] if len(plan.gateways) > 1 else []
         options += ["--assemblers", plan.assembler_count] if plan.assembler_count else []
         self._start_process("gateway", *WEDGELINE_COMMAND, "gateway", "--protocol", "sls", *endpoints, *options)

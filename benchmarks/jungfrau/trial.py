@@ -74,8 +74,9 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
     on_drained()
     status, drain_time = run.get_status(), time.time()
     assert status.is_drained and not status.lost_frame_count, status.summary
-    assert status.frame_count == frame_count, f"the run has {status.frame_count} frames, expected {frame_count}"
+    assert status.frame_count == frame_count or status.is_frame_count_uncertain, "the run declares a wrong count"
     gap_frames, late_frames = set(get_gap_frames(status.gaps)), set(get_gap_frames(status.late_frames))
+    gap_frames.update(range(status.frame_count, frame_count))
     assert status.saved_frame_count + len(gap_frames) == frame_count, f"the frames do not add up: {status.summary}"
 
     checked_frames = range(frame_count)[-CACHED_FRAME_COUNT if plan.discards_frames else 0 :]
@@ -118,9 +119,10 @@ def list_incomplete_frames(host, acquisition):
 def check_results(results, run, plan, acquisition, unprocessed_frames, incomplete_frames):
     """Each other frame is in one result, and the hits among the whole frames are exactly the model's."""
     processed_frames, hit_frames = [], set()
+    unknown_frames = set(range(run.get_status().frame_count, acquisition.frame_count))  # After an undeclared end.
     for result in results:
         numbers = range(acquisition.frame_count)[result.wedge_index * run.wedge_size :][: run.wedge_size]
-        processed_frames += set(numbers) - set(result.excluded_frames)
+        processed_frames += set(numbers) - set(result.excluded_frames) - unknown_frames
         hit_frames.update(result.hit_frames)
     saved_frames = set(range(acquisition.frame_count)) - unprocessed_frames
     assert sorted(processed_frames) == sorted(saved_frames), "the results do not cover each saved frame once"
