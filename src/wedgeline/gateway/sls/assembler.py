@@ -26,7 +26,7 @@ from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 
-EXPIRY_INTERVAL = 0.025
+EXPIRY_INTERVAL = 0.05
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 

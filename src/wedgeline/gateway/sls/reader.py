@@ -15,7 +15,7 @@ from typing import NamedTuple
 from wedgeline.config import Credential
 from wedgeline.errors import InvalidRequestError
 from wedgeline.gateway import link, zmtp
-from wedgeline.gateway.child import follow_leader, run_child
+from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
 from wedgeline.gateway.messages import MessageRejected
 from wedgeline.gateway.processes import RESTART_DELAY, LeaderAddress, connect_to_leader
 from wedgeline.gateway.sls import messages
@@ -23,6 +23,7 @@ from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
 from wedgeline.gateway.sls.header import EndReceived, ImageReceived, PortParser
 from wedgeline.gateway.sls.port import AssignedImage, PortState, Segment
 from wedgeline.gateway.source import Source, drain_sources
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -31,6 +32,8 @@ logger = logging.getLogger("wedgeline.gateway.sls.reader")
 
 ENCODER_THREAD_COUNT = 2
 REPORT_INTERVAL = 0.05
+# A watermark travels with pieces if it can. Alone, it would cost each pair of a reader and an assembler two wake-ups.
+MAX_WATERMARK_DELAY = 0.25
 QUEUE_SHARE = 1 / 4  # The queue of one assembler holds at most this share of the transit limit.
 
 
@@ -50,7 +53,12 @@ class _Outlet:
         self.watermarks: dict[int, messages.Watermark] = {}
         self.has_work = threading.Condition(lock)
         self.connection: Connection | None = None
-        self.is_closed = False
+        self.send_time = 0.0
+        self.is_due = self.is_closed = False
+
+    def request_send(self) -> None:
+        self.is_due = True
+        self.has_work.notify()
 
 
 class Reader:
@@ -70,6 +78,7 @@ class Reader:
         self._outlets: dict[str, _Outlet] = {}
         self._routes: dict[int, messages.Route] = {}
         self._transit_limit = 0  # It is 0 until the leader starts this reader.
+        self._watermark_delay = self._status_time = 0.0
         self._scratch = memoryview(bytearray(MAX_BLOCKS_SIZE))  # It belongs to the thread that receives.
         self._is_outlet_full = self._is_stopping = False
 
@@ -94,14 +103,19 @@ class Reader:
         self._leader.close(RESTART_DELAY)
 
     def _report_status(self) -> None:
-        self._source.check_link()
-        self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
+        if (now := time.monotonic()) >= self._status_time + STATUS_INTERVAL:
+            self._status_time = now
+            self._source.check_link()
+            self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
         with self._lock:
             self._port.report_progress()
-            if watermarks := {each.acquisition.number: each for each in self._port.collect_watermarks()}:
-                for outlet in self._outlets.values():
-                    outlet.watermarks |= watermarks
-                    outlet.has_work.notify()
+            watermarks = {each.acquisition.number: each for each in self._port.collect_watermarks()}
+            is_urgent = self._is_stopping or any(each.next_image_id == MAX_FRAME_COUNT for each in watermarks.values())
+            for outlet in self._outlets.values():
+                outlet.watermarks |= watermarks
+                is_overdue = now >= outlet.send_time + self._watermark_delay
+                if outlet.pieces or (outlet.watermarks and (is_urgent or is_overdue)):
+                    outlet.request_send()
         time.sleep(REPORT_INTERVAL)
 
     def _handle_message(self, message: messages.LinkMessage) -> None:
@@ -109,6 +123,7 @@ class Reader:
             match message:
                 case messages.Start():
                     self._transit_limit = message.transit_limit
+                    self._watermark_delay = min(message.timeout / 4, MAX_WATERMARK_DELAY)
                 case messages.SetCalibration():
                     self._encoder.add_calibration(message, self._port.list_calibration_ids())
                 case messages.SetRoutes():
@@ -197,7 +212,7 @@ class Reader:
         outlet.pieces.append(outgoing)
         outlet.size += piece.size
         if (piece.image_id + 1) % messages.STRIPE_SIZE == 0 or len(outlet.pieces) >= messages.STRIPE_SIZE:
-            outlet.has_work.notify()  # Other pieces wait for the rest of their stripe, or for the next watermark.
+            outlet.request_send()  # Other pieces wait for the rest of their stripe, or for `REPORT_INTERVAL`.
         return True
 
     def _apply_routes(self, message: messages.SetRoutes) -> None:
@@ -248,13 +263,14 @@ class Reader:
         outlet.connection = connection
         while True:
             with self._lock:
-                while not (outlet.pieces or outlet.watermarks or outlet.is_closed):
+                while not (outlet.is_due or outlet.is_closed):
                     outlet.has_work.wait()
                 if outlet.is_closed:
                     return
                 batch = [outlet.pieces.popleft() for _ in range(min(len(outlet.pieces), messages.STRIPE_SIZE))]
                 message = messages.PieceBatch([each.piece for each in batch], list(outlet.watermarks.values()))
                 outlet.watermarks.clear()
+                outlet.send_time, outlet.is_due = time.monotonic(), len(outlet.pieces) >= messages.STRIPE_SIZE
                 outlet.size -= sum(piece.size for piece in message.pieces)
                 self._has_piece_space.notify_all()
             try:

@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 LOOKUP_TIMEOUT = 2.0  # The readers wait this long for the lookup of a run to resume.
 TRANSIT_SHARE = 1 / 8  # The limit of a queue of pieces is this share of the buffer, within `TRANSIT_RANGE`.
 TRANSIT_RANGE = (128 << 20, 1 << 30)
+ANNOUNCEMENT_INTERVAL = 0.1  # The assemblers need the extents only for their timeouts.
 MAX_LOGGED_RANGE_COUNT = 1000
 
 
@@ -114,7 +115,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         )
         self._lookup = threading.Thread(target=self._find_earlier_run, name="wedgeline-lookup", daemon=True)
         self._may_start_readers = False
-        self._reported_discard_count, self._next_loss_report_time = 0, 0.0
+        self._reported_discard_count, self._next_loss_report_time, self._next_announcement_time = 0, 0.0, 0.0
 
     def accept_link(self, link_socket: socket.socket) -> None:
         LinkedProcess(link_socket, self).start()
@@ -246,11 +247,13 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 self._start_process(reader)
         self._update_assemblers(now)
         self._tracker.expire_timers(now)
-        acquisitions = self._tracker.describe_acquisitions()
-        for assembler in self._assemblers.values():
-            if assembler.acquisitions != acquisitions:
-                assembler.acquisitions = acquisitions
-                assembler.send_message(acquisitions)
+        if now >= self._next_announcement_time:
+            self._next_announcement_time = now + min(ANNOUNCEMENT_INTERVAL, self._settings.reorder_timeout / 4)
+            acquisitions = self._tracker.describe_acquisitions()
+            for assembler in self._assemblers.values():
+                if assembler.acquisitions != acquisitions:
+                    assembler.acquisitions = acquisitions
+                    assembler.send_message(acquisitions)
         if now >= self._next_loss_report_time:
             self._next_loss_report_time = now + REPORT_INTERVAL
             self._report_losses()
