@@ -13,10 +13,12 @@ import numpy as np
 from wedgeline.qualification import history
 from wedgeline.qualification.evidence import load_evidence
 from wedgeline.qualification.scenario import load_scenario
+from wedgeline.synthetic.detector import Schedule
 from wedgeline.synthetic.images import load_source
 
 LAST_COUNT = 3  # This many of the last machines or wedges of a phase are described.
-MIN_ACTIVE_BYTES = 1 << 20  # A counter that grows by less between two samples shows no frames.
+REPAIR_KEY = "receiver_repaired_bytes_total"
+MIN_REPAIR_BYTES = 50e6  # A receiver that has repaired less has copied only metadata.
 
 
 def print_table(title, header, rows):
@@ -41,16 +43,30 @@ class Host:
         samples = [(each["time"] - self._origin_time, each[key]) for each in self._samples if key in each]
         return np.array(samples).reshape(-1, 2).T
 
-    def compute_growth(self, key, start, end):
-        """A restart resets the counters of a process, so a fall counts as no growth."""
+    def compute_totals(self, key):
+        """Return the times and the values of a counter. A restart resets it, so a fall counts as no growth."""
         times, values = self.get_series(key)
-        totals = np.cumsum(np.diff(values, prepend=values[:1]).clip(0))
+        return times, np.cumsum(np.diff(values, prepend=values[:1]).clip(0))
+
+    def compute_growth(self, key, start, end):
+        times, totals = self.compute_totals(key)
         return float(np.diff(np.interp([start, end], times, totals))[0]) if len(times) else 0.0
 
-    def find_last_growth(self, key, start, end):
-        times, values = self.get_series(key)
-        times = times[1:][np.diff(values) > MIN_ACTIVE_BYTES]
-        return max(times[(times > start) & (times <= end)].tolist(), default=None)
+    def find_growth_time(self, key, start, amount):
+        """Return when the counter had grown by `amount` since `start`, or None if it never did."""
+        times, totals = self.compute_totals(key)
+        return min(times[totals >= np.interp(start, times, totals) + amount].tolist(), default=None)
+
+    def find_repair_end(self, end):
+        """The last percent is left out, because copies of the run's metadata arrive at any time."""
+        byte_count = self.compute_growth(REPAIR_KEY, 0, end)
+        return self.find_growth_time(REPAIR_KEY, 0, 0.99 * byte_count) if byte_count > MIN_REPAIR_BYTES else None
+
+    def find_verification_end(self, start):
+        """Return when the disk had been read for as many bytes as the receiver stored at `start`."""
+        return self.find_growth_time(
+            "disk_read_bytes", start, np.interp(start, *self.get_series("receiver_used_bytes"))
+        )
 
     def compute_cpu_seconds(self, start, end):
         def sum_growth(*keys):
@@ -99,7 +115,8 @@ class Trial:
 
     def get_emission_time(self, wedge_index):
         load = self.scenario.load
-        return ((wedge_index + 1) * load.wedge_size - 1) / load.frame_rate
+        last_number = min((wedge_index + 1) * load.wedge_size, load.frame_count) - 1
+        return Schedule(load.frame_rate, load.burst_size).get_emission_seconds(last_number)
 
     def list_hosts(self, role):
         return [host for host in self.hosts if host.role == role]
@@ -128,10 +145,7 @@ def print_duration(trial):
 
 def print_phases(trial):
     origin_time, groups = trial.origin_time, trial.scenario.list_workers()
-
-    def list_last_growths(key, start, end):
-        return filter(None, (host.find_last_growth(key, start, end) for host in trial.list_hosts("receiver")))
-
+    receivers, audit_time = trial.list_hosts("receiver"), trial.run.audit.end_time - origin_time
     first_grant_times = {}
     for worker, grant in trial.run.list_entries(history.Granted):
         if worker in trial.attempts and (start := groups[int(worker.removeprefix("worker-"))].start):
@@ -142,8 +156,10 @@ def print_phases(trial):
         ],
         "Worker hosts: last result": trial.list_processing_end_times(),
         "Joining workers: first grant, from the join": first_grant_times.values(),
-        "Receivers: last repaired copy": list_last_growths("receiver_repaired_bytes_total", 0, np.inf),
-        "Receivers: last read of the verification": list_last_growths("disk_read_bytes", trial.end_time, np.inf),
+        "Receivers: repair": filter(None, (host.find_repair_end(audit_time) for host in receivers)),
+        f"Receivers: verification, from {audit_time:.0f} s": filter(
+            None, (host.find_verification_end(audit_time) for host in receivers)
+        ),
     }
     rows = [describe_distribution(name, times, [50, 90, 100]) for name, times in phases.items()]
     print_table("Phases, in seconds", ["Phase", "Count", "50%", "90%", "Last"], rows)
@@ -151,17 +167,17 @@ def print_phases(trial):
 
 def print_requests(trial):
     origin_time, sends = trial.origin_time, trial.acknowledgments
-    claim_seconds, wakeup_seconds, previous_end_times = [], [], {}
-    for commit, worker, attempt in trial.results:
-        grant_time, saved_time = (
-            trial.grants[commit.token].end_time,
-            trial.saved_times[commit.wedge_index] + origin_time,
-        )
-        if saved_time > (claim_time := previous_end_times.get(worker, grant_time)):
-            wakeup_seconds.append(grant_time - saved_time)
-        elif claim_time < grant_time:
-            claim_seconds.append(grant_time - claim_time)
-        previous_end_times[worker] = attempt.end_time
+    claim_seconds, wakeup_seconds = [], []
+    # A grant's `start_time` is the time of its worker's previous grant. The claim begins when that attempt ends.
+    claim_times = {
+        (worker, trial.grants[each.token].end_time): attempt.end_time for each, worker, attempt in trial.results
+    }
+    for commit, worker, _ in trial.results:
+        grant, saved_time = trial.grants[commit.token], trial.saved_times[commit.wedge_index] + origin_time
+        if claim_time := claim_times.get((worker, grant.start_time)):
+            (wakeup_seconds if saved_time > claim_time else claim_seconds).append(
+                grant.end_time - max(saved_time, claim_time)
+            )
     attempts = [attempt for _, _, attempt in trial.results]
     delays = np.array(
         [commit.time - origin_time - trial.get_emission_time(commit.wedge_index) for commit, _, _ in trial.results]
@@ -229,12 +245,12 @@ def print_last_ones(trial):
     header = ["Wedge", "Emitted", "Acknowledgment", "Grant", "Fetch and decoding", "Integration", "Commit"]
     print_table("The last wedges, in seconds", header, rows)
 
-    key, rows = "receiver_repaired_bytes_total", []
+    rows = []
     for host in trial.list_hosts("receiver"):
-        if end_time := host.find_last_growth(key, 0, np.inf):
+        if end_time := host.find_repair_end(trial.run.audit.end_time - trial.origin_time):
             seconds = host.compute_cpu_seconds(0, end_time)
             shares = [seconds[name] / sum(seconds.values()) for name in ("Waiting for the hypervisor", "Idle")]
-            rows.append([end_time, host.compute_growth(key, 0, end_time) / 1e9, *shares])
+            rows.append([end_time, host.compute_growth(REPAIR_KEY, 0, end_time) / 1e9, *shares])
     if rows:
         labelled_rows = [["Median", *np.median(rows, axis=0).tolist()]]
         labelled_rows += [["Among the last", *row] for row in sorted(rows)[-LAST_COUNT:]]

@@ -1,6 +1,6 @@
 # Scale
 
-[docs/scale.md](../../docs/scale.md) has the current figures and the hardware. Unless a row says otherwise, each figure here is
+[docs/scale.md](../../docs/scale.md) has the current figures and the hardware. [main-job.md](main-job.md) has a later whole run. Unless a row says otherwise, each figure here is
 one run, so small differences mean nothing.
 
 ## Bottlenecks, in the order met

@@ -2,7 +2,7 @@
 
 **Found by** the loss of 32 of 192 receivers in [the main job](../../measurements/main-job.md).
 
-**Symptom.** One attempt failed with "no receiver returned a valid copy of frame 281980-281989 within 30 s", although the frames had a live copy. The retry succeeded.
+**Symptom.** Two attempts failed, one with "no receiver returned a valid copy of frame 281980-281989 within 30 s", although the frames had a live copy. The retries succeeded.
 
 **Cause.** A reader searches the whole preference list for a copy that a sender has placed elsewhere, and each silent receiver takes 1 s of its timeout.
 

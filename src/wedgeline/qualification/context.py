@@ -10,6 +10,7 @@ The roles may run on different hosts and may be restarted, so they coordinate th
 """
 
 import contextlib
+import functools
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -118,9 +119,9 @@ class Context:
             return retry_call(lambda: self.client.get_run(name))
 
     def create_marker(self, name: str) -> None:
-        """The empty run is finished, so that status does not list it as waiting for frames."""
+        """The empty run is finished with a count of 0, so that status neither waits for frames nor warns of any."""
         with contextlib.suppress(RunNotFoundError):
-            retry_call(self.ensure_run(name).finish)
+            retry_call(functools.partial(self.ensure_run(name).finish, 0))
 
     @contextlib.contextmanager
     def tolerate_outage(self, run_name: str) -> Iterator[None]:

@@ -70,7 +70,7 @@ class Driver:
                 for run in runs:
                     self._delete_run(run)
                 check_empty_disks(context)
-        retry_call(control_run.finish)
+        retry_call(lambda: control_run.finish(0))
 
     def audit_aborted_runs(self) -> None:
         """Read back the runs of a scenario that has failed. Its senders have been killed."""
