@@ -127,7 +127,7 @@ class Measurement:
         self._cluster.signal_node(node.name, signal.SIGKILL)
         start_time = time.monotonic()
         self._cluster.start_node(node.name)
-        wait_until(lambda: all(each.is_up for each in self._client.get_status().receivers), "it is up", 0.05)
+        wait_until(lambda: all(each.is_up for each in self._client.get_status(TIMEOUT).receivers), "it is up", 0.05)
         self._record_figure("receiver_restart_s", time.monotonic() - start_time)
 
     def measure_deletion(self, archive_directory):

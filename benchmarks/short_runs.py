@@ -17,6 +17,7 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -171,7 +172,7 @@ def check_run(client, plan, archive_directory):
         assert payload == plan.create_frame(number), f"frame {number} of run {plan.name} differs in the archive"
         numbers.add(number)
     absent_numbers = sorted(set(range(plan.frame_count)) - numbers)
-    assert not absent_numbers, f"the files {paths} of run {plan.name} lack frames {absent_numbers}"
+    assert not absent_numbers, f"run {plan.name} lacks frames {absent_numbers} in {sorted(files.path.rglob('*'))}"
     for number in range(plan.frame_count):
         digests[number // WEDGE_SIZE].update(plan.create_frame(number))
     results = {result.wedge_index: result.payload for result in run.iter_results()}
@@ -297,6 +298,13 @@ def run_raster_shift(
         print(json.dumps({"frames_read_back": sum(frame_counts)}))
 
 
+def report_failure(future):
+    """Return whether `future` has failed. The soak goes on, and the run stays for an examination."""
+    if error := future.exception():
+        traceback.print_exception(error)
+    return error is not None
+
+
 def run_soak(
     *,
     load: Annotated[Load, cyclopts.Parameter(name="*")] = Load(),
@@ -309,7 +317,7 @@ def run_soak(
     """Runs back to back, of which every fifth comes through a gateway. Each is checked and deleted once archived.
 
     Prints the mean memory, threads and descriptors of each role in each sixth of the time. A run is deleted
-    `retention_seconds` after its start, so that it has been packed.
+    `retention_seconds` after its start, so that it has been packed. Exits with 1 if a run fails a check.
     """
     plans = itertools.islice(load.iter_plans(), round(60 * minutes * load.runs_per_second))
     with (
@@ -339,7 +347,7 @@ def run_soak(
             run.delete(timeout=TIMEOUT)
             shutil.rmtree(archive / plan.name, ignore_errors=True)  # The scrub can still be in it.
 
-        acquisitions, deletions = collections.deque(), collections.deque()
+        acquisitions, deletions, failure_count = collections.deque(), collections.deque(), 0
         with record_samples(client, services, output_directory) as samples:
             for index, plan in enumerate(iter_on_schedule(plans, load.runs_per_second)):
                 acquisition = executor.submit(acquire_run, client, plan) if index % 5 else send_series(index, plan)
@@ -347,9 +355,8 @@ def run_soak(
                 if len(acquisitions) > retention_seconds * load.runs_per_second:
                     deletions.append(executor.submit(delete_run, *acquisitions.popleft()))
                 while deletions and deletions[0].done():
-                    deletions.popleft().result()
-        for deletion in deletions:
-            deletion.result()
+                    failure_count += report_failure(deletions.popleft())
+        failure_count += sum(map(report_failure, deletions))
     sixths = np.array_split(samples, 6)
     for role in (key for key, value in samples[0].items() if isinstance(value, dict)):
         means = {
@@ -357,3 +364,4 @@ def run_soak(
             for key in ("memory_mb", "threads", "descriptors")
         }
         print(json.dumps({"role": role, **means}))
+    sys.exit(failure_count > 0)
