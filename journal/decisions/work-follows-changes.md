@@ -1,0 +1,96 @@
+# The coordinator's work follows what has changed
+
+## The problem
+
+A raster scan makes thousands of short runs. With 1,000 of them waiting, an archiver wrote 617 master files and no wedge
+file in 40 s, at 59 ms of coordinator CPU for each. Nothing was released, so the next run's frames were refused.
+Reading the registry for other passes over all runs found these:
+
+| Pass | How often |
+|---|---|
+| A new plan for every frame set with a backlog, and a sort of all plans | Each archive job |
+| The same for every frame set | Each start of an archiver |
+| Every undrained run of a processor | Each claim |
+| Every run: the sample, the selection for status, the metrics, a count of wedge keys | Every second |
+| Every unpacked collection | Every 40 ms |
+| A receiver's whole inventory | Each release, end of a session, removal and directive |
+| Every run's id | Each page of `run list`, which then asked for the status of each run |
+
+## How an index learns of a change
+
+| Option | Verdict |
+|---|---|
+| Handlers add to a set of changed runs, as the planner had it | Replaced. It had 13 call sites and still missed changes, which is why every plan with a backlog was "volatile" and made again ten times a second |
+| `BatchQueue.put_record` records the first id of each key | Built. Every durable change is a write, so a new handler cannot forget it. Granted frame sets arrived in the same hour and needed no call |
+| A version in each frame set that the indexes poll | Rejected on paper: the poll is the pass |
+
+Only derived wedge states and lost records change without a write, and each has one source. One input of a plan was
+neither: under `--keep hits` a plan asked whether an adoption was pending. That question moved to the grant.
+
+`tests/support/index_invariants.py` recomputes every index for each frame set that has no pending change. On every
+event it doubled the time of a simulation seed (13 of 26 s for 25 seeds), so the simulation does it in one batch of 16: a
+missed change stays missed. It found one real defect, a cached row that kept "One copy" because the frames of a silent
+sender were not among the reasons to bypass the cache. `tests/unit/registry/test_many_runs.py` counts executed lines with
+20 and with 200 runs, and allows less than one line for each further run.
+
+## The order of the archive's jobs
+
+Run jobs came first, so each short run got a master file without frames, and a second one later. Now releases come first,
+and a frame set's run job follows its wedges. The first version of that starved the run jobs: a review showed that an
+archiver which never catches up released 150 wedges and wrote no manifest. One run job at a time now precedes the
+releases, for a tenth of one slot's time. The backlog of 1,000 runs then took 29 s for all 2,000 files, at 10 ms each
+(one run of each version, at a load average of 53 to 63).
+
+## Claims
+
+Smooth weighted round robin needs every candidate. A heap of virtual times would be exact, but a run can be unclaimable
+for one worker and not for another (fingerprint, archive access), so the heap would be searched anyway. Each pair of
+finished-or-not and priority has a queue instead, whose first 16 claimable runs compete as before. Up to 16 runs nothing
+changes. Beyond that a rare priority gets more than its exact share, which is what raising it is for.
+
+## Status and `run list`
+
+A status costs 0.3 ms, so 10,000 cannot take a second. The table's rows are cached for drained runs, filled in the
+background, and bypassed while anything outside the frame set could change them. `--json` has every field, including
+rates and worker counts, so it is computed, in pages of 100.
+
+The first indexes covered only drained runs, on the guess that few are undrained. With 10,000 runs and no worker the
+passes over those took a quarter of a core, and a status 141 ms. They are indexed too. One pass remains: the load that
+the undrained runs of a processor put on their workers is summed once a second, 4% of a core for 10,000.
+
+`status` took 1.3 to 1.9 CPU seconds, of which the idle threads of OpenBLAS took all but 0.5. With one such thread, and
+without NumPy for the wedge map, it takes 0.35 to 0.38.
+
+## The takeover
+
+With 10,000 runs a takeover took 19 s, and a receiver's restart then started a series of nine more. Pages were loaded
+between heartbeats, but everything after the last page was one step of over a second, part of it quadratic (`min` of a
+set, once for each member). The standby deposed the new coordinator just as it became active, until the failure detector
+had doubled its timeout. That step is now a generator, with heartbeats that carry none of its writes. A receiver sends
+at most 2,000 series in a message, and the archive plans 40 frame sets in a step. The same cluster size then took 3.2 s,
+and 4.3 s with an archive, with no step over 0.2 s. What stands in the way now is the load itself: 0.2 to 0.3 ms for each
+run, spread over decoding seven keys and deriving the wedge states. A snapshot or a warm standby would remove it.
+
+## What a short run costs the receivers
+
+A run had three objects that are never released: its descriptor and two packed parts, each in five failure domains, and
+each a segment file of 12 kB. For 10,000 runs one receiver of six had 28,270 files and 260 MB, more than the tenth of the
+shift that it was meant to hold. A part of at most 2 KiB now stays in its summary in etcd. The price is that the inline
+results of such a run are lost with the registry, unless a dump or the archive has them. Not packing short runs at all
+was rejected: each would keep a 32 kB array of rows, and use up the allowance for inline results.
+
+## What grew
+
+Five runs a second were archived and deleted, with `mallinfo2` and object counts logged inside the processes.
+`tracemalloc` slowed the coordinator until deletions lagged, so its differences showed only the additional runs.
+
+| Process | What | Cure |
+|---|---|---|
+| Active coordinator | 2 MB a minute in the C heap. pyroaring 1.2.0 never frees an iterator that yields nothing: 48 bytes from `iter_equal_or_larger`, as in each status, and 224 from an empty `BitMap64`, which the new indexes added | `bitmaps.iter_from` checks first |
+| Active coordinator | Parts of deleted runs stayed in the cache, whose limit of 24 MiB counts no overhead | Removed with the run |
+| Standbys | Each closed connection was a reference cycle, and the collector runs after 50,000 allocations | The cycle is broken |
+| Receivers | Three collections with an entry for each deleted run: the refused ids, a deletion count, and the highest numbers, which each deletion also scanned | Bounded, removed, and exact |
+| Every node | 31 idle threads of OpenBLAS | One thread |
+
+Tombstones last for 10 to 20 minutes, so the coordinator reaches its level only then. While a receiver is down and not
+retired they are all kept, at about 1 kB for each deleted run.
