@@ -92,5 +92,9 @@ Five runs a second were archived and deleted, with `mallinfo2` and object counts
 | Receivers | Three collections with an entry for each deleted run: the refused ids, a deletion count, and the highest numbers, which each deletion also scanned | Bounded, removed, and exact |
 | Every node | 31 idle threads of OpenBLAS | One thread |
 
+The soak also found a race that has nothing to do with growth. About one short run in 2,000 was archived as `RUN@ID`,
+beside a nearly empty `RUN`. Its wedge job and its run job started together, and one created the directory between the
+other's `is_dir` and `lexists`, which then took it for a foreign file. The two calls are now in the other order.
+
 Tombstones last for 10 to 20 minutes, so the coordinator reaches its level only then. While a receiver is down and not
 retired they are all kept, at about 1 kB for each deleted run.

@@ -128,8 +128,10 @@ class RunDirectory:
         reprocessed one. `is_recorded` says that a registry has the directory for the run, which settles that.
         """
         layout = self.layout
+        if not os.path.lexists(self.path):  # This comes first, because another slot can create the directory meanwhile.
+            return False
         if not self.path.is_dir():
-            return os.path.lexists(self.path)
+            return True
         if self.is_claimed():
             return False
         own_layout = ExportLayout(self.path, layout.run_name)

@@ -1,6 +1,7 @@
 """One run directory, without a registry."""
 
 import errno
+import itertools
 import os
 import shutil
 import stat
@@ -205,6 +206,24 @@ def test_directory_of_another_run_is_never_written_to(directory, tmp_path):
         RunDirectory(directory.path, descriptor).claim()
     assert choose_run_directory(tmp_path, descriptor).path.name == "run@7-86407"
     assert choose_run_directory(tmp_path, directory.descriptor).path == directory.path
+
+
+@pytest.mark.parametrize("lookup_count", [1, 2])
+def test_directory_that_another_slot_creates_during_the_choice_is_the_runs_own(tmp_path, monkeypatch, lookup_count):
+    def create_directory_after_lookup(function):
+        def look_up_path(path, *arguments, **options):
+            try:
+                return function(path, *arguments, **options)
+            finally:
+                if path == tmp_path / "run" and next(lookup_counter) == lookup_count:
+                    os.mkdir(path)
+
+        return look_up_path
+
+    lookup_counter = itertools.count(1)
+    for name in ("stat", "lstat"):
+        monkeypatch.setattr(os, name, create_directory_after_lookup(getattr(os, name)))
+    assert choose_run_directory(tmp_path, create_descriptor()).path.name == "run"
 
 
 def test_name_of_a_removed_directory_stays_with_its_run(tmp_path):
