@@ -112,6 +112,10 @@ class Simulation:
         availabilities = dict.fromkeys(self._collectors, True)
         self.tracker.set_assemblers(availabilities | {list(availabilities)[index]: is_available})
 
+    def shed_frames(self):
+        for message, (port, reader) in itertools.product(self.tracker.shed_frames(), self._readers.items()):
+            self._send(("leader", port), reader.shed_frames, message)
+
     def insert_image(self, port, changes):
         """Deliver the latest image of `port` again, with `changes` to its header."""
         self._receive_message(port, "inserted", replace(self._latest_headers[port], **changes))

@@ -7,8 +7,9 @@ import pytest
 from tests.support.sls import encode_header, read_recorded_messages
 from wedgeline.errors import ProtocolError
 from wedgeline.gateway.sls.assembly import FrameCollector
-from wedgeline.gateway.sls.header import Layout, parse_header
-from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetAcquisitions
+from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
+from wedgeline.gateway.sls.messages import AcquisitionInfo, AssignSegment, Piece, SetAcquisitions, ShedFrames
+from wedgeline.gateway.sls.port import PortState
 
 LAYOUT = Layout(1, 3, 512)
 INFO = AcquisitionInfo(0, 1, LAYOUT)
@@ -84,3 +85,23 @@ def test_size_limit_emits_the_oldest_frame_and_its_late_piece_is_counted():
     collector.set_acquisitions(SetAcquisitions([], 1), 0.0)
     collector.add_piece(create_piece(1, 1), b"", 0.0)
     assert (collector.has_frames, collector.discarded_count) == (False, 3)
+
+
+def test_reader_is_overloaded_only_after_its_port_has_overflowed_and_then_sheds_the_named_frames():
+    port = PortState(lambda event: None)
+    port.size_limit = 8
+
+    def add_images(frame_numbers):
+        for number in frame_numbers:
+            port.add_image(ImageReceived(parse_header(encode_header(LAYOUT, 0, number, origin=1)), b"x"))
+
+    add_images([*range(1, 7), 8])  # One omitted frame is no overflow.
+    assert not port.is_overloaded
+    add_images([500])
+    assert port.is_overloaded
+    port.shed_frames(ShedFrames(0, 500, 502))
+    add_images(range(501, 504))
+    for index in range(3):
+        port.assign_segment(AssignSegment(index, INFO, 1))
+    assert [image.image_id for image in iter(port.take_image, None)] == [0, 1, 2, 3, 4, 5, 7, 499, 502]
+    assert (port.is_overloaded, port.waiting_bytes, port.discarded_count) == (False, 0, 0)

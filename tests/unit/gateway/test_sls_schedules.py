@@ -211,3 +211,19 @@ def test_route_leaves_and_returns_to_an_assembler_without_splitting_a_frame():
     assert [len(run.frames[image_id]) for image_id in range(3000)] == [3] * 3000
     names = simulation.assembler_names
     assert [len({names[first_id + offset] for offset in range(100)}) for first_id in (1000, 2000, 2900)] == [2, 1, 2]
+
+
+def test_shed_frames_are_whole_wedges_on_every_port_and_count_as_dropped():
+    simulation = Simulation(3, max_lag=0.05)
+    simulation.add_acquisitions([TrueAcquisition(1, 800)])
+    simulation.schedule(0.4, simulation.shed_frames)
+    (run,) = simulation.run()
+    assert list(run.series.queue.missing_frames) == list(range(400, 600))
+    assert [len(pieces) for pieces in run.frames.values()] == [3] * 600
+
+
+def test_armed_count_ends_the_wait_for_lost_end_messages():
+    simulation = Simulation(2)
+    simulation.add_acquisitions([TrueAcquisition(1, 20, armed_count=20, end_counts={0: 0, 1: 0})])
+    simulation.run(duration=1.5 * TIMEOUT)
+    assert list_finishes(simulation) == [FrameCount.UNDECLARED]

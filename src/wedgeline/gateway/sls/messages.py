@@ -74,6 +74,12 @@ class PiecesDiscarded(Message, frozen=True):
     count: int
 
 
+class OverloadChanged(Message, frozen=True):
+    """A reader is overloaded while its queue is over half full, once slsReceiver has dropped images of its port."""
+
+    is_overloaded: bool
+
+
 class JoinAsAssembler(Message, frozen=True):
     address: AssemblerAddress
 
@@ -115,6 +121,14 @@ class AssignSegment(Message, frozen=True):
     min_frame_number: int  # The acquisition takes no piece of the segment with a lower frame number.
 
 
+class ShedFrames(Message, frozen=True):
+    """Discard the pieces of these frames as they arrive."""
+
+    acquisition_number: int
+    first_id: int
+    stop_id: int
+
+
 class SetAcquisitions(Message, frozen=True):
     # Each open acquisition has the image id after its highest one, and the ports whose pieces wait for the leader.
     acquisitions: list[tuple[AcquisitionInfo, int, list[int]]]
@@ -126,6 +140,8 @@ LinkMessage = (
     | PortEvent
     | MessageRejected
     | PiecesDiscarded
+    | OverloadChanged
+    | ShedFrames
     | JoinAsAssembler
     | FramesAssembled
     | AssemblerLeaving

@@ -80,7 +80,7 @@ class Reader:
         self._transit_limit = 0  # It is 0 until the leader starts this reader.
         self._watermark_delay = self._status_time = 0.0
         self._scratch = memoryview(bytearray(MAX_BLOCKS_SIZE))  # It belongs to the thread that receives.
-        self._is_outlet_full = self._is_stopping = False
+        self._is_outlet_full = self._is_overloaded = self._is_stopping = False
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -109,6 +109,9 @@ class Reader:
             self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
         with self._lock:
             self._port.report_progress()
+            if self._port.is_overloaded != self._is_overloaded:
+                self._is_overloaded = self._port.is_overloaded
+                self._leader.send_message(messages.OverloadChanged(self._is_overloaded))
             watermarks = {each.acquisition.number: each for each in self._port.collect_watermarks()}
             is_urgent = self._is_stopping or any(each.next_image_id == MAX_FRAME_COUNT for each in watermarks.values())
             for outlet in self._outlets.values():
@@ -122,7 +125,7 @@ class Reader:
         with self._lock:
             match message:
                 case messages.Start():
-                    self._transit_limit = message.transit_limit
+                    self._transit_limit = self._port.size_limit = message.transit_limit
                     self._watermark_delay = min(message.timeout / 4, MAX_WATERMARK_DELAY)
                 case messages.SetCalibration():
                     self._encoder.add_calibration(message, self._port.list_calibration_ids())
@@ -132,6 +135,8 @@ class Reader:
                     self._port.assign_segment(message)
                     self._has_image.notify_all()
                     self._has_image_space.notify()
+                case messages.ShedFrames():
+                    self._port.shed_frames(message)
                 case link.StopReading():
                     self.stop()
 
@@ -218,6 +223,7 @@ class Reader:
     def _apply_routes(self, message: messages.SetRoutes) -> None:
         """A route can name an assembler that has ended. Its outlet has no thread, and holds pieces for a successor."""
         self._routes = message.routes
+        self._port.shed_ids = {number: ids for number, ids in self._port.shed_ids.items() if number in self._routes}
         addresses = {
             address.name: LeaderAddress(address.host or self._leader_host, address.port, address.name)
             for address in message.assemblers

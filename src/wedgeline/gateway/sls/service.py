@@ -1,6 +1,7 @@
 """The leading gateway of a JUNGFRAU. It touches no pixel: every port has a reader process, also on this host."""
 
 import contextlib
+import itertools
 import logging
 import socket
 import threading
@@ -70,7 +71,7 @@ class LinkedProcess(RemoteProcess[messages.LinkMessage]):
         self._gateway = gateway
         self.endpoint = ""
         self.address: messages.AssemblerAddress | None = None
-        self.is_started = self.is_leaving = False
+        self.is_started = self.is_leaving = self.is_overloaded = False
         self.available_time = 0.0  # The process was last heard from, and could send, at this time.
         self.calibration_key: tuple[int, int] | None = None  # The reader has this calibration id and module index.
         self.acquisitions: messages.SetAcquisitions | None = None  # The assembler has this message.
@@ -140,6 +141,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                     self._tracker.discarded_piece_count += message.count
                 case MessageRejected():
                     self._record_rejection(process.endpoint, message)
+                case messages.OverloadChanged():
+                    process.is_overloaded = message.is_overloaded
                 case messages.AssemblerLeaving():
                     process.is_leaving = True
                 case messages.JoinAsReader() | messages.JoinAsAssembler() if is_new:
@@ -247,6 +250,9 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 self._start_process(reader)
         self._update_assemblers(now)
         self._tracker.expire_timers(now)
+        if 2 * sum(reader.is_overloaded for reader in self._readers.values()) > len(self._readers):
+            for message, reader in itertools.product(self._tracker.shed_frames(), self._readers.values()):
+                reader.send_message(message)
         if now >= self._next_announcement_time:
             self._next_announcement_time = now + min(ANNOUNCEMENT_INTERVAL, self._settings.reorder_timeout / 4)
             acquisitions = self._tracker.describe_acquisitions()

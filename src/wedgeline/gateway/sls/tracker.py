@@ -9,7 +9,7 @@ Rules:
 - A port is *past* an acquisition when it has delivered an end message or a later acquisition. The frame count is
   declared when every port that has delivered a piece is past it. If only some are, it is declared after `timeout` of
   silence, provided that the others are disconnected or the armed number of frames has arrived. Otherwise that silence
-  gives an undeclared finish, and so does `silence_timeout` if no port is past it.
+  gives an undeclared finish, as it does after the armed number of frames. Any other silence needs `silence_timeout`.
 - The highest frame is the last one only if an end message has directly followed a port's images, the armed number has
   arrived, or the next acquisition starts with the next number. Otherwise the rest of the armed number is a gap.
 """
@@ -41,6 +41,8 @@ from wedgeline.units import format_duration
 
 STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
 ROUTE_LEAD = 1000  # This is 0.45 s at 2,200 frames/s. Readers report every 0.05 s.
+SHED_LEAD = 200  # Frames are shed from this many after the highest one that a reader has reported.
+MAX_SHED_SIZE = 200
 NO_ASSEMBLER = ""
 
 
@@ -62,6 +64,7 @@ class TrackedAcquisition:
     floors: dict[str, int]  # The keys are the live assemblers that have had a stripe.
     skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
+    shed_ids: BitMap = field(default_factory=BitMap)
     missing_row_count: int = 0
 
     @property
@@ -129,12 +132,25 @@ class AcquisitionTracker:
             self._update_route(tracked)
         self._send_routes()
 
+    def shed_frames(self) -> list[messages.ShedFrames]:
+        """Give up the next frames that no reader has had yet, in whole wedges. Return what the readers do not know."""
+        size = MAX_SHED_SIZE - MAX_SHED_SIZE % self._settings.wedge_size or MAX_SHED_SIZE
+        requests = []
+        for number, tracked in self.open_acquisitions.items():
+            first_id = -(-(tracked.extent + SHED_LEAD) // size) * size
+            if first_id not in tracked.shed_ids:
+                tracked.shed_ids.add_range(first_id, first_id + size)
+                requests.append(messages.ShedFrames(number, first_id, first_id + size))
+        return requests
+
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
         """Each frame has its image id, its image, and the number of its missing rows."""
         tracked, batch = self.open_acquisitions.get(number), ImageBatch([], [])
         for image_id, image, missing_row_count in sorted(frames, key=lambda frame: frame[0]):
             if tracked is None or image_id in tracked.series.received_ids:
                 self.discarded_piece_count += 1  # The frame has at least one piece.
+                continue
+            if missing_row_count and image_id in tracked.shed_ids:  # Some readers had passed it when it was shed.
                 continue
             tracked.series.received_ids.add(image_id)
             batch.numbers.append(image_id)
@@ -248,6 +264,8 @@ class AcquisitionTracker:
             is_exhausted = tracked.extent == tracked.series.armed_count or all(each.is_interrupted for each in carriers)
             if is_exhausted and silent_seconds >= timeout:
                 return self._create_declaration(tracked)
+        elif tracked.is_assembled and tracked.extent == tracked.series.armed_count:
+            timeout = self._settings.reorder_timeout
         if silent_seconds < timeout:
             return None
         reason = f"{SILENCE_REASON_PREFIX} arrived for {format_duration(timeout)}"
