@@ -75,4 +75,4 @@ def describe_user_data(user_data: Any) -> dict[str, Any]:
 
 def is_store_only(metadata: dict[str, Any]) -> bool:
     user_data = metadata.get("user_data")
-    return isinstance(user_data, dict) and user_data.get(STORE_ONLY_KEY) in (True, "true")
+    return isinstance(user_data, dict) and str(user_data.get(STORE_ONLY_KEY)).lower() in ("true", "yes", "1", "1.0")

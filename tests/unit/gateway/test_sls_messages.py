@@ -10,6 +10,9 @@ from wedgeline.gateway.sls.assembly import FrameCollector
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.messages import AcquisitionInfo, AssignSegment, Piece, SetAcquisitions, ShedFrames
 from wedgeline.gateway.sls.port import PortState
+from wedgeline.gateway.user_data import is_store_only
+from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
+from wedgeline.synthetic.sls_stream import Acquisition, SlsPort
 
 LAYOUT = Layout(1, 3, 512)
 INFO = AcquisitionInfo(0, 1, LAYOUT)
@@ -43,15 +46,19 @@ def test_progress_gives_the_armed_count_or_none(armed_count):
         assert found_count == armed_count or (found_count is None and armed_count > 50_000)
 
 
-def test_unescaped_text_of_the_user_costs_only_that_text():
-    text = read_recorded_messages()[0]["parts"][0].encode()
-    for broken_text in (
-        text.replace(b"lyso", b'5" "x'),
-        text.replace(b"/run", b"C:\\data"),
-        text.replace(b"ly", b"\xb5"),
-    ):
-        header = parse_header(broken_text)
-        assert (header.frame_number, header.add_json_header) == (1, {})
+@pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
+@pytest.mark.parametrize("value", ["", '5" "x', 'a", "b', "D:\\temp\\data\\", "5 µm", "{x} ", "two\nlines"])
+def test_unescaped_text_of_the_user_is_kept(value, encoding):
+    parameters = {"path": value, "photon_energy_kev": "10", "z": value}
+    port = SlsPort(JungfrauModel(JungfrauSettings(module_count=1)), 0)
+    text, _, _ = next(port.iter_images(Acquisition(1, json_parameters=parameters)))
+    text = text.decode().replace('"fname":"', f'"fname":"{value}').encode(encoding)
+    assert parse_header(text).add_json_header == parameters
+
+
+@pytest.mark.parametrize(("value", "is_set"), [("true", True), ("True", True), ("1", True), ("0", False), ("", False)])
+def test_store_only_as_text(value, is_set):
+    assert is_store_only({"user_data": {"store_only": value}}) == is_set
 
 
 def test_frame_synchronizer_is_refused_with_advice():

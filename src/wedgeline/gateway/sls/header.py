@@ -4,6 +4,8 @@ An image is a JSON header and then the pixels of that port, which are one *piece
 is a header alone, with `data` 0 and no other information.
 """
 
+import contextlib
+import functools
 import math
 import re
 from typing import Annotated, Any, NamedTuple
@@ -26,8 +28,9 @@ ROWS_PER_PACKET = 4
 MAX_MODULE_COUNT = 64
 MAX_HEADER_SIZE = 64 << 10
 PROGRESS_DIGIT_COUNT = 6
-# slsReceiver does not escape these texts, which users choose, so a quotation mark in one makes the header invalid.
-_USER_TEXT = re.compile(rb'"fname":".*?", (?="data":)|, "addJsonHeader": \{.*\} (?=, "rx_roi"|\}\s*$)', re.DOTALL)
+# slsReceiver does not escape these texts, which users choose, so they are not JSON.
+_FILE_NAME = re.compile(rb'"fname":".*?", (?="data":)', re.DOTALL)
+_PARAMETERS = re.compile(rb', "addJsonHeader": \{"(.*)" \} (?=, "rx_roi"|\}\s*$)', re.DOTALL)
 
 _Unsigned = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -118,24 +121,35 @@ def parse_header(part: Payload) -> Header | None:
     """Return None for the end of an acquisition. Raise `ProtocolError` unless it is that or a JUNGFRAU's header."""
     if len(part) > MAX_HEADER_SIZE:
         raise ProtocolError(f"a part of {len(part)} bytes has no header, expected the JSON header of slsReceiver first")
+    text, parameters = _FILE_NAME.sub(b"", part, 1), None
+    if match := _PARAMETERS.search(text):
+        text, parameters = text[: match.start()] + text[match.end() :], _parse_parameters(match[1])
     try:
-        header = _decode_header(part)
-    except _DECODE_ERRORS:
-        text = _USER_TEXT.sub(b"", part)
-        try:
+        header = _decode_header(text)
+    except _DECODE_ERRORS as error:
+        with contextlib.suppress(*_DECODE_ERRORS):
             if (kind := _decode_kind(text)).data == 0:
                 return None
             if kind.htype is not None:
-                raise ProtocolError(
-                    "the header has htype, so it is not from slsReceiver; use the ports that `rx_zmqport` names"
-                ) from None
-            header = _decode_header(text)
-        except _DECODE_ERRORS as error:
-            raise ProtocolError(f"the header is not one of slsReceiver: {error}") from None
+                message = "the header has htype, so it is not from slsReceiver; use the ports that `rx_zmqport` names"
+                raise ProtocolError(message) from None
+        raise ProtocolError(f"the header is not one of slsReceiver: {error}") from None
     if header.data == 0:
         return None
     _validate_header(header)
+    header.add_json_header = parameters or header.add_json_header
     return header
+
+
+@functools.lru_cache(maxsize=4)
+def _parse_parameters(entries: bytes) -> dict[str, Any]:
+    """`entries` is the content of `addJsonHeader`, without its first and its last quotation mark."""
+    try:
+        text = entries.decode()
+    except UnicodeDecodeError:
+        text = entries.decode("latin-1")
+    pairs = (entry.partition('":"') for entry in re.split(r'", "(?=[^"]*":")', text))
+    return {key: value for key, _, value in pairs}
 
 
 def _validate_header(header: Header) -> None:
