@@ -8,6 +8,7 @@ import collections
 import contextlib
 import itertools
 import json
+import math
 import os
 import random
 import shutil
@@ -165,18 +166,16 @@ def check_run(client, plan, archive_directory):
     run = client.get_run(plan.name)
     wait_until_archived(run)
     files = ExportLayout(archive_directory / plan.name, plan.name)
-    # A short last wedge that is archived before the finish, or a wedge that is written twice, is below data/.
-    paths = [path for index in files.list_wedge_indexes() for path in list_record_paths(files, index)]
-    numbers, digests = set(), collections.defaultdict(xxhash.xxh3_64)
-    for number, payload in itertools.chain.from_iterable(map(iter_intact_frames, paths)):
-        assert payload == plan.create_frame(number), f"frame {number} of run {plan.name} differs in the archive"
-        numbers.add(number)
-    absent_numbers = sorted(set(range(plan.frame_count)) - numbers)
-    assert not absent_numbers, f"run {plan.name} lacks frames {absent_numbers} in {sorted(files.path.rglob('*'))}"
-    for number in range(plan.frame_count):
-        digests[number // WEDGE_SIZE].update(plan.create_frame(number))
+    digests = {}
+    for index in range(math.ceil(plan.frame_count / WEDGE_SIZE)):
+        numbers = range(index * WEDGE_SIZE, min((index + 1) * WEDGE_SIZE, plan.frame_count))
+        expected_frames = {number: plan.create_frame(number) for number in numbers}
+        # A short last wedge that is archived before the finish, or a wedge that is written twice, is below data/.
+        frames = dict(itertools.chain.from_iterable(map(iter_intact_frames, list_record_paths(files, index))))
+        assert frames == expected_frames, f"wedge {index} in {files.path} has wrong frames: {sorted(frames)}"
+        digests[index] = xxhash.xxh3_64_digest(b"".join(expected_frames.values()))
     results = {result.wedge_index: result.payload for result in run.iter_results()}
-    assert results == {index: digest.digest() for index, digest in digests.items()}, f"results of {plan.name} differ"
+    assert results == digests, f"results of {plan.name} differ"
     return plan.frame_count
 
 
