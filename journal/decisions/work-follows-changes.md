@@ -28,8 +28,9 @@ Only derived wedge states and lost records change without a write, and each has 
 neither: under `--keep hits` a plan asked whether an adoption was pending. That question moved to the grant.
 
 `tests/support/index_invariants.py` recomputes every index for each frame set that has no pending change. On every
-event it doubled the time of a simulation seed (13 of 26 s for 25 seeds), so the simulation does it in one batch of 16: a
-missed change stays missed. It found one real defect, a cached row that kept "One copy" because the frames of a silent
+event it doubled the time of a simulation seed (13 of 26 s for 25 seeds), so the simulation does that for one seed in 4, as do
+the unit tests at each of their checks. One batch in 16 of every seed was tried first, on the wrong assumption that a
+missed change stays missed: the next write to the frame set hides it. It found one real defect, a cached row that kept "One copy" because the frames of a silent
 sender were not among the reasons to bypass the cache. `tests/unit/registry/test_many_runs.py` counts executed lines with
 20 and with 200 runs, and allows less than one line for each further run.
 

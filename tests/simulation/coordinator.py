@@ -16,10 +16,13 @@ from wedgeline.registry.store import ReadPage, Transaction
 TICK_INTERVAL = 0.2  # Longer than the product's, to save steps, but below `core.OVERDUE_SECONDS`.
 
 
-def check_invariants(machine):
-    """The indexes would double the time of a seed. A missed change stays missed, so one batch in 16 finds it."""
+def check_invariants(machine, seed):
+    """The indexes double the time of a seed, so only one seed in 4 compares them after every event.
+
+    The others do so in one batch of 16, which finds a missed change only if no later write has hidden it.
+    """
     check_state(machine)
-    if machine.state.batches.position.batch % 16 == 0:
+    if seed % 4 == 0 or machine.state.batches.position.batch % 16 == 0:
         check_indexes(machine)
 
 
@@ -84,7 +87,7 @@ class Coordinator(Process):
             if was_active:
                 self.record_event("registry: coordinator deposed")
         elif has_written or not was_active or self.world.checks_every_step:
-            check_invariants(core.machine)
+            check_invariants(core.machine, self.world.seed)
 
     def _execute_output(self, output):
         if isinstance(output, SendAnswer):
@@ -139,7 +142,7 @@ class Coordinator(Process):
         while successor.phase != Phase.ACTIVE:
             for request in successor.take_outputs():
                 successor.finish_store_request(request, store.execute_request(request))
-        check_invariants(successor.machine)
+        check_invariants(successor.machine, self.world.seed)
         loaded, expected = describe_durable_state(successor.machine), describe_durable_state(core.machine)
         for key in expected:
             assert loaded[key] == expected[key], f"a successor loads {key} {loaded[key]}, expected {expected[key]}"

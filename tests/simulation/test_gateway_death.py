@@ -73,7 +73,7 @@ def return_taken_grants(monkeypatch):
     ids=lambda value: getattr(value, "__name__", ""),
 )
 def test_mutation_is_caught(monkeypatch, apply_mutation, fault, expected_message):
-    monkeypatch.setattr(coordinator, "check_invariants", lambda _: None)
+    monkeypatch.setattr(coordinator, "check_invariants", lambda *_: None)
     apply_mutation(monkeypatch)
     errors = []
     for seed, step in enumerate(reversed(STEPS)):

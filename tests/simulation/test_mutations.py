@@ -102,7 +102,7 @@ FIRST_SEEDS = {
     ids=lambda value: getattr(value, "__name__", ""),
 )
 def test_mutation_is_caught(monkeypatch, apply_mutation, expected_message):
-    monkeypatch.setattr(coordinator, "check_invariants", lambda _: None)
+    monkeypatch.setattr(coordinator, "check_invariants", lambda *_: None)
     apply_mutation(monkeypatch)
     other_errors = []  # One bug can show in several ways.
     first_seed = FIRST_SEEDS.get(apply_mutation.__module__, 0)

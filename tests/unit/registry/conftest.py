@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.registry.harness import Harness
+from tests.unit.registry.harness import DEFAULT_SETTINGS, Harness
 
 
 @pytest.fixture
@@ -16,3 +16,9 @@ def admin(harness):
 @pytest.fixture
 def run(admin):
     return admin.create_run()
+
+
+@pytest.fixture
+def store_every_part(monkeypatch):
+    """Have the receivers store the tiny parts of a test, as they do those of a long run."""
+    monkeypatch.setitem(DEFAULT_SETTINGS, "max_inline_part_size", 0)

@@ -26,8 +26,7 @@ from wedgeline.registry.store import HeadValue, Page, ReadHead, ReadPage
 STEP = 0.05
 REPAIR_DELAY = 4.0
 PACK_DELAY = 60.0
-# The runs of the tests are tiny, and the receivers store their parts as they would those of a long run.
-DEFAULT_SETTINGS = {"scrub_interval": math.inf, "max_inline_part_size": 0}
+DEFAULT_SETTINGS = {"scrub_interval": math.inf}
 
 
 def create_rows(numbers, salt=0):

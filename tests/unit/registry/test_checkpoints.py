@@ -11,6 +11,8 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap, unpack_rows
 from wedgeline.registry.model import packed_parts
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 @pytest.fixture
 def harness():

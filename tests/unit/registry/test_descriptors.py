@@ -9,6 +9,8 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer, Series
 from wedgeline.registry import schema
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 def get_descriptor_pointer(harness, run):
     return harness.active_node.core.machine.state.runs[run.run_id].record.descriptor

@@ -12,6 +12,8 @@ from wedgeline.protocol.records import ObjectPointer, Series
 TRIM_SECONDS = REPAIR_DELAY + 2
 RESERVATION_TIMEOUT = 60
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 def list_object_holders(harness, pointer):
     return harness.list_holders(pointer.series, pointer.row[0])

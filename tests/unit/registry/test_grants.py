@@ -18,6 +18,8 @@ from wedgeline.registry import schema
 from wedgeline.registry.runs import grants
 from wedgeline.registry.runs.requests import RunRequests
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 class ModelGateway:
     def __init__(self, harness, key="endpoints"):

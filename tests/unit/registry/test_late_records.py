@@ -2,6 +2,7 @@
 
 import copy
 
+import pytest
 from pyroaring import BitMap
 
 from tests.unit.registry import harness as harness_module
@@ -11,6 +12,8 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import Series
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.replicas import orphans
+
+pytestmark = pytest.mark.usefixtures("store_every_part")
 
 
 def test_frames_of_a_deleted_run_on_an_old_disk_are_deleted_again(harness, admin, run, monkeypatch):

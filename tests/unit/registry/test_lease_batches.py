@@ -8,6 +8,8 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
 from wedgeline.registry.core import DEFERRAL_SECONDS
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 @pytest.fixture
 def worker(harness, admin, run):

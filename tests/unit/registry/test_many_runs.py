@@ -19,7 +19,6 @@ from wedgeline.registry import machine
 from wedgeline.registry.archive import planning
 from wedgeline.registry.core import Phase
 from wedgeline.registry.runs import claims
-from wedgeline.registry.state import Settings
 from wedgeline.registry.status import catalog, observer
 
 REGISTRY_DIRECTORY = str(Path(registry.__file__).parent)
@@ -204,7 +203,7 @@ def test_stage_has_no_position_in_the_order_by_hit_rate(admin):
 
 
 def test_small_parts_stay_in_their_summaries_and_need_no_receiver():
-    harness = Harness(max_inline_part_size=Settings.max_inline_part_size)
+    harness = Harness()
     admin = harness.create_client()
     short_run, long_run = create_short_run(admin, "short"), admin.create_run("long", processor=None)
     admin.save_frames(long_run, range(1000))

@@ -8,6 +8,8 @@ from wedgeline.protocol.records import unpack_rows
 
 FRAMES = sorted(set(range(35)) - {12})
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 @pytest.fixture
 def drained_run(admin, run):

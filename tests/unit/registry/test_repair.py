@@ -10,6 +10,8 @@ from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Series, decode_bitmap
 from wedgeline.registry.replicas import copying
 
+pytestmark = pytest.mark.usefixtures("store_every_part")
+
 
 @pytest.fixture
 def series(harness, admin, run):
