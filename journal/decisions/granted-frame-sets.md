@@ -17,6 +17,15 @@ The first case did not deliver its rate. One machine carries about 5 GB/s throug
 which is 4.0 to 5.5 GB/s. The old run without a drop was the slowest of those. In the second case the old code saved no image during the outage, and the new one all.
 Every run was finished 2.3 to 2.8 s after the registry's processes were started, against 2.8 to 3.1 s.
 
+Each change by itself, with a takeover, in the same way. That VM was disturbed: its CPUs waited up to 26 s for the host, and the emitters were up to 2.3 s late.
+
+| Case | Dropped without grants | With | The buffer's peak without grants | With |
+|---|---|---|---|---|
+| Only grants: `--frame-size 2250000 --buffer 1GiB`, which is the old 0.4 s of buffer at 1,100 images a second | 701, 777, 1,053 of 3,000 | 0, 0, **78** | 1.0 GB | 0.2, 0.1, 1.0 GB |
+| Only the buffer: `--rate 500 --images 1500 --buffer 63GiB` | 0, 0, 0 | 0, 0, 0 | 2.4, 3.4, 4.6 GB | 0.3, 0.4, 0.2 GB |
+
+@CONTROL@
+
 ## The buffer's default
 
 It is now half of the memory limit, from the function that sizes a receiver's pool: 67.6 GB on that VM, or by calculation 5.5 s of 9 MB images at 1,100 a second. Memory is taken only
@@ -68,7 +77,7 @@ no such fault, and its check excused a run that the gateway had bound. The frame
 The same review found that a successor replaced the reason of a stored finish that had not taken effect yet.
 
 The first version recorded in the metadata that a series is unordered, and made a series that became so later wait for the registry, as an older run does.
-With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that is bound without one counts as unordered.
+With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that the registry binds by itself counts as unordered until its gateway says otherwise.
 
 ## Threads and senders
 
@@ -92,11 +101,12 @@ Such a series has the buffer, as before. A gateway that starts during the outage
 
 ## What the simulation found
 
-`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 2,500 further random plans found no lost frame.
+`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 3,500 further random plans found no lost frame.
 
 | Finding | Change |
 |---|---|
 | After a suffix, the descriptor with the requested name stayed on two receivers for good | A descriptor that the coordinator has replaced is an orphan |
 | `run list` kept a cached row "One copy" after the repair of an unreported frame | Such a frame now prevents the caching |
+| A paused gateway wrote one unacknowledged copy of a frame after its grant was deleted | None. It stays until a later tombstone is removed, like the frames of any unknown frame set |
 | The mutation that deletes a revoked grant without the inventories survived at first, because the one prompt receiver usually had the descriptor | The fault now also delays all receivers |
 | The mutation that returns a taken grant survived in an outage, because `BindGrant` precedes the next renewal | It is caught with a slow gateway |

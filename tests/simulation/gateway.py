@@ -89,7 +89,7 @@ class Gateway(Sender):
         self.start_task(self._keep_grants())
         yield self.series_start
         self.grant = grant = self._stock.take_grant()
-        self.history.reserved_ids.update(grant.collection_ids)
+        self.history.reserved_ids.update(grant.run_ids)
         self.record_event("gateway: grant taken", grant)
         membership, objects = self._registry.membership, []
         primaries = [receiver.name for receiver in membership.receivers]
@@ -141,7 +141,6 @@ class Gateway(Sender):
             assert not self.acknowledged_rows, "promise 1: the grant of an acknowledged frame has ended"
 
     def _record_runs(self):
-        self.history.reserved_ids.discard(self.run.frame_set_id)
         for run in self.runs:
             self.history.record_run(run)
 
@@ -268,7 +267,6 @@ class GatewayDeath(Script):
         name = f"{RUN_NAME}.2" if has_namesake else RUN_NAME
         assert [run.name for run in runs] == [name, f"{name}.index"], f"grant: the runs are {runs}"
         assert [run.attachments for run in runs] == [run.attachments for run in gateway.runs], "grant: attachments"
-        self.history.reserved_ids.discard(gateway.run.frame_set_id)
         for run in runs:
             self.history.record_run(run)
         deadline = self.scheduler.now + 20

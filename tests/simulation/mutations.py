@@ -7,6 +7,7 @@ from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
 from wedgeline.registry.frame_sets import sealing
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.model.seal_evidence import SealEvidence
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.replicas.copying import CopyPlanner
 from wedgeline.registry.replicas.draining import Drainer
@@ -59,12 +60,12 @@ def skip_persisting_results(monkeypatch):
 
 
 def seal_on_too_few_domains(monkeypatch):
-    list_unanswered_receivers = sealing.Sealer.list_unanswered_receivers
+    list_unanswered_receivers = SealEvidence.list_unanswered_receivers
 
-    def list_reachable_unanswered_receivers(self, session):
-        return [receiver for receiver in list_unanswered_receivers(self, session) if receiver.is_up]
+    def list_reachable_unanswered_receivers(self):
+        return [receiver for receiver in list_unanswered_receivers(self) if receiver.is_up]
 
-    monkeypatch.setattr(sealing.Sealer, "list_unanswered_receivers", list_reachable_unanswered_receivers)
+    monkeypatch.setattr(SealEvidence, "list_unanswered_receivers", list_reachable_unanswered_receivers)
 
 
 def accept_sealed_sessions(monkeypatch):

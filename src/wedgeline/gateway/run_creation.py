@@ -21,6 +21,7 @@ from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.series import DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
+from wedgeline.protocol.control import format_numbered_name
 from wedgeline.protocol.records import Payload
 
 logger = logging.getLogger(__name__)
@@ -137,7 +138,7 @@ def _create_with_unused_name(base_name: str, create_run: Callable[[str], Run]) -
     attempt = 1
     while True:
         with contextlib.suppress(RunExistsError):
-            return create_run(base_name if attempt == 1 else f"{base_name}.{attempt}")
+            return create_run(format_numbered_name(base_name, attempt))
         attempt += 1
 
 

@@ -13,7 +13,8 @@ Rules:
 - The registry records the `series_date` of a run, so a successor needs none of its images. No image waits for that.
 - The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
   proof of repeated ids flags that run, whichever gateway has written it. No image of a binding run waits for
-  that, because the registry counts a run that it binds by itself as unordered, unless the stored finish denies it.
+  that, because the registry counts a run that it binds by itself as unordered, until its gateway denies that.
+  A successor therefore sends its own mark, whatever status shows.
 - A new series with a start message needs no answer from the registry, up to its finish. While its run is *binding*,
   the finish is stored on the receivers too, so the run can be completed without this gateway.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
@@ -168,7 +169,6 @@ class SeriesRuns:
                     stored_dates=stored_dates,
                     stored_incomplete_count=status.incomplete_frame_count,
                     is_resumed=True,
-                    is_marked_unordered=status.has_unordered_frames,
                 )
                 series.stored_ids = saved_ids
                 if (armed_count := find_armed_count(self.client, latest)) is not None:

@@ -162,6 +162,11 @@ class RunReservation(Message, frozen=True):
     creation_time: float
 
 
+def format_numbered_name(name: str, number: int) -> str:
+    """Return the name of a gateway's run if `name` and the names with a lower `number`, from 1, are taken."""
+    return name if number == 1 else f"{name}.{number}"
+
+
 def format_stage_run_name(parent_name: str, stage_name: str) -> str:
     return f"{parent_name}.{stage_name}"
 

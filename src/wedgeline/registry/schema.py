@@ -209,6 +209,8 @@ class FrameSetRecord(Record):
     incomplete_frame_count: int = 0
     # A gateway may store a `SeriesFinish` with this id in the collection of the first run. None once that is applied.
     finish_id: int | None = None
+    # The registry has bound the run by itself, and its gateway has not stated `has_unordered_frames` since.
+    is_order_unknown: bool = False
 
     @property
     def awaited_finish_id(self) -> int | None:

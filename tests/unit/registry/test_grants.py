@@ -10,6 +10,7 @@ from tests.unit.registry.test_internal_errors import RecoveringHarness, list_tit
 from wedgeline.client.creation import build_run_request, build_stage_requests, store_granted_objects
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.formats.series_finish import SeriesFinish, encode_finish
 from wedgeline.gateway.grant_stock import GrantStock
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
@@ -188,6 +189,28 @@ def test_frames_without_a_descriptor_are_reported_and_then_get_an_unnamed_run(ha
     assert (run.name, run.processor, list(run.attachments)) == (f"unnamed-{run.frame_set_id:x}", None, ["unnamed-0"])
     harness.wait_until(lambda: admin.get_status(run).saved_frame_count == 3)
     assert "Series without a run" not in list_titles(admin)
+
+
+@pytest.mark.parametrize("has_successor_mark", [False, True])
+@pytest.mark.parametrize("is_finish_stored", [False, True])
+def test_gateway_that_was_cut_off_states_the_order_of_its_run(harness, admin, is_finish_stored, has_successor_mark):
+    gateway = ModelGateway(harness)
+    request = gateway.store_series()
+    harness.wait_until(lambda: list_run_names(admin))
+    harness.restart_coordinator()
+    assert admin.get_status(gateway.grant).has_unordered_frames
+    if has_successor_mark:
+        admin.call(control.RecordSeriesFacts(gateway.grant.run_id, has_unordered_frames=True))
+    if is_finish_stored:
+        payload = encode_finish(SeriesFinish(frame_count=3, reason="the end", has_unordered_frames=False))
+        pointer = ObjectPointer.create(gateway.grant.run_id, gateway.grant.finish_id, payload)
+        harness.archive_objects[pointer] = payload
+        harness.store_object(pointer)
+        harness.wait_until(lambda: admin.get_status(gateway.grant).frame_count == 3)
+        harness.wait_until(lambda: not harness.list_holders(pointer.series, pointer.row[0]))
+    else:
+        gateway.client.call(request)
+    assert admin.get_status(gateway.grant).has_unordered_frames == has_successor_mark
 
 
 def test_lookup_of_earlier_runs_waits_for_their_binding():

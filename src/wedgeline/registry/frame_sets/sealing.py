@@ -188,10 +188,6 @@ class Sealer:
                     return True
         return False
 
-    def _find_uncertain_domains(self, session: ActiveSession) -> set[str]:
-        unanswered_domains = {receiver.info.failure_domain for receiver in self.list_unanswered_receivers(session)}
-        return unanswered_domains | set(session.record.disk_loss_domains)
-
     def find_blocking_frames(self, session: ActiveSession) -> BitMap:
         """Return the unsaved frames of a sealing session that receivers list, and that may have been acknowledged.
 
@@ -206,7 +202,7 @@ class Sealer:
         frames = session.frame_set.select_unsaved_frames(bitmaps.compute_union(frames_by_domain.values()))
         if session.unreported_frames is not None:
             frames &= session.unreported_frames
-        frames_by_domain |= dict.fromkeys(self._find_uncertain_domains(session), frames)
+        frames_by_domain |= dict.fromkeys(self._sessions.get_evidence(session).find_uncertain_domains(), frames)
         return frames & count_overlaps(frames_by_domain.values(), 2)[1]
 
     def _save_listed_frames(self, session: ActiveSession) -> None:
@@ -222,13 +218,7 @@ class Sealer:
             self._state.batches.end_group()
 
     def list_unanswered_receivers(self, session: ActiveSession) -> list[Receiver]:
-        return [
-            receiver
-            for receiver in self._state.locations.receivers.values()
-            if receiver.disk_ids is not None
-            and not receiver.is_retired
-            and not (receiver.is_up and receiver.applied_position > session.seal_position)
-        ]
+        return self._sessions.get_evidence(session).list_unanswered_receivers()
 
     def advance_sealing(self) -> None:
         self._sessions.clear_resolved_repeats()
@@ -299,11 +289,10 @@ class Sealer:
         # Repair cannot make the second copies on full disks, which must not block a run for ever.
         if session.series in self.single_copy_frames and elapsed < SECOND_COPY_TIMEOUT:
             return False
-        unanswered, uncertain_domains = self.list_unanswered_receivers(session), self._find_uncertain_domains(session)
-        if not unanswered and not self._sessions.list_absent_disk_receivers(session):
+        if (evidence := self._sessions.get_evidence(session)).is_complete():
             return True
-        may_answer = any(receiver.is_up or receiver.is_awaited for receiver in unanswered)
-        return len(uncertain_domains) == 1 and (not may_answer or elapsed >= LAST_DOMAIN_TIMEOUT)
+        may_answer = any(receiver.is_up or receiver.is_awaited for receiver in evidence.list_unanswered_receivers())
+        return evidence.is_sufficient() and (not may_answer or elapsed >= LAST_DOMAIN_TIMEOUT)
 
     def list_frames_to_describe(self, receiver: Receiver) -> list[RecordSet]:
         record_sets = []

@@ -25,6 +25,7 @@ from wedgeline.registry.model.frame_set import (
     Rows,
 )
 from wedgeline.registry.model.inventory import Receiver
+from wedgeline.registry.model.seal_evidence import SealEvidence, add_disk_loss
 from wedgeline.registry.schema import SenderState, SessionRecord, SessionState
 from wedgeline.registry.state import State
 
@@ -82,17 +83,12 @@ class Sessions:
     def has_two_absent_domains(self, collection_id: int | None = None) -> bool:
         return self._state.locations.count_unlisted_domains(collection_id) > 1
 
-    def list_absent_disk_receivers(self, session: ActiveSession) -> list[Receiver]:
-        """Return the receivers that are up without a disk that may hold unreported frames of `session`.
+    def get_evidence(self, session: ActiveSession) -> SealEvidence:
+        record = session.record
+        return SealEvidence(self._state.locations, record.frame_set_id, session.seal_position, record.disk_loss_domains)
 
-        A disk that leaves is recorded in `disk_loss_domains` of each active session, until its sender has reported
-        every earlier acknowledgment. A disk of any other domain therefore holds no such frame.
-        """
-        return [
-            receiver
-            for receiver in self._state.locations.list_absent_receivers(session.record.frame_set_id)
-            if receiver.is_up and receiver.info.failure_domain in session.record.disk_loss_domains
-        ]
+    def list_absent_disk_receivers(self, session: ActiveSession) -> list[Receiver]:
+        return self.get_evidence(session).list_absent_disk_receivers()
 
     def add_session(self, record: SessionRecord) -> None:
         frame_set = self._state.frame_sets[record.frame_set_id]
@@ -259,10 +255,7 @@ class Sessions:
             session.receipt_position = self._state.batches.position
             # Repair may have copied a lost frame to a receiver after its last inventory, so each must answer again.
             session.seal_position = self._state.batches.position
-            if failure_domain not in session.record.disk_loss_domains:
-                session.record.disk_loss_domains.append(failure_domain)
-                self._state.batches.put_record(session.record)
-                self._state.batches.end_group()
+            add_disk_loss(self._state.batches, session.record, failure_domain)
 
     def list_open_session_ids(self) -> list[int]:
         session_ids = [key for key, session in self.active.items() if session.record.state == SessionState.OPEN]

@@ -4,6 +4,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.status import Finding, Health
 from wedgeline.registry.batches import BatchQueue
+from wedgeline.registry.model.seal_evidence import add_disk_loss
 from wedgeline.registry.schema import GrantRecord
 
 
@@ -46,10 +47,7 @@ class GrantTable:
     def record_disk_loss(self, failure_domain: str) -> None:
         for record in self.records.values():
             self.revocation_positions[record.frame_set_id] = self._batches.position
-            if failure_domain not in record.disk_loss_domains:
-                record.disk_loss_domains.append(failure_domain)
-                self._batches.put_record(record)
-                self._batches.end_group()
+            add_disk_loss(self._batches, record, failure_domain)
 
     def list_findings(self) -> list[Finding]:
         if not self.problems:

@@ -45,6 +45,7 @@ from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.model.seal_evidence import SealEvidence
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
 from wedgeline.registry.runs.grants import GrantIssuer, apply_stored_finish
 from wedgeline.registry.schema import GrantRecord, PackedPart
@@ -131,19 +132,10 @@ class GrantRecovery:
     def _are_inventories_complete(self, record: GrantRecord) -> bool:
         """Return whether the inventories would list each acknowledged frame of the revoked grant of `record`."""
         position = self._state.grants.revocation_positions.get(record.frame_set_id, self._state.head.position)
-        absent_receivers = [
-            receiver
-            for receiver in self._locations.receivers.values()
-            if receiver.disk_ids is not None
-            and not receiver.is_retired
-            and (
-                not (receiver.is_up and receiver.applied_position > position)
-                or not receiver.unreadable_collection_ids.isdisjoint(record.grant.collection_ids)
-                or (receiver.has_absent_disk and receiver.info.failure_domain in record.disk_loss_domains)
-            )
-        ]
-        uncertain_domains = {receiver.info.failure_domain for receiver in absent_receivers}
-        return not absent_receivers or len(uncertain_domains.union(record.disk_loss_domains)) == 1
+        return all(
+            SealEvidence(self._locations, collection_id, position, record.disk_loss_domains).is_sufficient()
+            for collection_id in record.grant.collection_ids
+        )
 
     def _apply_late_finish(self, run: Run) -> None:
         """A gateway stores the finish whenever it has no answer to `BindGrant`, so the run may exist by then."""
@@ -176,9 +168,7 @@ class GrantRecovery:
         pointers = self._find_pointers([finish_address, *descriptor_addresses])
         if descriptor_addresses[0] not in pointers:
             self._require_final_loss(record)
-            return self._issuer.create_granted_run(
-                record, control.BindGrant(self._describe_unnamed_run(grant), primaries)
-            )
+            return self._issuer.create_granted_run(record, self._describe_unnamed_run(grant), primaries)
         payloads = self._read_objects(pointers, primaries)
         finish_payload = payloads.pop(finish_address, None)
         descriptors = [decode_descriptor(payload) for payload in payloads.values()]
@@ -211,9 +201,7 @@ class GrantRecovery:
             has_granted_ids=True,
         )
         finish = None if finish_payload is None else decode_finish(finish_payload)
-        # Without a finish, the gateway may have lost a message of the series, and could not say so.
-        request = control.BindGrant(creation, primaries, finish is None or finish.has_unordered_frames)
-        return self._issuer.create_granted_run(record, request, finish)
+        return self._issuer.create_granted_run(record, creation, primaries, finish=finish)
 
     def _require_final_loss(self, record: GrantRecord) -> None:
         """Raise `UnavailableError` while the gateway or a receiver may still supply a descriptor that none lists."""

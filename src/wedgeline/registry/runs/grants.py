@@ -36,10 +36,16 @@ from wedgeline.registry.state import State
 HOLDER_TIMEOUT = 600.0  # A gateway that reaches the receivers, but not the registry, keeps its grants for this long.
 
 
+def _record_order(record: FrameSetRecord, has_unordered_frames: bool) -> None:
+    """Apply what the gateway that started the run states. Any later fact comes as `RecordSeriesFacts`."""
+    record.has_unordered_frames |= has_unordered_frames
+    record.is_order_unknown = False
+
+
 def apply_stored_finish(record: FrameSetRecord, finish: SeriesFinish) -> None:
     """Make `finish` take effect when no session is open, as the gateway's `FinishRun` would. The caller saves."""
     record.finish_id, record.finish_reason = None, finish.reason
-    record.has_unordered_frames |= finish.has_unordered_frames
+    _record_order(record, finish.has_unordered_frames)
     record.incomplete_frame_count = max(record.incomplete_frame_count, finish.incomplete_frame_count)
     record.finish = Finish(
         finish.frame_count,
@@ -105,27 +111,35 @@ class GrantIssuer:
     def bind_grant(self, _: PendingCall, request: control.BindGrant) -> control.Reply:
         creation = request.creation
         if run := self._state.runs.get(creation.run_id):
+            _record_order(run.frame_set.record, request.has_unordered_frames)
+            self._state.batches.put_record(run.frame_set.record)
             return run.info
         if (record := self._grants.records.get(creation.reserved_frame_set_id or 0)) is None:
             raise RunNotFoundError(f"run {creation.name!r:.200} was deleted, or its grant ended before any frame")
         run_ids = [creation.run_id, *(stage.run_id for stage in creation.stages)]
         if run_ids != record.grant.run_ids[: len(run_ids)] or creation.source_run_id is not None:
             raise InvalidRequestError(f"the ids {run_ids} were not granted with frame set {record.frame_set_id}")
-        return self.create_granted_run(record, request)
+        return self.create_granted_run(record, creation, request.primaries, request.has_unordered_frames)
 
     def create_granted_run(
-        self, record: GrantRecord, request: control.BindGrant, finish: SeriesFinish | None = None
+        self,
+        record: GrantRecord,
+        creation: control.CreateRun,
+        primaries: list[str],
+        has_unordered_frames: bool | None = None,
+        finish: SeriesFinish | None = None,
     ) -> control.RunInfo:
-        """Bind the grant of `record`. `finish` takes effect when the session has ended."""
-        state, creation, name = self._state, request.creation, self._find_unused_name(request.creation)
-        info = self._run_requests.add_runs(replace(creation, name=name), request.primaries)
+        """Bind the grant of `record`. `has_unordered_frames` is None unless the gateway has stated it."""
+        state, name = self._state, self._find_unused_name(creation)
+        info = self._run_requests.add_runs(replace(creation, name=name), primaries)
         frame_set = state.frame_sets[record.frame_set_id]
         for run in state.list_runs(frame_set):
             if name != creation.name or run.record.descriptor is None:
                 run.record.needs_descriptor = True
                 state.undescribed_run_ids.add(run.run_id)
                 state.batches.put_record(run.record)
-        frame_set.record.has_unordered_frames = request.has_unordered_frames
+        frame_set.record.has_unordered_frames = bool(has_unordered_frames)
+        frame_set.record.is_order_unknown = has_unordered_frames is None
         frame_set.record.finish_id = record.grant.finish_id
         if finish:
             apply_stored_finish(frame_set.record, finish)
@@ -148,14 +162,11 @@ class GrantIssuer:
         A gateway can ask for one name for every series, so the search takes a logarithmic number of steps.
         """
 
-        def format_name(number: int) -> str:
-            return creation.name if number == 1 else f"{creation.name}.{number}"
-
         def is_unused(number: int) -> bool:
-            name = format_name(number)
+            name = control.format_numbered_name(creation.name, number)
             names = [name, *(control.format_stage_run_name(name, stage.name) for stage in creation.stages)]
             return not any(map(self._run_requests.is_name_used, names))
 
         unused_number = next(filter(is_unused, (1 << exponent for exponent in itertools.count())))
         numbers = range(unused_number // 2 + 1, unused_number + 1)
-        return format_name(numbers[bisect.bisect_left(numbers, True, key=is_unused)])
+        return control.format_numbered_name(creation.name, numbers[bisect.bisect_left(numbers, True, key=is_unused)])

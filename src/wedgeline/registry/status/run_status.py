@@ -167,7 +167,7 @@ class RunReporter:
             is_paused=run.record.is_paused,
             is_finish_pending=frame_set.record.finish is not None and not frame_set.is_finished,
             pause_reason=run.record.pause_reason,
-            has_unordered_frames=frame_set.record.has_unordered_frames,
+            has_unordered_frames=frame_set.record.has_unordered_frames or frame_set.record.is_order_unknown,
             series_dates=frame_set.record.series_dates,
             incomplete_frame_count=frame_set.record.incomplete_frame_count,
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
