@@ -24,7 +24,8 @@ Each change by itself, with a takeover, in the same way. That VM was disturbed: 
 | Only grants: `--frame-size 2250000 --buffer 1GiB`, which is the old 0.4 s of buffer at 1,100 images a second | 701, 777, 1,053 of 3,000 | 0, 0, **78** | 1.0 GB | 0.2, 0.1, 1.0 GB |
 | Only the buffer: `--rate 500 --images 1500 --buffer 63GiB` | 0, 0, 0 | 0, 0, 0 | 2.4, 3.4, 4.6 GB | 0.3, 0.4, 0.2 GB |
 
-@CONTROL@
+The 78 are unexplained: that run's buffer filled, so something stalled for 0.35 s. Six further runs of that case on an undisturbed VM, each beside a control
+with `--fault none`, dropped nothing. Both kinds had a peak of 0.1 GB, and emitters 0.6 to 1.5 s late, so those runs show no cost of the takeover.
 
 ## The buffer's default
 
@@ -101,7 +102,7 @@ Such a series has the buffer, as before. A gateway that starts during the outage
 
 ## What the simulation found
 
-`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 3,500 further random plans found no lost frame.
+`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 4,500 further random plans found no lost frame.
 
 | Finding | Change |
 |---|---|

@@ -94,7 +94,7 @@ class FakeRun:
             has_unordered_frames=frame_set.has_unordered_frames,
             series_dates=frame_set.series_dates,
             incomplete_frame_count=0,
-            finish_reason=frame_set.finish_reason,
+            finish_reason=frame_set.finish_reason if frame_set.is_finished else None,  # A new sender deletes it.
             frame_count=extent if frame_set.is_finished else None,
             saved_frame_count=len(frame_set.frames),
             missing_frame_count=len(missing_numbers),
