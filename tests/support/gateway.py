@@ -97,7 +97,11 @@ class GatewayProcess:
             assert is_running or len(events) >= count, self.log_path.read_text()
             return len(events) >= count and events
 
-        return wait_until(get_events, timeout=60, description=f"the event {event} in {self.log_path}")
+        try:
+            return wait_until(get_events, timeout=60, description=f"the event {event} in {self.log_path}")
+        except AssertionError as error:
+            error.add_note(self.log_path.read_text()[-5000:])
+            raise
 
     def stop(self, expected_status=0):
         self.process.send_signal(signal.SIGTERM)

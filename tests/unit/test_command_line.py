@@ -39,7 +39,7 @@ def test_command_has_help_and_is_in_the_reference(command, capsys):
 
 @pytest.mark.parametrize("module_name", ["msgspec", "cyclopts", "numpy"])
 def test_interrupt_during_an_import_prints_no_traceback(module_name):
-    command = [sys.executable, "-c", INTERRUPTED_IMPORT_PROGRAM, module_name, "status"]
+    command = [sys.executable, "-c", INTERRUPTED_IMPORT_PROGRAM, module_name, "simulate"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert (result.returncode, result.stderr) == (130, "")
 

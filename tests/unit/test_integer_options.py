@@ -35,7 +35,7 @@ def test_every_integer_option_refuses_a_fraction():
     assert len(options) > 20
     for option in options:
         with pytest.raises(CycloptsError, match="expected an integer"):
-            parse_arguments(*option, "1.5")
+            parse_arguments(*option, "1.5", *(("--gains", "gains", "--output", "out") if "calibrate" in option else ()))
 
 
 @pytest.mark.parametrize("text", ["1300", "1_300", "13e2", "1.3e3", "1.300E3", "1300.0", "13000e-1"])

@@ -3,6 +3,7 @@
 import contextlib
 import re
 from decimal import Decimal, InvalidOperation
+from typing import get_args
 
 from cyclopts import App, ArgumentCollection, CycloptsError
 
@@ -22,5 +23,5 @@ def validate_integer_tokens(_app: App, _commands: tuple[str, ...], arguments: Ar
     """A `config` callback, which gets the text of the arguments of every command before its conversion."""
     for argument in arguments:
         for token in argument.tokens:
-            if argument.hint in (int, int | None) and _is_fraction(token.value):
+            if int in (argument.hint, *get_args(argument.hint)) and _is_fraction(token.value):
                 raise CycloptsError(msg=f"{argument.name} is {token.value!r:.50}, expected an integer such as 1300")
