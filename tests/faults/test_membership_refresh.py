@@ -12,6 +12,6 @@ def test_creation_of_a_run_uses_a_receiver_that_joins_while_it_waits(create_clus
     with ThreadPoolExecutor() as executor, wedgeline.connect(cluster.config_path) as client:
         cluster.signal_node("receiver-0", signal.SIGKILL)
         creation = executor.submit(client.create_run, "run", None, attachments={"geometry": b"text"}, timeout=30)
-        wait_until(lambda: client.records._failure_times)  # The creation has made its last call to the registry.
+        wait_until(lambda: client.records._health.probe_times)  # The creation has made its last call to the registry.
         cluster.add_receiver()
         assert creation.result().attachments["geometry"] == b"text"

@@ -40,6 +40,7 @@ from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.object_transfer import Transfer
 from wedgeline.rpc.object_upload import ObjectUpload, OutgoingObject, group_objects
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
+from wedgeline.rpc.receiver_health import ReceiverHealth
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
 
@@ -50,7 +51,6 @@ MIN_SEPARATE_SIZE = 256 << 10  # From this mean size on, a system call for each 
 READ_SILENCE_TIMEOUT = 1.0  # `READ_SILENCE_TIMEOUT` and `QUEUE_TIMEOUT` double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
 QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
-AVOIDANCE_SECONDS = 5.0  # A receiver that failed is tried last for this long.
 RETRY_DELAY = 0.1
 MAX_WRITE_RETRY_DELAY = 1.0
 
@@ -76,7 +76,7 @@ class RecordClient:
         self.connections = ConnectionPool(credential)
         self._get_membership, self._check_membership = get_membership, check_membership
         self._executor = DaemonExecutor(64, "wedgeline-records")
-        self._failure_times: dict[str, float] = {}
+        self._health = ReceiverHealth(self.connections)
         self._lock = threading.Lock()
         self._idle_executors: list[DaemonExecutor] = []
 
@@ -180,7 +180,7 @@ class RecordClient:
         pointers, payloads, permits = map(list, zip(*group, strict=True))
         buffers = [encode_message(data.WriteObjects(pointers, permits)), *payloads]
         create_transfer = partial(Transfer, self.connections, self._executor, registry_id, buffers)
-        upload, failure_count = ObjectUpload(timeout, create_transfer, self._record_failure), 0
+        upload, failure_count = ObjectUpload(timeout, create_transfer, self._health.record_failure), 0
         while not upload.run_pass(self._list_write_candidates(pointers[0], primaries)):
             if time.monotonic() + RETRY_DELAY > upload.deadline or self.connections.is_closed:
                 raise UnavailableError(
@@ -194,19 +194,16 @@ class RecordClient:
 
     def close(self) -> None:
         self.connections.close()
+        self._health.close()
         self._executor.shutdown(wait=False)
         with self._lock:
             while self._idle_executors:
                 self._idle_executors.pop().shutdown(wait=False)
 
-    def _sort_by_health(self, receivers: Iterable[ReceiverInfo]) -> list[ReceiverInfo]:
-        threshold = time.monotonic() - AVOIDANCE_SECONDS
-        return sorted(receivers, key=lambda receiver: self._failure_times.get(receiver.name, threshold) > threshold)
-
     def _plan_attempts(self, block: Block, placement: Placement) -> list[_Attempt]:
         """Return the receivers to ask in turn, each for a table or, with None, for all that is still missing."""
         preference_lists = {
-            stripe_index: self._sort_by_health(placement.get_preference_list(stripe_index))
+            stripe_index: self._health.sort_receivers(placement.get_preference_list(stripe_index))
             for stripe_index in dict.fromkeys(block.stripe_indexes)
         }
         tables: dict[ReceiverInfo, bytes] = defaultdict(bytes)
@@ -267,7 +264,7 @@ class RecordClient:
                     if isinstance(error, QueueTimeoutError):  # It stays first, because no other has the frames cached.
                         deadline = min(time.monotonic() + timeout, latest_deadline)
                     else:
-                        self._record_failure(receiver)
+                        self._health.record_failure(receiver)
                         remaining_attempts = _defer_domain(remaining_attempts, receiver.failure_domain)
                 if all(map(payloads.__contains__, numbers)):
                     return zip(numbers, map(payloads.__getitem__, numbers), strict=True)
@@ -289,15 +286,12 @@ class RecordClient:
             # Since the read began, a receiver may have changed its address, or joined and received a repaired copy.
             current = Placement(request.collection_id, (), self._get_membership()).get_preference_list(0)
             receivers = {receiver.name: receiver for receiver in (*(attempt[0] for attempt in attempts), *current)}
-            attempts = [(receiver, None) for receiver in self._sort_by_health(receivers.values())]
+            attempts = [(receiver, None) for receiver in self._health.sort_receivers(receivers.values())]
 
     def _list_write_candidates(self, pointer: ObjectPointer, primaries: Sequence[str]) -> list[ReceiverInfo]:
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
         preferred = placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)
-        return self._sort_by_health(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
-
-    def _record_failure(self, receiver: ReceiverInfo) -> None:
-        self._failure_times[receiver.name] = time.monotonic()
+        return self._health.sort_receivers(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
 
 
 def _defer_domain(attempts: Iterable[_Attempt], failure_domain: str) -> deque[_Attempt]:

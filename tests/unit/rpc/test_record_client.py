@@ -172,3 +172,31 @@ def test_consecutive_reads_share_their_prefetch_threads_until_the_client_closes(
     assert 1 <= len(prefetch_threads) <= record_client.PREFETCH_REQUEST_COUNT
     model.client.close()
     wait_until(lambda: not any(thread.is_alive() for thread in prefetch_threads))
+
+
+def test_silent_receiver_delays_one_read_and_is_used_again_after_it_answers(monkeypatch):
+    monkeypatch.setattr("wedgeline.rpc.receiver_health.PROBE_INTERVAL", 0)
+    membership, asked_names, probed_names, has_recovered = create_membership(1, 2, 1), [], [], threading.Event()
+    silent_name = Placement(1, (), membership).get_preference_list(0)[0].name
+
+    def require_answer(names, receiver):
+        names.append(receiver.name)
+        if receiver.name == silent_name and not has_recovered.is_set():
+            raise TimeoutError
+        return pack_rows(ROWS), [b"frame"]
+
+    def read_frame():
+        assert list(client.iter_records(1, None, pack_rows(ROWS), 1, ())) == [(0, b"frame")]
+        return asked_names[-1]
+
+    client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), lambda: membership)
+    client.connections.run_exchange = lambda receiver, *_: require_answer(asked_names, receiver)
+    client.connections.open_connection = lambda receiver, *_: require_answer(probed_names, receiver)
+    client.connections.return_connection = lambda *_, **__: None
+    try:
+        wait_until(lambda: read_frame() and len(probed_names) >= 3)
+        assert asked_names.count(silent_name) == 1
+        has_recovered.set()
+        wait_until(lambda: read_frame() == silent_name)
+    finally:
+        client.close()
