@@ -10,6 +10,8 @@ from tests.support import run_cli
 from tests.support.jungfrau import encode_raw_start
 from wedgeline.client.dark_runs import calibrate_from_runs
 from wedgeline.jungfrau.calibration import decode_calibration
+from wedgeline.jungfrau.geometry import create_geometry
+from wedgeline.jungfrau.stored_run import get_run_photon_energy
 from wedgeline.synthetic.jungfrau import PHOTON_ENERGY, JungfrauModel, JungfrauSettings
 
 MODEL = JungfrauModel(JungfrauSettings(module_count=1, hit_rate=1))
@@ -105,3 +107,18 @@ def test_dark_runs_that_do_not_belong_together_are_refused(client, tmp_path, opt
     runs = [store_run(client, create_darks([0, 1])), store_run(client, **{"images": create_darks([2])} | options)]
     with pytest.raises(wedgeline.InvalidRequestError, match=message):
         calibrate_from_runs(runs, MODEL.write_gain_files(tmp_path), (), lambda *_: None, 60)
+
+
+@pytest.mark.parametrize("metadata", [{"photon_energy_kev": 5}, {"user_data": {"photon_energy_kev": "5"}}])
+def test_corrected_wavelength_replaces_the_photon_energy_of_a_raw_run(client, shared_cluster, metadata):
+    def reprocess_run(*options):
+        name = f"again-{secrets.token_hex(4)}"
+        run_cli("run", "reprocess", source.name, name, *options, cluster=shared_cluster)
+        return get_run_photon_energy(client.get_run(name).metadata, None)
+
+    image_format = wedgeline.ImageFormat(SHAPE, "u2", geometry=create_geometry(1, 1, wavelength=2.48, distance=0.1))
+    attachments = {"start.cbor": encode_raw_start(image_format)}
+    source = client.create_run(f"raw-{secrets.token_hex(4)}", "unused", 1, metadata, attachments=attachments)
+    assert reprocess_run("--wavelength", 1.23984) == pytest.approx(10, rel=1e-5)
+    assert reprocess_run("--wavelength", 1.23984, "--metadata", "photon_energy_kev=12") == 12
+    assert reprocess_run("--distance", 0.2) == 5

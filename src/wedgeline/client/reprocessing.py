@@ -87,6 +87,35 @@ def validate_calibration(
         calibration.validate_detector(image_format.shape, get_module_ids(start))
 
 
+def update_photon_energy(
+    source: RunReader, metadata: Mapping[str, Any] | None, start_payload: Payload
+) -> Mapping[str, Any] | None:
+    """Return the overrides `metadata`, with the photon energy of a corrected wavelength if the frames are raw.
+
+    The inherited energy would otherwise take precedence over the wavelength in `start_payload`.
+    """
+    from wedgeline.formats.pixel_validity import has_raw_pixels  # Imports NumPy, as do the next lines.
+    from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_start
+    from wedgeline.jungfrau.conversion import PHOTON_ENERGY_KEY, get_photon_energy
+    from wedgeline.jungfrau.stored_run import merge_user_data
+
+    if PHOTON_ENERGY_KEY not in merge_user_data(source.metadata) or PHOTON_ENERGY_KEY in (metadata or {}):
+        return metadata
+    old_start = parse_start(source.attachments[START_ATTACHMENT])
+    wavelength = parse_start(start_payload).incident_wavelength
+    if old_start.incident_wavelength in (None, wavelength) or wavelength is None:
+        return metadata
+    if has_raw_pixels(old_start):
+        return {**(metadata or {}), PHOTON_ENERGY_KEY: get_photon_energy({}, wavelength)}
+    if "calibration_checksum" in source.metadata:
+        warnings.warn(
+            f"the frames of run {source.name} keep the photon counts of {source.metadata.get(PHOTON_ENERGY_KEY)} keV, "
+            "so the new wavelength changes only the geometry",
+            stacklevel=3,
+        )
+    return metadata
+
+
 def warn_about_geometry_keys(metadata: Mapping[str, object]) -> None:
     for key in metadata:
         if any(part in "".join(filter(str.isalpha, str(key).lower())) for part in GEOMETRY_KEY_PARTS):

@@ -7,7 +7,13 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from wedgeline.client.creation import build_run_request, build_stage_requests, merge_metadata, register_run
-from wedgeline.client.reprocessing import describe_stage, find_non_hits, validate_calibration, warn_about_geometry_keys
+from wedgeline.client.reprocessing import (
+    describe_stage,
+    find_non_hits,
+    update_photon_energy,
+    validate_calibration,
+    warn_about_geometry_keys,
+)
 from wedgeline.client.run_reader import RunReader
 from wedgeline.client.validation import encode_frame_numbers
 from wedgeline.errors import (
@@ -177,6 +183,8 @@ class Run(RunReader):
         attachments = {**inherited, **(attachments or {})}
         if geometry is not None:
             attachments[START_ATTACHMENT] = replace_geometry(attachments.get(START_ATTACHMENT), geometry)
+        if START_ATTACHMENT in replaced_attachments and START_ATTACHMENT in self.attachments:
+            metadata = update_photon_energy(self, metadata, attachments[START_ATTACHMENT])
         if CALIBRATION_ATTACHMENT in attachments or "calibration_checksum" in self.metadata:
             validate_calibration(self, metadata or {}, attachments, CALIBRATION_ATTACHMENT in replaced_attachments)
         if START_ATTACHMENT in attachments and attachments[START_ATTACHMENT] == inherited.get(START_ATTACHMENT):

@@ -35,11 +35,15 @@ def get_daq_info(frame_metadata: object) -> int:
     return value
 
 
+def merge_user_data(metadata: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the entries of a run's metadata, and those of its `user_data` that they do not override."""
+    user_data = metadata.get("user_data")
+    return {**(user_data if isinstance(user_data, Mapping) else {}), **metadata}
+
+
 def get_run_photon_energy(metadata: Mapping[str, Any], start: StartMessage | None) -> float:
     """Return keV from the run's metadata, or else from its `user_data`, or else from the start message's wavelength."""
-    user_data = metadata.get("user_data")
-    settings = {**(user_data if isinstance(user_data, Mapping) else {}), **metadata}
-    return get_photon_energy(settings, start.incident_wavelength if start else None)
+    return get_photon_energy(merge_user_data(metadata), start.incident_wavelength if start else None)
 
 
 class MessageConverter:
