@@ -53,6 +53,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [images](decisions/images.md): Images
 - [interleaved-failure-domains](decisions/interleaved-failure-domains.md): The primaries of a run interleave the failure domains
 - [internal-errors](decisions/internal-errors.md): Exceptions in the state machine
+- [jungfrau-acquisitions](decisions/jungfrau-acquisitions.md): Which pieces of a JUNGFRAU's ports belong together
 - [jungfrau-calibration](decisions/jungfrau-calibration.md): A JUNGFRAU's counts are int16, and a raw run is converted by attaching a calibration
 - [jungfrau-conversion](decisions/jungfrau-conversion.md): One kernel converts JUNGFRAU pixels as the encoder asks for them
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
@@ -69,6 +70,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [peakfinder](decisions/peakfinder.md): The hit finder tests each peak against rays, and needs no geometry
 - [pixel-checksums](decisions/pixel-checksums.md): Pixel chunks carry a checksum that HDF5 verifies
 - [preemption](decisions/preemption.md): Signals to a whole job
+- [probing-failed-receivers](decisions/probing-failed-receivers.md): A failed receiver is probed in the background
 - [program-input](decisions/program-input.md): Pixels and geometry that programs read correctly
 - [read-path](decisions/read-path.md): The read path
 - [receiver-copy-path](decisions/receiver-copy-path.md): The copy path of a receiver
@@ -107,6 +109,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [wedge-cost-on-the-worker](decisions/wedge-cost-on-the-worker.md): The cost of a wedge on the worker
 - [wedge-file-cost](decisions/wedge-file-cost.md): A wedge file checks its images without decoding them
 - [why-the-known-issues-grew](decisions/why-the-known-issues-grew.md): Why the known issues grew from 35 to 66, and what removed them
+- [work-follows-changes](decisions/work-follows-changes.md): The coordinator's work follows what has changed
 - [worker-prefetch](decisions/worker-prefetch.md): Keeping workers' reads off the disk
 - [worker-supervisor](decisions/worker-supervisor.md): The worker supervisor
 - [write-once-archive](decisions/write-once-archive.md): Archive files are written once
