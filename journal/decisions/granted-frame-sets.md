@@ -94,6 +94,12 @@ rows to report. Aborting that sender would have freed it too, but would make eve
 
 These are single measurements over 4 s on a shared machine. What remains is probably the 768 heartbeats a second, which keep the sessions open when the registry returns.
 
+## A stop that finished its own run
+
+One test failed once at a load of 160: a third gateway never logged a finish. The search for abandoned runs now waits for `AwaitEarlierRuns`, and a stop waits for the return
+of its grants. Both widened an older race, in which the search lists the gateway's own open run after the stop has ended its writer, and declares its armed count.
+The log of that failure was gone, so the cause is inferred. A test that holds the search until the stop reproduces the wrong finish, and a stopping gateway now finishes no abandoned run.
+
 ## What still waits
 
 A series without a start message, or with ids that an earlier run has, needs the lookup of that run. With repeated ids, the lookup also pauses earlier
@@ -102,7 +108,7 @@ Such a series has the buffer, as before. A gateway that starts during the outage
 
 ## What the simulation found
 
-`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 4,500 further random plans found no lost frame.
+`tests/simulation/test_gateway_death.py` kills or pauses the gateway after each of 31 steps, under seven faults. 3,500 further random plans found no lost frame.
 
 | Finding | Change |
 |---|---|

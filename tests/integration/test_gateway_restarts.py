@@ -5,6 +5,7 @@
 import fcntl
 import secrets
 import signal
+import threading
 import time
 from datetime import datetime, timedelta
 
@@ -349,3 +350,15 @@ def test_blocked_attachment_file_does_not_block_another(tmp_path):
         assert reads[1]["blocked"].result(60) == b"blocked"
     finally:
         signal.signal(signal.SIGIO, previous_handler)
+
+
+def test_stopping_gateway_does_not_finish_its_own_open_run_as_abandoned(client, monkeypatch):
+    """The search for abandoned runs begins before the stop, and lists the runs after their writers have ended."""
+    is_searching, has_stopped = threading.Event(), threading.Event()
+    monkeypatch.setattr(abandoned, "wait_for_earlier_runs", lambda _: is_searching.set() or has_stopped.wait())
+    with serve_gateway(client) as (gateway, detector, name):
+        detector.send_messages((series := create_series(20)).encode_start(), series.encode_image(0))
+        wait_until(lambda: is_searching.is_set() and gateway.get_metrics()["gateway_saved_frames_total"])
+    has_stopped.set()
+    gateway._finisher.join()
+    assert not client.get_run(name).get_status().is_finished

@@ -119,7 +119,8 @@ def run_gateway(
     stage
         NAME=PROCESSOR: with each run, create the run RUN.NAME, in which PROCESSOR gets the hits. Repeatable.
     buffer
-        Memory for messages that are not yet acknowledged. Images that do not fit become gaps.
+        Memory for messages that are not yet acknowledged, by default half of the memory of this host or cgroup.
+        Images that do not fit become gaps.
     reorder_timeout
         How long an image may precede the start message, or follow the end message or an image with a higher id.
     silence_timeout

@@ -85,7 +85,8 @@ class AbandonedRunFinisher(threading.Thread):
         """Return False if `run` must be examined again, because it is in use or its series may continue."""
         # This is read first, because the messages that precede the new series can put a run in use.
         has_new_series = self._has_new_series()
-        if self._is_in_use(run):
+        # A stop ends the writers of series that continue, so `is_stopping` is read after `is_in_use`.
+        if self._is_in_use(run) or self.is_stopping.is_set():
             return False
         with contextlib.suppress(RunNotFoundError):
             status = run.get_status(0)

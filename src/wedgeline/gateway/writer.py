@@ -109,8 +109,9 @@ class SeriesWriter:
 
     def may_write_run(self, run: Run) -> bool:
         """Return whether this series has `run`, or may yet resume it, given that their ids match. Thread-safe."""
-        frame_set_ids = [other.info.frame_set_id for other in self._runs.list_runs()]
-        return not self._has_selected_run or run.info.frame_set_id in frame_set_ids
+        if not self._has_selected_run:  # This is read first, because the writer sets it after it has its run.
+            return True
+        return any(other.info.frame_set_id == run.info.frame_set_id for other in self._runs.list_runs())
 
     def get_log_fields(self) -> dict[str, object]:
         names = [run.name for run in self._runs.list_runs()]
