@@ -112,7 +112,7 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
         gateway.wait_for_events("file_loaded")
         ports.send_acquisition(range(4, 6), armed_count=2)
         ports.send_acquisition(range(6, 8), addJsonHeader={"store_only": "true"})
-        ports.send_acquisition(range(8, 10), detSpec3=1)  # The calibration is not for high gain.
+        ports.send_acquisition(range(18, 20), detSpec3=1)  # The calibration is not for high gain.
         runs = gateway.wait_for_finished_runs(client, 4)
     for first_number, pedestal, payload in ((1, 100, first_payload), (4, 200, path.read_bytes())):
         run = runs[str(first_number)]
@@ -124,10 +124,11 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
             if first_number + number == 2:
                 counts[0, 256:] = INVALID_COUNT
             assert np.array_equal(pixels, counts)
-    for first_number in (6, 8):
+    for first_number in (6, 18):
         assert np.array_equal(read_images(runs[str(first_number)])[0][0], create_image(ports, first_number))
-    assert (runs["6"].processor, runs["8"].processor) == (None, gateway.prefix)
-    assert "high gain" in runs["8"].metadata["conversion_error"]
+    assert (runs["6"].processor, runs["18"].processor) == (None, gateway.prefix)
+    assert [runs[name].metadata.get("skipped_frame_numbers") for name in ("1", "6", "18")] == [None, None, [8, 17]]
+    assert "high gain" in runs["18"].metadata["conversion_error"]
     assert len(gateway.list_events("not_converted")) == 1
 
 

@@ -34,6 +34,7 @@ class TrueAcquisition:
     pause: float = 0.1  # This many seconds precede the acquisition.
     period: float = 0.002
     armed_count: int | None = None
+    sample: str = ""
     # These are pairs of a port and a frame index. slsReceiver never had the first, and has dropped the second.
     omitted: set = field(default_factory=set)
     dropped: set = field(default_factory=set)
@@ -63,6 +64,7 @@ class Simulation:
             settings, self._buffer, self._describe, self._add_run, self._send_routes, self._assign_segment
         )
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
+        self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
         self.assembler_names = {}  # By image id.
         self._readers, self._routes, self._collectors, self._latest_headers = {}, {}, {}, {}
         for port in range(port_count):
@@ -132,6 +134,8 @@ class Simulation:
             self._link_times[link] = time = max(
                 self._link_times[link], time + self._random.uniform(0, self._max_lag) / 4
             )
+            if port == self._port_count - 1 and self.pause[0] <= time < self.pause[1]:
+                time = self.pause[1]
             self.schedule(time, self._receive_message, port, index, header)
 
         for frame_index in range(acquisition.frame_count):
@@ -152,6 +156,7 @@ class Simulation:
                 frame_number=number,
                 frame_index=number - origin,
                 packet_number=128,
+                add_json_header={"sample": acquisition.sample},
                 progress=100 * (number - origin + 1) / armed_count if armed_count else 0,
             )
             if (port, frame_index) not in acquisition.dropped:

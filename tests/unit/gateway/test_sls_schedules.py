@@ -192,10 +192,17 @@ def test_killed_assembler_costs_only_the_frames_under_way():
     assert list_finishes(simulation) == [FrameCount.RECEIVED]
 
 
-@pytest.mark.parametrize("changes", [{"frame_number": 10**9}, {"frame_number": 40, "frame_index": 39}])
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"frame_number": 10**9},
+        {"frame_number": 40, "frame_index": 39, "progress": 10},
+        {"frame_number": 9000, "frame_index": 8999},
+    ],
+)
 def test_header_with_a_wrong_or_repeated_number_costs_no_other_piece(changes):
     simulation = Simulation(3)
-    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
+    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01, armed_count=400)])
     simulation.schedule(1.0, simulation.insert_image, 1, changes)
     run = simulation.run()[0]
     assert [len(run.frames[image_id]) for image_id in range(400)] == [3] * 400
@@ -227,3 +234,49 @@ def test_armed_count_ends_the_wait_for_lost_end_messages():
     simulation.add_acquisitions([TrueAcquisition(1, 20, armed_count=20, end_counts={0: 0, 1: 0})])
     simulation.run(duration=1.5 * TIMEOUT)
     assert list_finishes(simulation) == [FrameCount.UNDECLARED]
+
+
+@pytest.mark.parametrize(("first_numbers", "pause"), [([1001], (0, 2.5)), ([1, 1], (6.15, 8.5))])
+def test_port_that_is_late_at_the_start_joins_the_running_acquisition(first_numbers, pause):
+    simulation = Simulation(3)
+    simulation.pause = pause
+    simulation.add_acquisitions([TrueAcquisition(number, 600, period=0.01) for number in first_numbers])
+    simulation.run()
+    assert_nothing_is_mixed(simulation)
+    assert_one_run_for_each_acquisition(simulation)
+    assert [len(simulation.runs[-1].frames[image_id]) for image_id in (0, 300, 599)] == [2, 3, 3]
+
+
+def test_backlog_of_an_earlier_acquisition_does_not_join_the_running_one():
+    simulation = Simulation(3)
+    simulation.pause = 0, 5
+    lost_pieces = {(2, index) for index in range(600)}
+    first, second = TrueAcquisition(1, 100, end_counts={2: 0}), TrueAcquisition(1, 600, 2, 0.01, dropped=lost_pieces)
+    simulation.add_acquisitions([first, second])
+    simulation.run()
+    assert_nothing_is_mixed(simulation)
+    assert_nothing_is_lost(simulation)
+
+
+@pytest.mark.parametrize(("has_seen_restart", "sample"), [(True, ""), (False, "other")])
+def test_boundary_that_every_port_has_lost_separates_the_runs(has_seen_restart, sample):
+    tail, head = ({(port, index) for port in range(3) for index in indexes} for indexes in (range(30, 99), range(60)))
+    first = TrueAcquisition(1, 99, 3, dropped=tail, end_counts=dict.fromkeys(range(3), 0))
+    acquisitions = [TrueAcquisition(1, 5)] * has_seen_restart + [
+        first,
+        TrueAcquisition(1, 99, 2, sample=sample, dropped=head),
+    ]
+    assert_one_run_for_each_acquisition(run_schedule(3, acquisitions))
+
+
+def test_overflow_of_each_port_in_turn_keeps_one_run_despite_restarted_numbers():
+    dropped = {(port, 100 * port + index) for port in range(3) for index in range(100, 170)}
+    acquisitions = [TrueAcquisition(1, 5), TrueAcquisition(1, 600, 3, dropped=dropped)]
+    assert_one_run_for_each_acquisition(run_schedule(3, acquisitions))
+
+
+def test_first_frame_of_slow_triggers_waits_only_for_the_last_port():
+    simulation = Simulation(2, max_lag=0.3)
+    simulation.add_acquisitions([TrueAcquisition(1, 1, 0, period=5)])
+    simulation.end_time = 0
+    assert [len(run.frames) for run in simulation.run(duration=0.7)] == [1]

@@ -28,7 +28,7 @@ from wedgeline.gateway.sls.tracker import Description
 from wedgeline.gateway.user_data import is_store_only
 from wedgeline.jungfrau.calibration import Calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, RAW_DTYPE, get_photon_energy
-from wedgeline.protocol.records import Payload, compute_checksum
+from wedgeline.protocol.records import Payload, compute_checksum, format_ranges
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +78,7 @@ class AcquisitionDescriber:
         self._settings, self._calibration_file, self._geometry_file = settings, calibration_file, geometry_file
         self.earlier_run: EarlierRun | None = None
         self._store = store
+        self.skipped_number_count = 0
         if calibration_file:  # This checks the files against each other, and compiles the kernels.
             calibration = calibration_file.get_content().calibration
             geometry = geometry_file and convert_geometry(geometry_file.get_content(), calibration.shape)
@@ -89,12 +90,23 @@ class AcquisitionDescriber:
     def describe_acquisition(self, acquisition: Acquisition) -> Description:
         members = sorted(acquisition.members.values(), key=lambda member: member.start.port_index)
         layout, first_frame_number = acquisition.layout, acquisition.first_frame_number
+        if 2 * len(members) <= layout.port_count:
+            message = "an acquisition begins on at most half of the ports; the others are dead, late or unmatched"
+            endpoints = [member.port.endpoint for member in members]
+            logger.warning(
+                message, extra={"event": "few_ports", "series_id": first_frame_number, "endpoints": endpoints}
+            )
         parameters = {key: value for member in reversed(members) for key, value in member.start.parameters.items()}
         armed_count = next(filter(None, (member.start.armed_count for member in members)), None)
         module_ids: list[int | None] = [None] * layout.image_shape[0]
         for member in members:
             module_ids[member.start.port_index // layout.ports_per_module] = member.start.module_id
         metadata: dict[str, Any] = {"may_repeat_frame_numbers": any(member.may_repeat_numbers for member in members)}
+        if numbers := acquisition.skipped_numbers:
+            metadata["skipped_frame_numbers"] = [numbers[0], numbers[-1]]
+            self.skipped_number_count += len(numbers)
+            message = "frames before this acquisition have reached no port, unless nextframenumber skipped them"
+            logger.error(message, extra={"event": "skipped_frame_numbers", "frame_numbers": format_ranges([numbers])})
         geometry, calibration, energy = self._select_geometry(layout.image_shape), None, None
         is_processed = not is_store_only({"user_data": parameters})
         try:

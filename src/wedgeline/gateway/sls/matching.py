@@ -6,7 +6,8 @@ one acquisition.
 
 Rules:
 - A *sequence* is the part of one acquisition that one port delivers. A segment continues a sequence if it has the same
-  origin and higher frame numbers, and no end message lies between them.
+  origin and higher frame numbers, and no end message lies between them. If the numbers can repeat, it also needs the
+  same parameters, and another port must have had the frames that an interruption or an overflow has cost it.
 - If the numbering has continued, two sequences are of one acquisition exactly if their numbers overlap.
 - If the numbering has restarted, overlap proves nothing, and the order decides. A *burst* lasts until no port has
   started a sequence for `timeout`. No port lags by that much, so each has then started every acquisition of the burst
@@ -31,7 +32,13 @@ from pyroaring import BitMap
 
 from wedgeline.gateway.messages import ConnectionEnded
 from wedgeline.gateway.sls.header import Layout
-from wedgeline.gateway.sls.messages import PortEnded, PortEvent, SegmentAdvanced, SegmentStarted
+from wedgeline.gateway.sls.messages import (
+    MIN_OVERFLOW_FRAME_COUNT,
+    PortEnded,
+    PortEvent,
+    SegmentAdvanced,
+    SegmentStarted,
+)
 
 LEAD_FRAME_COUNT = 64
 MAX_CLOSED_COUNT = 64  # A late sequence of one of this many closed acquisitions is recognized, and discarded.
@@ -70,6 +77,7 @@ class Sequence:
     last_frame_number: int
     has_restarted: bool  # The previous sequence of the port has reached this origin.
     is_doubtful: bool
+    previous_frame_number: int | None  # The previous sequence of the port ended at this number.
     unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
     frame_indexes: BitMap = field(default_factory=BitMap)  # The port has delivered these, counted from the origin.
     min_frame_number: int = 0
@@ -118,6 +126,11 @@ class Sequence:
 
     def is_continued_by(self, start: SegmentStarted) -> bool:
         own = self.start
+        if own.armed_count is not None and start.first_frame_number - own.origin >= own.armed_count:
+            return False
+        has_other_count = len({own.armed_count, start.armed_count} - {None}) > 1
+        if self.may_repeat_numbers and (has_other_count or start.parameters != own.parameters):
+            return False
         return start.first_frame_number > self.last_frame_number and (
             (start.origin, start.layout, start.port_index, start.file_index)
             == (own.origin, own.layout, own.port_index, own.file_index)
@@ -135,6 +148,14 @@ class Acquisition:
     @property
     def last_frame_number(self) -> int:
         return max(member.last_frame_number for member in self.members.values())
+
+    @property
+    def skipped_numbers(self) -> range:
+        """The frame numbers between the previous images of its ports and this acquisition."""
+        numbers = [
+            each.previous_frame_number for each in self.members.values() if each.previous_frame_number is not None
+        ]
+        return range(max(numbers, default=self.first_frame_number) + 1, self.first_frame_number)
 
     def has_space_for(self, sequence: Sequence) -> bool:
         """Return whether the position of the port is free, or is held by the unended predecessor of `sequence`."""
@@ -205,7 +226,7 @@ class SequenceMatcher:
 
     def _add_segment(self, port: Port, start: SegmentStarted, now: float) -> None:
         latest, is_doubtful = port.sequences[-1] if port.sequences else None, False
-        if (sequence := _find_continued_sequence(port, start)) and not self._is_unwitnessed(sequence):
+        if (sequence := _find_continued_sequence(port, start)) and not self._is_unwitnessed(sequence, start):
             if not self._has_other_port_restarted(sequence) or (sequence.is_doubtful and not sequence.is_interrupted):
                 if sequence is not latest:
                     (stray := port.sequences.pop()).has_ended = True
@@ -233,6 +254,7 @@ class SequenceMatcher:
             last_frame_number=start.first_frame_number,
             has_restarted=has_restarted,
             is_doubtful=is_doubtful,
+            previous_frame_number=latest.last_frame_number if latest else None,
         )
         if latest:
             latest.successor = sequence
@@ -260,11 +282,18 @@ class SequenceMatcher:
         successors = (other.successor for other in self._list_witnesses(sequence) if other.later_count)
         return any(successor and successor.has_restarted for successor in successors)
 
-    def _is_unwitnessed(self, sequence: Sequence) -> bool:
+    def _is_unwitnessed(self, sequence: Sequence, start: SegmentStarted) -> bool:
         """Return whether an acquisition with the same numbers may have begun while no port was read."""
-        if not (sequence.is_interrupted and sequence.may_repeat_numbers):
+        others = self._list_witnesses(sequence)
+        if sequence.is_interrupted:
+            return sequence.may_repeat_numbers and not any(other.is_running for other in others)
+        if not sequence.has_restarted:
             return False
-        return not any(other.is_running for other in self._list_witnesses(sequence))
+        origin = sequence.start.origin
+        unseen_indexes = BitMap(range(sequence.last_frame_number + 1 - origin, start.first_frame_number - origin))
+        for other in others:
+            unseen_indexes -= other.frame_indexes.shift(other.start.origin - origin)
+        return len(unseen_indexes) >= MIN_OVERFLOW_FRAME_COUNT
 
     def _match_sequence(self, sequence: Sequence, now: float) -> None:
         is_final = self._is_wait_over(sequence, now)
@@ -322,7 +351,8 @@ class SequenceMatcher:
         if burst.has_restarted:
             return are_simultaneous and all(each.is_running and each.is_long for each in (first, second))
         # Each is the first sequence of its port, and nothing suggests that the numbering restarts.
-        return are_simultaneous or (first.has_ended and second.has_ended)
+        are_level = first.is_running and second.is_running and first.last_frame_number == second.last_frame_number
+        return are_simultaneous or are_level or (first.has_ended and second.has_ended)
 
     def _accepts_sequence(self, acquisition: Acquisition, sequence: Sequence, now: float, is_final: bool) -> bool:
         if sequence.start.origin > acquisition.last_frame_number or not acquisition.has_space_for(sequence):
@@ -341,8 +371,11 @@ class SequenceMatcher:
         has_run_since = any(other.activity_time > sequence.arrival_time + self._timeout / 2 for other in others)
         if is_member:  # The port has repeated a frame number, as it does for a packet that arrives out of order.
             return has_run_since
-        # A sequence with the first frame may be the backlog of a reader that was paused.
-        if sequence.start.first_frame_number <= acquisition.first_frame_number or sequence.burst is others[0].burst:
+        # A sequence with the first frame is the backlog of a port that lags, and may be of an earlier acquisition.
+        previous = sequence.port.sequences[0].acquisition
+        is_next = acquisition.number == (previous.number + 1 if previous else 0)
+        is_backlog = sequence.start.first_frame_number <= acquisition.first_frame_number
+        if (is_backlog and not is_next) or sequence.burst is others[0].burst:
             return False
         awaits_trigger = sequence.is_running and sequence.last_frame_number == acquisition.last_frame_number
         return has_run_since or awaits_trigger
@@ -367,12 +400,13 @@ class SequenceMatcher:
 
 def _find_continued_sequence(port: Port, start: SegmentStarted) -> Sequence | None:
     """A sequence of one image may lie between, so that a header with a wrong number costs no other image."""
-    for sequence in reversed(port.sequences):
-        if not sequence.has_ended and sequence.is_continued_by(start):
-            return sequence
-        if sequence.has_ended or sequence.last_frame_number > sequence.start.first_frame_number:
-            break
-    return None
+    if not port.sequences or (latest := port.sequences[-1]).has_ended:
+        return None
+    previous, is_single = port.sequences[0], latest.last_frame_number == latest.start.first_frame_number
+    continues_previous = is_single and not previous.has_ended and previous.is_continued_by(start)
+    if latest.is_continued_by(start):
+        return previous if continues_previous and start.first_frame_number == previous.last_frame_number + 1 else latest
+    return previous if continues_previous else None
 
 
 def _uncount_sequence(sequence: Sequence) -> None:

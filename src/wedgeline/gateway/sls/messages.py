@@ -15,6 +15,7 @@ from wedgeline.gateway.sls.header import Layout
 from wedgeline.protocol.messages import Failure, Message
 
 STRIPE_SIZE = 10  # This many consecutive frames go to one assembler.
+MIN_OVERFLOW_FRAME_COUNT = 10  # A full queue of slsReceiver drops images until it is half empty.
 
 
 class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):

@@ -23,8 +23,6 @@ from wedgeline.gateway.sls.header import Header, ImageReceived
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
-MIN_OVERFLOW_FRAME_COUNT = 10  # A full queue of slsReceiver drops images until it is half empty.
-
 
 @dataclass(slots=True, eq=False)
 class Segment:
@@ -79,7 +77,7 @@ class PortState:
     def add_image(self, image: ImageReceived) -> None:
         header, segment = image.header, self._current
         if segment is None or not _is_successor(header, segment):
-            if segment and header.frame_number > segment.last_frame_number + MIN_OVERFLOW_FRAME_COUNT:
+            if segment and header.frame_number > segment.last_frame_number + messages.MIN_OVERFLOW_FRAME_COUNT:
                 self._has_overflowed |= 2 * self.waiting_bytes > self.size_limit
             self.interrupt_segment()
             self._segments[index := next(self._indexes)] = self._current = segment = Segment(header, 0)

@@ -126,6 +126,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             "gateway_incomplete_frames_total": self._tracker.incomplete_frame_count,
             "gateway_missing_rows_total": self._tracker.missing_row_count,
             "gateway_late_pieces_total": self._tracker.discarded_piece_count,
+            "gateway_skipped_frame_numbers_total": self._describer.skipped_number_count,
             "gateway_assemblers": len(self._assemblers),
         }
 
