@@ -16,6 +16,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
+from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
@@ -228,6 +229,8 @@ def test_joined_host_gets_the_calibration_and_assembles_its_share(start_gateway,
         ports.send_acquisition(range(31, 61), addJsonHeader={"photon_energy_kev": "10"})
         later_run = leader.wait_for_finished_runs(client, 2)["31"]
         leader.stop()
+    # Both gateways share the memory of one host.
+    assert leader.list_events("stopped")[0]["gateway_buffer_capacity_bytes"] == DEFAULT_BUFFER_BYTES
     for first_number, images in ((1, read_images(run)), (31, read_images(later_run))):
         assert len(images) == 30
         for number, (pixels, _) in images.items():

@@ -113,15 +113,17 @@ class ImageBuffer:
     """The buffer is thread-safe. `shed_sender_frames` applies `Sender.shed_frames` to all open senders."""
 
     def __init__(self, capacity: int, shed_sender_frames: Callable[[int], bool]) -> None:
-        self.capacity = capacity
+        self.set_capacity(capacity)
         self.used_bytes = 0
         self.dropped_frame_count = 0
-        self._image_limit = int(capacity * (1 - START_SHARE))
         self._shed_sender_frames = shed_sender_frames
         # This contains every queue that has sheddable images, and possibly others.
         self._sheddable_queues: dict[ImageQueue, None] = {}
         self._held_bytes: Counter[PayloadHolder] = Counter()
         self._lock = threading.RLock()
+
+    def set_capacity(self, capacity: int) -> None:
+        self.capacity, self._image_limit = capacity, int(capacity * (1 - START_SHARE))
 
     def get_occupancy(self) -> float:
         """1 when the next image does not fit."""

@@ -195,12 +195,12 @@ class Sender:
     ) -> Sequence[Future[None]]:
         """For a caller with a buffer of its own: queue frames whose bytes other processes hold and send, or none.
 
-        Each stripe of `holder_stripe_size` frames has one holder, so a new run gets stripes that divide it.
+        Each stripe of `holder_stripe_size` frames has one holder, so a new run gets stripes that fit into two.
         """
         numbers = list(map(self._validate_frame, frame_numbers, map(len, payloads)))
         if self._intake.stripe_size is None and holder_stripe_size > 1:
             sizes = range(min(holder_stripe_size, MAX_STRIPE_BYTES // payloads[0].size), 0, -1)
-            self._driver.propose_stripe_size(next((size for size in sizes if holder_stripe_size % size == 0), 1))
+            self._driver.propose_stripe_size(next((size for size in sizes if 2 * holder_stripe_size % size == 0), 1))
         return self._intake.add_remote_frames(numbers, payloads)
 
     def report_gaps(self, frame_numbers: Iterable[int], reason: str) -> None:

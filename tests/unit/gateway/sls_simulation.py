@@ -65,6 +65,7 @@ class Simulation:
         )
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
         self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
+        self.stall = 0.0, 0.0  # The link from the first reader to the first assembler stalls between these times.
         self.assembler_names = {}  # By image id.
         self._readers, self._routes, self._collectors, self._latest_headers = {}, {}, {}, {}
         for port in range(port_count):
@@ -124,6 +125,8 @@ class Simulation:
 
     def _send(self, link, function, *arguments, has_time=False):
         self._link_times[link] = time = max(self._link_times[link], self.now + self._random.uniform(0, 0.004))
+        if link == (0, next(iter(self._collectors), None)) and self.stall[0] <= time < self.stall[1]:
+            self._link_times[link] = time = self.stall[1]
         self.schedule(time, function, *arguments, *([time] if has_time else []))
 
     def _publish(self, port, index, acquisition):
@@ -232,7 +235,7 @@ class Simulation:
                 self._send((port, name), self._collectors[name].add_watermark, watermark, has_time=True)
         self.tracker.expire_timers(self.now)
         for name, collector in self._collectors.items():
-            collector.set_acquisitions(self.tracker.describe_acquisitions(), self.now)
+            collector.set_acquisitions(self.tracker.describe_acquisitions(self.now), self.now)
             floors = collector.expire_frames(self.now)
             for frame in collector.take_frames():
                 self.assembler_names[frame.image_id] = name

@@ -280,3 +280,11 @@ def test_first_frame_of_slow_triggers_waits_only_for_the_last_port():
     simulation.add_acquisitions([TrueAcquisition(1, 1, 0, period=5)])
     simulation.end_time = 0
     assert [len(run.frames) for run in simulation.run(duration=0.7)] == [1]
+
+
+def test_stalled_connection_of_a_live_reader_loses_no_piece():
+    simulation = Simulation(3)
+    simulation.stall = 1.0, 3.5
+    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
+    simulation.run()
+    assert_nothing_is_lost(simulation)

@@ -19,6 +19,7 @@ from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
 from wedgeline.gateway.clock import RunningClock
 from wedgeline.gateway.holder import ImageHolder
 from wedgeline.gateway.processes import LeaderAddress, start_listener
+from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
 from wedgeline.gateway.sls.encoding import encode_frame, load_image_kernels
@@ -59,7 +60,7 @@ class Assembler:
         name = f"assembler-{secrets.token_hex(4)}"
         port = start_listener(LeaderAddress(self._host, 0, name), self._credential, self._accept_reader)
         address = messages.AssemblerAddress(name, "" if self._host in WILDCARD_HOSTS else self._host, port)
-        self._leader.send_message(messages.JoinAsAssembler(address))
+        self._leader.send_message(messages.JoinAsAssembler(address, socket.gethostname(), DEFAULT_BUFFER_BYTES))
         while not self._is_stopping:
             self._report_status()
         self._leader.send_message(messages.AssemblerLeaving())

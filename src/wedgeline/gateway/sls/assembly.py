@@ -38,7 +38,7 @@ class _Acquisition:
     frames: dict[int, tuple[float, Frame]] = field(default_factory=dict)  # Each has the time of its first piece.
     emitted_ids: BitMap = field(default_factory=BitMap)
     extents: deque[tuple[float, int]] = field(default_factory=deque)  # The leader announced each at that time.
-    awaited_ports: list[int] = field(default_factory=list)  # Their pieces wait for the leader, which is no silence.
+    awaited_ports: list[int] = field(default_factory=list)  # The leader knows that these are not silent.
     expired_extent: int = 0  # The leader announced this extent at least `timeout` ago.
 
 

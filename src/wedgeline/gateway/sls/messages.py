@@ -83,6 +83,8 @@ class OverloadChanged(Message, frozen=True):
 
 class JoinAsAssembler(Message, frozen=True):
     address: AssemblerAddress
+    host_name: str
+    host_buffer_size: int  # This is the default of `--buffer` on that host.
 
 
 class FramesAssembled(Message, frozen=True):
@@ -131,7 +133,7 @@ class ShedFrames(Message, frozen=True):
 
 
 class SetAcquisitions(Message, frozen=True):
-    # Each open acquisition has the image id after its highest one, and the ports whose pieces wait for the leader.
+    # Each open acquisition has the image id after its highest one, and the ports that are known not to be silent.
     acquisitions: list[tuple[AcquisitionInfo, int, list[int]]]
     stop_number: int  # Every other acquisition with a lower number is closed.
 

@@ -5,7 +5,7 @@ import itertools
 import logging
 import socket
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,7 +19,7 @@ from wedgeline.gateway.messages import MessageRejected
 from wedgeline.gateway.processes import ProcessSupervisor, ReaderSupervisor
 from wedgeline.gateway.remote_process import RemoteProcess
 from wedgeline.gateway.service import REPORT_INTERVAL, GatewayService
-from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
+from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES, MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
@@ -71,6 +71,7 @@ class LinkedProcess(RemoteProcess[messages.LinkMessage]):
         self._gateway = gateway
         self.endpoint = ""
         self.address: messages.AssemblerAddress | None = None
+        self.host = "", 0  # These are the name and the default buffer size of an assembler's host.
         self.is_started = self.is_leaving = self.is_overloaded = False
         self.available_time = 0.0  # The process was last heard from, and could send, at this time.
         self.calibration_key: tuple[int, int] | None = None  # The reader has this calibration id and module index.
@@ -159,6 +160,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         with self._lock:
             if process.address:
                 del self._assemblers[process.address.name]
+                self._resize_buffer()
                 self._update_assemblers(self._advance_clock())
             elif self._readers.get(process.endpoint) is process:
                 del self._readers[process.endpoint]
@@ -193,6 +195,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         if isinstance(message, messages.JoinAsAssembler):
             process.address, process.available_time = message.address, now
             self._assemblers[message.address.name] = process
+            process.host = message.host_name, message.host_buffer_size
+            self._resize_buffer()
             self._start_process(process)
             self._update_assemblers(now)
         elif (other := self._readers.get(message.endpoint)) and other.is_available:
@@ -204,9 +208,16 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             process.endpoint, self._readers[message.endpoint] = message.endpoint, process
             self._send_routes()
 
+    def _resize_buffer(self) -> None:
+        """The default buffer grows with the hosts. Each assembler gets an equal share, which must fit in its host."""
+        assembler_counts = Counter(assembler.host for assembler in self._assemblers.values())
+        if assembler_counts and self._settings.buffer_bytes == DEFAULT_BUFFER_BYTES:
+            share = min(buffer_size / count for (_, buffer_size), count in assembler_counts.items())
+            self._buffer.set_capacity(round(share * assembler_counts.total()))
+
     def _start_process(self, process: LinkedProcess) -> None:
         lowest, highest = TRANSIT_RANGE
-        transit_limit = min(max(int(self._buffer.capacity * TRANSIT_SHARE), lowest), highest)
+        transit_limit = min(max(int(self._settings.buffer_bytes * TRANSIT_SHARE), lowest), highest)
         process.is_started = True
         process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit))
 
@@ -256,7 +267,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 reader.send_message(message)
         if now >= self._next_announcement_time:
             self._next_announcement_time = now + min(ANNOUNCEMENT_INTERVAL, self._settings.reorder_timeout / 4)
-            acquisitions = self._tracker.describe_acquisitions()
+            acquisitions = self._tracker.describe_acquisitions(now)
             for assembler in self._assemblers.values():
                 if assembler.acquisitions != acquisitions:
                     assembler.acquisitions = acquisitions

@@ -113,9 +113,9 @@ class AcquisitionTracker:
     def list_routes(self) -> dict[int, messages.Route]:
         return {number: tracked.route for number, tracked in self.open_acquisitions.items()}
 
-    def describe_acquisitions(self) -> messages.SetAcquisitions:
+    def describe_acquisitions(self, now: float) -> messages.SetAcquisitions:
         acquisitions = [
-            (tracked.info, tracked.extent, self.matcher.list_awaited_ports(tracked.acquisition))
+            (tracked.info, tracked.extent, self._list_awaited_ports(tracked.acquisition, now))
             for tracked in self.open_acquisitions.values()
         ]
         return messages.SetAcquisitions(acquisitions, self._stop_number)
@@ -197,6 +197,12 @@ class AcquisitionTracker:
             elif any(member.is_over for member in members):
                 finish = finish or _create_finish(tracked, FrameCount.UNDECLARED, f"{END_REASON} on only some ports")
             self._close_series(tracked, finish)
+
+    def _list_awaited_ports(self, acquisition: Acquisition, now: float) -> list[int]:
+        """A port that delivers to its reader is not silent, even if the connection to one assembler has stalled."""
+        deadline = now - self._settings.reorder_timeout / 4
+        indexes = [each.start.port_index for each in acquisition.members.values() if each.activity_time > deadline]
+        return indexes + self.matcher.list_awaited_ports(acquisition)
 
     def _open_series(self, acquisition: Acquisition) -> None:
         info, key, start, armed_count, calibration = self._describe(acquisition)
