@@ -102,17 +102,24 @@ def start_single_host(directory, module_count, slot_count, assembler_count, disc
             raise
 
 
-def report_probe(module_count, frame_count, lane_count):
-    rate, cpu_seconds = measure_probe(module_count, frame_count, lane_count)
+def report_probe(module_count, frame_count, lane_count, **options):
+    rate, cpu_seconds = measure_probe(module_count, frame_count, lane_count, **options)
     print(f"probe with {lane_count} lanes: {rate:.0f}/s; {format_cpu_times(cpu_seconds)}", flush=True)
     return rate
 
 
 @app.command(name="probe")
-def run_probe(*, modules: int = 8, frames: int = PROBE_FRAME_COUNT, lanes: Sequence[int] = (16,)):
-    """Print the peak rate of the probe with each number of lanes."""
+def run_probe(
+    *,
+    modules: int = 8,
+    frames: int = PROBE_FRAME_COUNT,
+    lanes: Sequence[int] = (16,),
+    batch_size: int = 1,
+    split_frames: bool = False,
+):
+    """Print the peak rate of the probe with each number of lanes. `measure_probe` explains the last two options."""
     for lane_count in lanes:
-        report_probe(modules, frames, lane_count)
+        report_probe(modules, frames, lane_count, batch_size=batch_size, splits_frames=split_frames)
 
 
 @app.command(name="rate")

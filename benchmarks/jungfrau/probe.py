@@ -17,7 +17,13 @@ import xxhash
 from benchmarks.gateway_probe import HEADER, RECEIVER_COUNT, connect_to_port, receive_bytes, receive_image, write_image
 from benchmarks.jungfrau.answers import PROCESSES, create_calibration, create_model
 from benchmarks.jungfrau.hosts import DetectorProcess, sum_cpu_seconds
-from wedgeline.formats.compression import decompress_chunk, encode_chunk_header, get_max_blocks_size
+from wedgeline.formats.compression import (
+    BLOCK_SIZE,
+    CHUNK_HEADER,
+    decompress_chunk,
+    encode_chunk_header,
+    get_max_blocks_size,
+)
 from wedgeline.formats.peakfinder_parameters import PeakfinderParameters
 from wedgeline.gateway import zmtp
 from wedgeline.gateway.source import parse_endpoint
@@ -29,6 +35,7 @@ from wedgeline.synthetic.jungfrau import PHOTON_ENERGY
 from wedgeline.synthetic.sls_stream import Acquisition
 
 READER_THREAD_COUNT = 2  # One thread receives an image while the other converts one.
+BAND_HEIGHT = 64  # A batch is converted in bands of this many rows, whose tables stay in the cache.
 LANES_PER_ASSEMBLER = 4
 WARM_UP_SHARE = 0.2
 SIZE_BYTES = 4  # Each piece follows its size.
@@ -42,8 +49,16 @@ def start_threads(target, argument_lists):
         threading.Thread(target=target, args=arguments).start()
 
 
-def run_reader(endpoint, module_index, calibration, lane_ports):
-    converter, lanes = Converter(calibration, PHOTON_ENERGY), [connect_to_port(port) for port in lane_ports]
+def run_reader(endpoint, module_index, calibration, lane_ports, batch_size):
+    band_height = BAND_HEIGHT if batch_size > 1 else MODULE_SHAPE[0]
+    converters = [
+        (
+            slice(row, row + band_height),
+            Converter(calibration.select_rows(range(row, row + band_height)), PHOTON_ENERGY),
+        )
+        for row in range(0, MODULE_SHAPE[0], band_height)
+    ]
+    lanes = [connect_to_port(port) for port in lane_ports]
     for lane in lanes:
         lane.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_SIZE)
         lane.sendall(bytes([module_index]))
@@ -62,15 +77,20 @@ def run_reader(endpoint, module_index, calibration, lane_ports):
             receive_bytes(source, size)  # A header.
 
     def convert_images(thread_index):
-        raw = np.empty(MODULE_SHAPE, "<u2")
-        output = np.empty(SIZE_BYTES + get_max_blocks_size(raw.nbytes), "u1").data
-        for frame_index in itertools.count(thread_index, READER_THREAD_COUNT):
+        images = np.empty((batch_size, *MODULE_SHAPE), "<u2")
+        outputs = [np.empty(SIZE_BYTES + get_max_blocks_size(images[0].nbytes), "u1").data for _ in images]
+        for first_index in itertools.count(thread_index * batch_size, READER_THREAD_COUNT * batch_size):
             turns[thread_index].acquire()
-            receive_pixels(raw)
+            for raw in images:
+                receive_pixels(raw)
             turns[(thread_index + 1) % READER_THREAD_COUNT].release()
-            size = converter.compress_blocks(raw, output[SIZE_BYTES:])
-            output[:SIZE_BYTES] = size.to_bytes(SIZE_BYTES)
-            lanes[frame_index % len(lanes)].sendall(output[: SIZE_BYTES + size])
+            ends = [SIZE_BYTES] * batch_size
+            for rows, converter in converters:
+                for index, output in enumerate(outputs):
+                    ends[index] += converter.compress_blocks(images[index, rows], output[ends[index] :])
+            for frame_index, (output, end) in enumerate(zip(outputs, ends, strict=True), first_index):
+                output[:SIZE_BYTES] = (end - SIZE_BYTES).to_bytes(SIZE_BYTES)
+                lanes[frame_index % len(lanes)].sendall(output[:end])
 
     start_threads(convert_images, zip(range(READER_THREAD_COUNT)))
 
@@ -118,19 +138,39 @@ def run_receiver(streams):
     start_threads(forward_frames, streams)
 
 
-def run_worker(listener, pixel_mask, frame_indexes, verdicts):
+def iter_module_chunks(chunk):
+    """Yield a chunk for each module of the frame."""
+    module_size, start = 2 * MODULE_SHAPE[0] * MODULE_SHAPE[1], CHUNK_HEADER.size
+    while (end := start) < len(chunk):
+        for _ in range(module_size // BLOCK_SIZE):
+            end += SIZE_BYTES + int.from_bytes(chunk[end : end + SIZE_BYTES])
+        yield memoryview(encode_chunk_header(module_size) + chunk[start:end])
+        start = end
+
+
+def run_worker(listener, pixel_mask, frame_indexes, verdicts, splits_frames):
     """`verdicts` gets 1 for a blank, and 2 for a hit."""
     parameters, valid_range = PeakfinderParameters(), (INVALID_COUNT + 1, SATURATED_COUNT - 1)
-    search = PeakSearch(pixel_mask.shape, COUNT_DTYPE, parameters, valid_range, pixel_mask)
+    masks = pixel_mask if splits_frames else [pixel_mask]
+    searches = [PeakSearch(mask.shape, COUNT_DTYPE, parameters, valid_range, mask) for mask in masks]
     for index, (chunk, _) in zip(frame_indexes, iter_verified_frames(listener, FramePool()), strict=False):
-        peaks = search.search_image(decompress_chunk(chunk, "bslz4", pixel_mask.shape, COUNT_DTYPE)).peaks
-        verdicts[index] = 1 + (len(peaks) >= parameters.min_peak_count)
+        peak_count = sum(
+            len(search.search_image(decompress_chunk(part, "bslz4", masks[0].shape, COUNT_DTYPE)).peaks)
+            for search, part in zip(searches, iter_module_chunks(chunk) if splits_frames else [chunk], strict=True)
+        )
+        verdicts[index] = 1 + (peak_count >= parameters.min_peak_count)
     threading.Event().wait()  # Its CPU time is still to be read.
 
 
-def measure_probe(module_count, frame_count, lane_count):
-    """Return the frames per second after the warm-up, and each role's CPU seconds for one frame."""
-    assert lane_count % READER_THREAD_COUNT == 0, "each lane must get its pieces from one thread of a reader"
+def measure_probe(module_count, frame_count, lane_count, batch_size=1, splits_frames=False):
+    """Return the frames per second after the warm-up, and each role's CPU seconds for one frame.
+
+    The last two parameters leave the product's path, to save memory traffic: a reader converts `batch_size` images
+    together, and with `splits_frames` a worker decodes and searches one module at a time.
+    journal/measurements/jungfrau-rate.md has their gains.
+    """
+    assert lane_count % (READER_THREAD_COUNT * batch_size) == 0, "each lane must be served by one thread of a reader"
+    assert frame_count % batch_size == 0, "the last batch must be full"
     model, verdicts = create_model(module_count), PROCESSES.RawArray("b", frame_count)
     calibration, acquisition = create_calibration(model), Acquisition(frame_count)
     with contextlib.ExitStack() as stack:
@@ -154,7 +194,9 @@ def measure_probe(module_count, frame_count, lane_count):
         (replicas, replica_ports), (workers, worker_ports) = create_listeners(), create_listeners()
         for lane, listener in enumerate(workers):
             frame_indexes = range(lane, frame_count, lane_count)
-            start_process("workers", run_worker, listener, calibration.pixel_mask, frame_indexes, verdicts)
+            start_process(
+                "workers", run_worker, listener, calibration.pixel_mask, frame_indexes, verdicts, splits_frames
+            )
         primary_streams = list(zip(primaries, zip(replica_ports, worker_ports, strict=True), strict=True))
         replica_streams = [(listener, ()) for listener in replicas]
         for index in range(RECEIVER_COUNT):
@@ -167,7 +209,9 @@ def measure_probe(module_count, frame_count, lane_count):
             start_process("assemblers", run_assembler, lanes[first_lane:][:LANES_PER_ASSEMBLER], module_count)
         for index, endpoint in enumerate(detector.endpoints):
             rows = range(index * MODULE_SHAPE[0], (index + 1) * MODULE_SHAPE[0])
-            start_process("readers", run_reader, endpoint, index, calibration.select_rows(rows), assembler_ports)
+            start_process(
+                "readers", run_reader, endpoint, index, calibration.select_rows(rows), assembler_ports, batch_size
+            )
 
         detector.start_acquisition(acquisition)
         samples = []
