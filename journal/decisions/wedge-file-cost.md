@@ -49,7 +49,7 @@ An export of 800 such images with two jobs, including their start and the read-b
 
 **Tiles miss the aim by far.** The scratch file of a detector with several panels is rewritten in 289 chunks an image, because CrystFEL decodes every chunk that a panel
 overlaps. The kernels replaced HDF5's filters there, but each tile still costs an h5py call and two calls of kernels. One chunk for each panel would
-need about 5 ms (an estimate), and the bounds of the panels from the user's geometry file. That has not been tried.
+need about 5 ms (an estimate), and the bounds of the panels from the user's geometry file. That was [built later](archiver-cost.md#tiles-for-jungfrau).
 
 ## The share of a real program's wedge
 
