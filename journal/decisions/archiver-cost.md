@@ -28,7 +28,12 @@ The runs for a byte have only 2 and 4 wedges, so the run's other files weigh on 
 
 The rate of one archiver hardly rose with its lower CPU time, which is what pointed to the waits for the registry.
 
-@FINAL@
+The final code was measured only on a loaded VM, once each. [The benchmarks](../../benchmarks/README.md#archiving) list those figures. By them, the aims for a long run are met on tmpfs, and have not been shown on a disk.
+Opaque frames miss theirs narrowly, at 2.8 times the fetch, and images clearly, at 5.2 to 5.7. The fetch took only 0.26 core-s/GB there, so the floor itself was 3 to 4 times the fetch.
+`export frames` misses by far, and `export results` for all but the smallest results.
+
+Two trials of the long run with tiny images on the disk did not finish. One was stopped at a load average of 230, at about 30 wedges a second. The other reached its timeout of 200 s at 50 to 175; `send_image` alone needed 135 s for these
+1.32 million images on tmpfs, at a load average of 75.
 
 ## The changes
 
@@ -76,7 +81,8 @@ cold each time. The profile is flat: apart from the waits, no line has over 4% o
 
 - **A wedge's fixed cost.** One file for each wedge, with its staging directory, two syncs and a read from the disk, is what the archive's rules and the names in stored results require. Several wedges in one job would share
   only the two registry calls, a quarter of the elapsed time and a tenth of the CPU, so it was not built. A larger `wedge_size` divides the cost.
-- **`export frames` of small frames.** `iter_frames` reads 1.5 to 3 GB/s from the receivers' cache, and half of that is about what this disk can write and read back at all. At 20 ms for 2 MB, it would also take 15 cores.
+- **`export frames` of small frames.** `iter_frames` reads 1.5 to 3 GB/s from the receivers' cache, and half of that is about what this disk can write and read back at all. At 20 ms for 2 MB, it would also take 8 to 15 cores.
+- **`export results` of large results** writes, syncs and reads back one file, which takes as long as the fetch. Starting the writeback during the fetch gave 1.8 to 2.9 s for 800 MB, against 1.6 to 3.8 s without, which is within the noise.
 - **Images.** In a profile, the kernel has 30% of the CPU (the fetch and the disk), Python 28%, the LZ4 check and Fletcher-32 14%, copies 9% and XXH3 8%. Each chunk is copied twice: next to its checksum, and into the aligned buffer.
 
 ## Tiles for JUNGFRAU
