@@ -19,8 +19,8 @@ Six receivers on tmpfs, of which one is paused with SIGSTOP. A client reads 100 
 
 | Seconds for a read | The first | The five later ones |
 |---|---|---|
-| Before, two runs | 1.10; 1.10 | 1.08 to 1.21 |
-| After, two runs | 1.13; 1.11 | 0.08 to 0.18 |
+| Before, three runs | 1.10; 1.10; 1.19 | 1.08 to 1.21 |
+| After, three runs | 1.13; 1.11; 1.34 | 0.08 to 0.19 |
 
 It has not been repeated on separate hosts. A receiver whose disk hangs still completes handshakes, so it is asked again every 5 s, as before.
 
