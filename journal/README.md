@@ -11,6 +11,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 - [archive-limits](decisions/archive-limits.md): Four known issues of the archive and of results are limits
 - [archive-rebuild](decisions/archive-rebuild.md): Rebuilding the archive: identity, files and generations
+- [archiver-cost](decisions/archiver-cost.md): What the archiver costs for a byte, a wedge and a run
 - [archiving](decisions/archiving.md): Archiving, release and retention of hits
 - [capacity](decisions/capacity.md): Measuring capacity
 - [checkpoints](decisions/checkpoints.md): Checkpoints, and lost parts
