@@ -93,7 +93,7 @@ def write_archive(path, write_contents=write_runs):
             with wedgeline.connect(cluster.config_path) as client:
                 write_contents(cluster, client)
             for node in cluster.get_nodes():
-                if node.role != "etcd":  # Killed, so that the newest segments are left unsealed.
+                if node.role != "etcd" and node.pid:  # Killed, so that the newest segments are left unsealed.
                     cluster.signal_node(node.name, signal.SIGKILL)
             records = asyncio.run(read_registry(cluster.config))
             records = relocate_archive(records, cluster, cluster.directory, STORED_ROOT)
