@@ -21,9 +21,11 @@ from benchmarks import discarding_receiver
 from benchmarks.harness import list_pids, start_cluster
 from benchmarks.jungfrau.hosts import PLAN_FILE, Host, Plan, create_acquisition, write_cluster_files
 from benchmarks.jungfrau.probe import measure_probe
+from benchmarks.jungfrau.tcp import measure_tcp
 from benchmarks.jungfrau.trial import observe_run, wait_for_run
 from benchmarks.scale_model.network import create_namespaces
 from wedgeline.cluster import layout
+from wedgeline.config import load_config
 
 LOOPBACK = "127.0.0.1"
 FIRST_STREAM_PORT = 7700  # The ports of the cluster start at 7400.
@@ -227,6 +229,15 @@ def run_host(
             assert time.time() < start_time + index * interval, f"{address} is not ready for trial {index}"
             run_trial(host, client, rate, seconds, start_time + index * interval, f"{address}: ")
         time.sleep(max(start_time + len(rates) * interval - time.time(), 0))
+
+
+@app.command(name="tcp")
+def print_tcp_rate(directory: Path, address: str, /, *, start_time: float, seconds: float = 10):
+    """Carry the traffic of the plan over raw TCP. Run it on every host; each gateway host prints its rate."""
+    plan = msgspec.json.decode((directory / PLAN_FILE).read_bytes(), type=Plan)
+    receivers = [receiver.host for receiver in load_config(directory / layout.CONFIG_FILE).receivers]
+    if rate := measure_tcp(plan, receivers, address, start_time, seconds):
+        print(f"{address}: raw TCP carries the pieces of {rate:.0f} frames/s")
 
 
 @app.command(name="rehearse")

@@ -1,6 +1,7 @@
 """The traffic of ingest without wedgeline: the same socket options, but no checksum, no disk and no registry.
 
-A sender writes a block to its primary, which writes it to its secondary. One byte returns along the same path.
+A sender writes a block to the first host of a route, such as a primary, which writes it to the next, such as the
+secondary. One byte returns along the same path.
 """
 
 import contextlib
@@ -12,7 +13,8 @@ from collections import defaultdict, deque
 from benchmarks.roofline import allocate_block
 from wedgeline.transport.connection import configure_socket
 
-HEADER = struct.Struct("<iI")  # The index of the next host, or -1; the size of the payload.
+MAX_RELAY_COUNT = 3
+HEADER = struct.Struct(f"<I{MAX_RELAY_COUNT}i")  # The size of the payload; the indexes of further hosts, padded with -1.
 
 
 class BlockTransport:
@@ -20,14 +22,15 @@ class BlockTransport:
         self._addresses, self._block = addresses, allocate_block()
         self._idle_sockets = defaultdict(deque)
 
-    def send_block(self, size, host_index, next_host_index=-1):
-        """Return when both hosts have received `size` bytes."""
+    def send_block(self, size, host_index, *next_indexes):
+        """Return when each of the hosts in turn has received `size` bytes."""
         try:
             connection = self._idle_sockets[host_index].pop()
         except IndexError:
             connection = socket.create_connection(self._addresses[host_index])
             configure_socket(connection)
-        connection.sendall(HEADER.pack(next_host_index, size), socket.MSG_MORE)
+        padding = [-1] * (MAX_RELAY_COUNT - len(next_indexes))
+        connection.sendall(HEADER.pack(size, *next_indexes, *padding), socket.MSG_MORE)
         connection.sendall(self._block[:size])
         assert connection.recv(1) == b"\1"
         self._idle_sockets[host_index].append(connection)
@@ -40,8 +43,8 @@ class BlockTransport:
     def _relay_blocks(self, connection):
         with connection, contextlib.suppress(ConnectionError):
             while header := connection.recv(HEADER.size, socket.MSG_WAITALL):
-                next_host_index, size = HEADER.unpack(header)
+                size, *next_indexes = HEADER.unpack(header)
                 assert connection.recv_into(self._block, size, socket.MSG_WAITALL) == size
-                if next_host_index >= 0:
-                    self.send_block(size, next_host_index)
+                if next_indexes[0] >= 0:
+                    self.send_block(size, *next_indexes)
                 connection.sendall(b"\1")
