@@ -3,6 +3,7 @@
 import functools
 import itertools
 import multiprocessing
+import os
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
@@ -20,7 +21,6 @@ from wedgeline.synthetic.jungfrau import (
 )
 
 PROCESSES = multiprocessing.get_context("spawn")
-AUDIT_BATCH_SIZE = 100
 
 
 @functools.cache
@@ -76,7 +76,8 @@ def _check_batch(run_arguments, frame_numbers):
 
 def check_frames(config_path, run_name, module_count, first_frame_number, frame_numbers, process_count):
     """Check every pixel of the saved frames among `frame_numbers`. Return the absent modules of each saved frame."""
-    batches = [frame_numbers[start:][:AUDIT_BATCH_SIZE] for start in range(0, len(frame_numbers), AUDIT_BATCH_SIZE)]
+    # The frames of a batch share their background, so the model computes each background in one process only.
+    batches = [list(frame_numbers[offset::BLANK_COUNT]) for offset in range(min(BLANK_COUNT, len(frame_numbers)))]
     check_batch = functools.partial(_check_batch, (config_path, run_name, module_count, first_frame_number))
-    with ProcessPoolExecutor(min(process_count, len(batches)), PROCESSES) as executor:
-        return dict(itertools.chain.from_iterable(executor.map(check_batch, batches)))
+    with ProcessPoolExecutor(min(process_count, len(batches), os.cpu_count()), PROCESSES) as executor:
+        return dict(sorted(itertools.chain.from_iterable(executor.map(check_batch, batches))))

@@ -3,6 +3,7 @@
 import math
 import re
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,6 +18,7 @@ from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.qualification.capacity.verdict import MAX_LAG_GROWTH, Stage, compute_lag_growth
 
 RUN_TIMEOUT = 120.0
+MAX_RANGE_COUNT = 8
 CACHED_FRAME_COUNT = 32  # The discarding store can still serve this many of the last frames.
 
 
@@ -32,6 +34,7 @@ class Outcome:
     latencies: np.ndarray  # These are the times from the last frame of each wedge to its result.
     result_rate: float  # Frames per second, from the first frame to the last result.
     stored_bytes: int
+    absent_modules: dict[int, list[int]]  # These are the modules that each checked frame lacks.
 
     @property
     def holds(self):
@@ -40,17 +43,23 @@ class Outcome:
 
     def describe(self):
         saved_count = self.frame_count - len(self.gap_frames)
+        frames_by_modules = defaultdict(list)
+        for number, modules in self.absent_modules.items():
+            if modules:
+                frames_by_modules[format_ranges(iter_ranges(BitMap(modules)), MAX_RANGE_COUNT)].append(number)
+        absences = [f"; {_describe_frames(frames, f'lack modules {key}')}" for key, frames in frames_by_modules.items()]
         return (
             f"{saved_count - len(self.incomplete_frames)} whole, "
             f"{_describe_frames(self.incomplete_frames, 'incomplete')}, {_describe_frames(self.gap_frames, 'gaps')}, "
             f"{_describe_frames(self.late_frames, 'late')}; results at {self.result_rate:.0f}/s, lag "
             f"{self.lag_growth:+.1%}, latency median {np.median(self.latencies):.2f} s, "
             f"max {self.latencies.max():.2f} s; {self.stored_bytes / saved_count / 1e6:.2f} MB a frame"
+            f"{''.join(absences)}"
         )
 
 
 def _describe_frames(frame_numbers, label):
-    ranges = f" ({format_ranges(iter_ranges(BitMap(frame_numbers)), 3)})" if frame_numbers else ""
+    ranges = f" ({format_ranges(iter_ranges(BitMap(frame_numbers)), MAX_RANGE_COUNT)})" if frame_numbers else ""
     return f"{len(frame_numbers)} {label}{ranges}"
 
 
@@ -103,6 +112,7 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
         done_times - due_times,
         frame_count / done_times.max(),
         status.saved_bytes,
+        absent_modules,
     )
 
 
