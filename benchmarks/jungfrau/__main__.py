@@ -183,6 +183,7 @@ def write_plan(
     slots: int = 8,
     assemblers: int | None = None,
     discard: bool = True,
+    checked_frames: int = 0,
     buffer_pool: str = "4GiB",
     data_directory: Path = Path("/var/tmp/wedgeline-jungfrau"),
 ):
@@ -198,6 +199,7 @@ def write_plan(
         slot_count=slots,
         assembler_count=assemblers,
         discards_frames=discard,
+        checked_frame_count=checked_frames,
     )
     (directory / PLAN_FILE).write_bytes(msgspec.json.encode(plan))
 
@@ -228,6 +230,9 @@ def run_host(
         for index, rate in enumerate(rates):
             assert time.time() < start_time + index * interval, f"{address} is not ready for trial {index}"
             run_trial(host, client, rate, seconds, start_time + index * interval, f"{address}: ")
+            if address == plan.gateways[0]:
+                for run in client.list_runs():
+                    client.get_run(run.name).delete(force=True)
         time.sleep(max(start_time + len(rates) * interval - time.time(), 0))
 
 

@@ -43,6 +43,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     slot_count: int  # On each worker host.
     assembler_count: int | None = None  # On each gateway host.
     discards_frames: bool = True
+    checked_frame_count: int = 0  # With a real store, the pixels of this many last frames are checked; with 0, all.
 
     def list_modules(self, hosts, address):
         """Return the indexes of the modules that `address` serves as one of `hosts`."""

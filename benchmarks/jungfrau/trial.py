@@ -33,6 +33,7 @@ class Outcome:
     lag_growth: float  # The lag of the results grew by this many seconds in each second.
     latencies: np.ndarray  # These are the times from the last frame of each wedge to its result.
     result_rate: float  # Frames per second, from the first frame to the last result.
+    steady_rate: float  # The same as the slope of a line through the times of the results, so without their latency.
     stored_bytes: int
     absent_modules: dict[int, list[int]]  # These are the modules that each checked frame lacks.
 
@@ -51,8 +52,8 @@ class Outcome:
         return (
             f"{saved_count - len(self.incomplete_frames)} whole, "
             f"{_describe_frames(self.incomplete_frames, 'incomplete')}, {_describe_frames(self.gap_frames, 'gaps')}, "
-            f"{_describe_frames(self.late_frames, 'late')}; results at {self.result_rate:.0f}/s, lag "
-            f"{self.lag_growth:+.1%}, latency median {np.median(self.latencies):.2f} s, "
+            f"{_describe_frames(self.late_frames, 'late')}; results at {self.result_rate:.0f}/s, steadily "
+            f"{self.steady_rate:.0f}/s, lag {self.lag_growth:+.1%}, latency median {np.median(self.latencies):.2f} s, "
             f"max {self.latencies.max():.2f} s; {self.stored_bytes / saved_count / 1e6:.2f} MB a frame"
             f"{''.join(absences)}"
         )
@@ -76,7 +77,7 @@ def wait_for_run(client, acquisition, start_time):
 def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, process_count=8):
     """Follow the run to its end on the host of the leading gateway, and check its answers.
 
-    With a real store, every pixel of every frame is checked. Otherwise those of the last frames are.
+    Every pixel is checked, of every frame unless the store discards them or the plan has a `checked_frame_count`.
     """
     run, plan, frame_count = wait_for_run(client, acquisition, start_time), host.plan, acquisition.frame_count
     results = [(result, time.time() - start_time) for result in run.iter_results(follow=True)]
@@ -88,7 +89,7 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
     gap_frames.update(range(status.frame_count, frame_count))
     assert status.saved_frame_count + len(gap_frames) == frame_count, f"the frames do not add up: {status.summary}"
 
-    checked_frames = range(frame_count)[-CACHED_FRAME_COUNT if plan.discards_frames else 0 :]
+    checked_frames = range(frame_count)[-(CACHED_FRAME_COUNT if plan.discards_frames else plan.checked_frame_count) :]
     absent_modules = check_frames(
         host.config_path, run.name, plan.module_count, acquisition.first_frame_number, checked_frames, process_count
     )
@@ -111,6 +112,7 @@ def observe_run(host, client, acquisition, start_time, on_drained=lambda: None, 
         compute_lag_growth(due_times, done_times, due_times[-1]) if acquisition.rate else math.nan,
         done_times - due_times,
         frame_count / done_times.max(),
+        run.wedge_size / np.polyfit(np.arange(len(done_times)), np.sort(done_times), 1)[0],
         status.saved_bytes,
         absent_modules,
     )
