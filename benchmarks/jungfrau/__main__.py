@@ -184,6 +184,7 @@ def write_plan(
     assemblers: int | None = None,
     discard: bool = True,
     checked_frames: int = 0,
+    gateway_options: str = "",
     buffer_pool: str = "4GiB",
     data_directory: Path = Path("/var/tmp/wedgeline-jungfrau"),
 ):
@@ -198,6 +199,7 @@ def write_plan(
         ports=list(range(FIRST_STREAM_PORT, FIRST_STREAM_PORT + modules + 1)),
         slot_count=slots,
         assembler_count=assemblers,
+        gateway_options=gateway_options.split(),
         discards_frames=discard,
         checked_frame_count=checked_frames,
     )

@@ -42,6 +42,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     ports: list[int]  # There is one for each module, and the last is that of the leading gateway.
     slot_count: int  # On each worker host.
     assembler_count: int | None = None  # On each gateway host.
+    gateway_options: list[str] = []  # The leading gateway gets these too.
     discards_frames: bool = True
     checked_frame_count: int = 0  # With a real store, the pixels of this many last frames are checked; with 0, all.
 
@@ -183,6 +184,7 @@ class Host(contextlib.ExitStack):
             calibration_path.write_bytes(encode_calibration(create_calibration(create_model(plan.module_count))))
             options = ["--processor", "peakfinder", "--name", "jungfrau-{series_id}", "--exclude-gaps"]
             options += ["--calibration", calibration_path, "--silence-timeout", SILENCE_TIMEOUT]
+            options += plan.gateway_options
             options += ["--listen", leader] if len(plan.gateways) > 1 else []
         options += ["--assemblers", plan.assembler_count] if plan.assembler_count else []
         self._start_process("gateway", *WEDGELINE_COMMAND, "gateway", "--protocol", "sls", *endpoints, *options)
