@@ -14,7 +14,7 @@ from benchmarks.roofline import allocate_block
 from wedgeline.transport.connection import configure_socket
 
 MAX_RELAY_COUNT = 3
-HEADER = struct.Struct(f"<I{MAX_RELAY_COUNT}i")  # The size of the payload; the indexes of further hosts, padded with -1.
+HEADER = struct.Struct(f"<I{MAX_RELAY_COUNT}i")  # The size of the payload; the further hosts, padded with -1.
 
 
 class BlockTransport:
