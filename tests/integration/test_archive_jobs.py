@@ -2,6 +2,7 @@
 
 import errno
 import mmap
+import os
 
 import h5py
 import pytest
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 import wedgeline
 from tests.integration.test_deletion import create_run
 from tests.support.export_slots import create_slot
-from wedgeline.archive.destination import Destination
+from wedgeline.archive.destination import Destination, check_file_system
 from wedgeline.archive.results import ResultExporter
 from wedgeline.archive.run_files import fetch_descriptor
 from wedgeline.archive.wedge_store import LinkHistory
@@ -40,7 +41,9 @@ def test_only_a_following_export_waits_out_an_outage_of_the_registry(
             monkeypatch.undo()
             raise wedgeline.UnavailableError("the registry did not answer")
         reply = call_any(request, *arguments)
-        return replace(reply, table=None) if isinstance(reply, control.WedgeJob) else reply  # The slot must fetch it.
+        if request_type is control.GetFrameTable and isinstance(reply, control.WedgeJob):
+            return replace(reply, table=None)  # The slot must then request the table.
+        return reply
 
     outcomes, call_any = (
         create_slot(client, create_run(client), tmp_path, follows).iter_outcomes(),
@@ -137,3 +140,18 @@ def test_verification_needs_no_transparent_huge_pages(tmp_path, monkeypatch):
     (path := tmp_path / "file").write_bytes(b"x" * 100_000)
     with disk_reader.DiskReader(path) as reader:
         assert reader.read_ranges([range(100_000)]) == [path.read_bytes()]
+
+
+def test_file_system_without_direct_io_is_refused_and_gets_no_wedge_file(client, tmp_path, monkeypatch):
+    def open_without_direct_io(path, flags, *arguments, **keywords):
+        if flags & os.O_DIRECT:
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+        return open_file(path, flags, *arguments, **keywords)
+
+    run, open_file = create_run(client), os.open
+    monkeypatch.setattr(os, "open", open_without_direct_io)
+    with pytest.raises(StorageError, match="does not accept O_DIRECT"):
+        check_file_system(tmp_path)
+    with pytest.raises(StorageError, match="does not accept O_DIRECT"):
+        next(create_slot(client, run, tmp_path).iter_outcomes())
+    assert list(tmp_path.rglob("*.h5*")) == [] and not run.get_status().is_exported

@@ -120,6 +120,11 @@ def format_panel(name, min_fs, max_fs):
             [{"corner": [0, 0, 0], "data_origin": [row, 0], "data_size": [100, 300]} for row in (0, 100)],
             (100, 300),
         ),
+        (
+            b"",
+            [{"corner": [0, 0, 0], "data_origin": [row, 0], "data_size": [99, 300]} for row in (0, 101)],
+            (128, 128),
+        ),
         (format_panel("a", 0, 149) + format_panel("b", 150, 299), None, (200, 150)),
         (format_panel("a", 0, 148) + format_panel("b", 149, 299), None, (128, 128)),
     ],
