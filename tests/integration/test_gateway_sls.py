@@ -79,6 +79,7 @@ def test_raw_frames_have_their_rows_metadata_and_losses(start_gateway, client):
     status, images = run.get_status(), read_images(run)
     assert (status.frame_count, status.is_frame_count_provisional, list_gaps(run)) == (25, False, [(3, 3)])
     assert status.incomplete_frame_count == 4
+    assert status.is_drained and "Incomplete frames" in [finding.title for finding in status.findings]
     assert "4 frames lack 772 rows, which are masked: 0, 6, 9-10" in status.finish_reason
     assert (run.info.expected_frame_count, run.metadata["source"]) == (25, "sls")
     assert has_raw_pixels(parse_start(run.attachments[START_ATTACHMENT]))
@@ -115,6 +116,7 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
         ports.send_acquisition(range(6, 8), addJsonHeader={"store_only": "true"})
         ports.send_acquisition(range(18, 20), detSpec3=1)  # The calibration is not for high gain.
         runs = gateway.wait_for_finished_runs(client, 4)
+        gateway.stop(expected_status=3)  # The numbers 8 to 17 may be lost frames.
     for first_number, pedestal, payload in ((1, 100, first_payload), (4, 200, path.read_bytes())):
         run = runs[str(first_number)]
         assert run.attachments[CALIBRATION_ATTACHMENT] == payload
@@ -266,7 +268,7 @@ def test_recorded_streams_of_the_real_receiver(start_gateway, client):
     ("arguments", "error"),
     [
         (["tcp://127.0.0.1:1", "--calibration", "file"], "need --protocol sls"),
-        (["--protocol", "sls", "tcp://127.0.0.1:1", "tcp://127.0.0.1:1"], "is listed twice"),
+        (["--protocol", "sls", "tcp://127.0.0.1:1", "tcp://localhost:1"], "is listed twice"),
         (["--protocol", "sls", "tcp://127.0.0.1:1", "--calibration", __file__], "is not a file that"),
         (["--protocol", "sls", "tcp://127.0.0.1:1", "--geometry", "absent.geom"], "cannot read absent.geom"),
     ],

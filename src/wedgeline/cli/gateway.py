@@ -192,4 +192,6 @@ def run_gateway(
             start_listener(listen_address, credential, gateway.accept_link)
         _install_signal_handlers(gateway.stop, gateway.abort)
         gateway.serve()
-    return EXIT_GAPS if gateway.get_metrics()["gateway_dropped_frames_total"] else None
+    metrics = gateway.get_metrics()
+    has_lost_frames = metrics["gateway_dropped_frames_total"] or metrics.get("gateway_skipped_frame_numbers_total")
+    return EXIT_GAPS if has_lost_frames else None

@@ -363,7 +363,7 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"missing; `{format_reprocess_command(run)}` processes every saved frame"
         )
         yield Finding(Health.WARNING, "Frames not processed", detail)
-    if run.incomplete_frame_count > INCOMPLETE_WARNING_SHARE * run.saved_frame_count and not run.is_drained:
+    if run.incomplete_frame_count > INCOMPLETE_WARNING_SHARE * run.saved_frame_count:
         detail = (
             f"rows are lost and masked in {format_count(run.incomplete_frame_count, 'frame')}; check that the gateway "
             "is connected to every port, and that slsReceiver loses no packets"

@@ -119,6 +119,9 @@ class Simulation:
         for message, (port, reader) in itertools.product(self.tracker.shed_frames(), self._readers.items()):
             self._send(("leader", port), reader.shed_frames, message)
 
+    def insert_end(self, port):
+        self._receive_message(port, None, None)
+
     def insert_image(self, port, changes):
         """Deliver the latest image of `port` again, with `changes` to its header."""
         self._receive_message(port, "inserted", replace(self._latest_headers[port], **changes))

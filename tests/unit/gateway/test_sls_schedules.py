@@ -229,11 +229,24 @@ def test_shed_frames_are_whole_wedges_on_every_port_and_count_as_dropped():
     assert [len(pieces) for pieces in run.frames.values()] == [3] * 600
 
 
-def test_armed_count_ends_the_wait_for_lost_end_messages():
+def test_frames_past_the_armed_count_continue_the_run_after_a_pause():
     simulation = Simulation(2)
-    simulation.add_acquisitions([TrueAcquisition(1, 20, armed_count=20, end_counts={0: 0, 1: 0})])
-    simulation.run(duration=1.5 * TIMEOUT)
-    assert list_finishes(simulation) == [FrameCount.UNDECLARED]
+    simulation.add_acquisitions([TrueAcquisition(1, 6, 0, period=2, armed_count=2, omitted={(0, 3)})])
+    simulation.end_time = 0
+    (run,) = simulation.run(duration=3.9)
+    assert (len(run.frames), run.series.finish) == (2, None)
+    simulation.run(duration=20)
+    assert_nothing_is_lost(simulation)
+    assert_one_run_for_each_acquisition(simulation)
+
+
+def test_stray_end_message_splits_no_run():
+    simulation = Simulation(3)
+    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
+    simulation.schedule(1.005, simulation.insert_end, 1)
+    simulation.run()
+    assert_nothing_is_lost(simulation)
+    assert_one_run_for_each_acquisition(simulation)
 
 
 @pytest.mark.parametrize(("first_numbers", "pause"), [([1001], (0, 2.5)), ([1, 1], (6.15, 8.5))])

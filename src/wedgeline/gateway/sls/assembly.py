@@ -82,8 +82,7 @@ class FrameCollector:
 
     def add_watermark(self, watermark: Watermark, now: float) -> None:
         if acquisition := self._record_activity(watermark, now):
-            index = watermark.port_index
-            acquisition.next_ids[index] = max(acquisition.next_ids[index], watermark.next_image_id)
+            acquisition.next_ids[watermark.port_index] = watermark.next_image_id
 
     def set_acquisitions(self, message: SetAcquisitions, now: float) -> None:
         for info, extent, awaited_ports in message.acquisitions:

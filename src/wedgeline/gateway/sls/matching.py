@@ -126,8 +126,8 @@ class Sequence:
 
     def is_continued_by(self, start: SegmentStarted) -> bool:
         own = self.start
-        if own.armed_count is not None and start.first_frame_number - own.origin >= own.armed_count:
-            return False
+        if self.last_frame_number + 1 < own.origin + (own.armed_count or 0) <= start.first_frame_number:
+            return False  # The port would have skipped past the armed number.
         has_other_count = len({own.armed_count, start.armed_count} - {None}) > 1
         if self.may_repeat_numbers and (has_other_count or start.parameters != own.parameters):
             return False
@@ -231,7 +231,8 @@ class SequenceMatcher:
                 if sequence is not latest:
                     (stray := port.sequences.pop()).has_ended = True
                     _uncount_sequence(stray)
-                sequence.successor, sequence.is_interrupted = None, False
+                sequence.successor = None
+                sequence.is_interrupted = sequence.has_ended = sequence.is_tail_known = False
                 self._extend_sequence(sequence, start, now)
                 return
             is_doubtful = sequence is latest and not sequence.is_interrupted
@@ -400,8 +401,14 @@ class SequenceMatcher:
 
 def _find_continued_sequence(port: Port, start: SegmentStarted) -> Sequence | None:
     """A sequence of one image may lie between, so that a header with a wrong number costs no other image."""
-    if not port.sequences or (latest := port.sequences[-1]).has_ended:
+    if not port.sequences:
         return None
+    if (
+        latest := port.sequences[-1]
+    ).has_ended:  # The very next `frameIndex` shows that the end message was a stray one.
+        is_open = not (latest.acquisition and latest.acquisition.is_closed)
+        is_next = start.first_frame_number == latest.last_frame_number + 1
+        return latest if is_open and is_next and latest.is_continued_by(start) else None
     previous, is_single = port.sequences[0], latest.last_frame_number == latest.start.first_frame_number
     continues_previous = is_single and not previous.has_ended and previous.is_continued_by(start)
     if latest.is_continued_by(start):

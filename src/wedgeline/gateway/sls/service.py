@@ -25,6 +25,7 @@ from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
 from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
 from wedgeline.gateway.sls.tracker import AcquisitionTracker
+from wedgeline.gateway.source import parse_endpoint
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges
 
@@ -37,6 +38,14 @@ ANNOUNCEMENT_INTERVAL = 0.1  # The assemblers need the extents only for their ti
 MAX_LOGGED_RANGE_COUNT = 1000
 
 
+def _resolve_endpoint(endpoint: str) -> tuple[str, int] | str:
+    """Return the address of `endpoint`, with the name of its host if that cannot be resolved now."""
+    if isinstance(address := parse_endpoint(endpoint), tuple):
+        with contextlib.suppress(OSError):
+            return socket.gethostbyname(address[0]), address[1]
+    return address
+
+
 @dataclass(frozen=True)
 class SlsSettings:
     endpoints: Sequence[str]
@@ -46,8 +55,12 @@ class SlsSettings:
     listen_host: str | None = None
 
     def __post_init__(self) -> None:
-        if repeats := [endpoint for endpoint in self.endpoints if self.endpoints.count(endpoint) > 1]:
-            raise InvalidRequestError(f"{repeats[0]} is listed twice; with --protocol sls, list each port once")
+        addresses = list(map(_resolve_endpoint, self.endpoints))
+        for index, endpoint in enumerate(self.endpoints):
+            if addresses[index] in addresses[:index]:
+                raise InvalidRequestError(
+                    f"the port of {endpoint} is listed twice; with --protocol sls, list each once"
+                )
         if self.assembler_count is not None:
             validate_range("--assemblers", self.assembler_count, 1, MAX_ENDPOINT_COUNT)
 

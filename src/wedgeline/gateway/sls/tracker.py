@@ -9,7 +9,8 @@ Rules:
 - A port is *past* an acquisition when it has delivered an end message or a later acquisition. The frame count is
   declared when every port that has delivered a piece is past it. If only some are, it is declared after `timeout` of
   silence, provided that the others are disconnected or the armed number of frames has arrived. Otherwise that silence
-  gives an undeclared finish, as it does after the armed number of frames. Any other silence needs `silence_timeout`.
+  gives an undeclared finish, and so does `silence_timeout` if no port is past it. The armed number
+  alone ends nothing, because a detector can be started several times within one acquisition of its receivers.
 - The highest frame is the last one only if an end message has directly followed a port's images, the armed number has
   arrived, or the next acquisition starts with the next number. Otherwise the rest of the armed number is a gap.
 """
@@ -270,8 +271,6 @@ class AcquisitionTracker:
             is_exhausted = tracked.extent == tracked.series.armed_count or all(each.is_interrupted for each in carriers)
             if is_exhausted and silent_seconds >= timeout:
                 return self._create_declaration(tracked)
-        elif tracked.is_assembled and tracked.extent == tracked.series.armed_count:
-            timeout = self._settings.reorder_timeout
         if silent_seconds < timeout:
             return None
         reason = f"{SILENCE_REASON_PREFIX} arrived for {format_duration(timeout)}"
