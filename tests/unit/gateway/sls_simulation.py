@@ -57,7 +57,7 @@ class Simulation:
         self._random, self._max_lag, self._port_count = random.Random(seed), max_lag, port_count
         self.now, self._queue, self._order = 0.0, [], itertools.count()
         self._link_times = defaultdict(float)
-        self._lags = [self._random.uniform(0, max_lag) for _ in range(port_count)]
+        self.lags = [self._random.uniform(0, max_lag) for _ in range(port_count)]
         settings = GatewaySettings(endpoints=["tcp://a:1"], processor="p", silence_timeout=SILENCE_TIMEOUT)
         self._buffer = ImageBuffer(1 << 40, lambda _: False)
         self.tracker = AcquisitionTracker(
@@ -136,7 +136,7 @@ class Simulation:
         origin, link = None, ("port", port)
 
         def schedule_message(frame_index, header):
-            time = self.end_time + frame_index * acquisition.period + self._lags[port]
+            time = self.end_time + frame_index * acquisition.period + self.lags[port]
             self._link_times[link] = time = max(
                 self._link_times[link], time + self._random.uniform(0, self._max_lag) / 4
             )

@@ -301,3 +301,20 @@ def test_stalled_connection_of_a_live_reader_loses_no_piece():
     simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01)])
     simulation.run()
     assert_nothing_is_lost(simulation)
+
+
+@pytest.mark.xfail(strict=True, reason="a port that lags by an acquisition looks like one that has missed one")
+def test_long_scan_with_restarted_numbers_and_a_lagging_port_is_not_split():
+    simulation = Simulation(3)
+    simulation.lags[2] = 0.3
+    simulation.add_acquisitions([TrueAcquisition(1, 10, 0.18) for _ in range(30)])
+    simulation.run()
+    assert_one_run_for_each_acquisition(simulation)
+
+
+@pytest.mark.xfail(strict=True, reason="an image that matches nothing is stored, as a run of its own")
+def test_header_with_an_outlying_number_creates_no_run():
+    simulation = Simulation(3)
+    simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01, armed_count=400)])
+    simulation.schedule(1.0, simulation.insert_image, 1, {"frame_number": 9000, "frame_index": 8999})
+    assert len(simulation.run()) == 1
