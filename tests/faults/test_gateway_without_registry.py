@@ -13,6 +13,7 @@ from tests.support.registry_loss import export_cluster, open_directory, read_fra
 from tests.support.resets import reset_registry
 from tests.support.sls import ScriptedPorts
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.gateway.service import SPARE_WRITER_THREAD_COUNT
 from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
 
 LARGE_IMAGES = {"shape": (512, 512), "compression": None}  # 524 kB each, which stay in their readers.
@@ -73,6 +74,36 @@ def test_next_64_series_are_saved_and_the_65th_waits_in_the_buffer(cluster, star
                 assert dict(each.attachments) == {"geometry": b"clen = 0.12", START_ATTACHMENT: start}
         assert len(client.list_runs()) == 2 * len(series_list)
     gateway.stop()
+
+
+@pytest.mark.parametrize("awaited_reply", ["finish", "lookup", "binding"])
+def test_series_that_wait_for_the_registry_do_not_block_a_new_one(cluster, start_gateway, detector, awaited_reply):
+    """More series wait for `awaited_reply` than the gateway saves at a time."""
+    gateway = start_gateway("--reorder-timeout", "0.05s")
+    *earlier_series, new_series = (create_series(2, series_id=index) for index in range(SPARE_WRITER_THREAD_COUNT + 5))
+    if awaited_reply == "finish":
+        for series in earlier_series:
+            detector.send_images(series, [0])
+        gateway.wait_for_events("run_created", len(earlier_series))
+    kill_registry(cluster, gateway)
+    for series in earlier_series:
+        if awaited_reply == "binding":  # Without an end message, the series stays open.
+            detector.send_messages(series.encode_start(), series.encode_image(1))
+        else:
+            detector.send_messages(series.encode_image(1), series.encode_end())
+    if awaited_reply != "binding":
+        gateway.wait_for_events("stalled")
+    detector.send_series(new_series)
+    wait_until(
+        lambda: new_series.series_id in [event["series_id"] for event in gateway.list_events("saved_without_registry")]
+    )
+    gateway.kill()
+    cluster.start_registry_nodes()
+    with wedgeline.connect(cluster.config_path) as client:
+        name = f"{gateway.prefix}-{new_series.series_id}"
+        (run,) = wait_until(lambda: [run for run in client.list_runs() if run.name == name], timeout=120)
+        assert wait_for_declared_count(run).frame_count == 2
+        assert_images(run, new_series, range(2))
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])

@@ -98,6 +98,11 @@ class RunIndex:
         for client in self._own_clients:
             client.close()
 
+    def can_start_without_registry(self, key: SeriesKey) -> bool:
+        """Return whether a series with `key` and a start message needs no lookup, and a grant is spare for it."""
+        used_keys = self._used_keys
+        return bool(self.grants.spare_count) and used_keys is not None and str(key) not in used_keys
+
     def find_runs(self, client: Client, key: SeriesKey, has_start: bool) -> list[Run]:
         """Return the runs whose frame numbers are the image ids of a series with `key`, oldest first.
 

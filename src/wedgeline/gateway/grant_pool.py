@@ -16,6 +16,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.messages import describe_reset, unwrap_reply
 from wedgeline.protocol.placement import list_primaries
 from wedgeline.protocol.records import Payload, compute_checksum
+from wedgeline.rpc.registry_waits import record_registry_wait
 
 logger = logging.getLogger(__name__)
 
@@ -79,7 +80,8 @@ class GrantPool:
         """Return once the attachments and the descriptors are synced. Wait for the registry only without a grant."""
         with self._changed:
             while not client.registry.reset_event.is_set() and not (self._client is client and self.spare_count):
-                self._changed.wait(RESET_POLL_INTERVAL)
+                with record_registry_wait():
+                    self._changed.wait(RESET_POLL_INTERVAL)
             if client.registry.reset_event.is_set():
                 raise RegistryResetError(describe_reset(client.registry.registry_id or ""))
             stock, grant = self._stock, self._stock.take_grant()

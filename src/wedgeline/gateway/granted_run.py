@@ -10,6 +10,7 @@ from wedgeline.formats.series_finish import SeriesFinish, encode_finish
 from wedgeline.gateway.settings import NO_TIMEOUT
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import unwrap_reply
+from wedgeline.rpc.registry_waits import record_registry_wait
 
 
 class GrantedRun(Run):
@@ -33,7 +34,8 @@ class GrantedRun(Run):
 
     def wait_for_binding(self) -> None:
         """Return when `name` is final. Raise the registry's error if it has not created the run."""
-        self._is_answered.wait()
+        with record_registry_wait():
+            self._is_answered.wait()
         unwrap_reply(self.binding.result(), control.RunInfo)
 
     def call_when_bound(self, callback: Callable[[], None]) -> None:

@@ -35,7 +35,7 @@ REPORT_INTERVAL = 1.0  # A warning that repeats is logged at most this often.
 STALL_REPORT_INTERVAL = 2.0
 # A stop waits this long for the runs of series that are saved on the receivers. The registry can create them by itself.
 BINDING_TIMEOUT = 5.0
-# The pool has these threads, and one for each connection. A series is open for a second after its end.
+# This many writers can be active, and one for each connection. A series is open for a second after its end.
 SPARE_WRITER_THREAD_COUNT = 23
 
 

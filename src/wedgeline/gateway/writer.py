@@ -30,6 +30,7 @@ from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.space_check import SpaceCheck
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
+from wedgeline.rpc.registry_waits import record_registry_wait
 from wedgeline.sender.core import OVERFLOW_MESSAGE
 
 logger = logging.getLogger(__name__)
@@ -63,7 +64,7 @@ class SeriesWriter:
         # The receivers have all of the closed series in this run, which needs no thread until the registry answers.
         self._stored_run: GrantedRun | None = None
         self.saved_ids = BitMap()
-        self._settings, self._buffer = settings, buffer
+        self._index, self._settings, self._buffer = index, settings, buffer
         self._predecessors, self._endpoints = list(predecessors), endpoints
         self._runs = SeriesRuns(index, settings, buffer, series, attachments, self._record_outcome)
         self._needs_lookup = True
@@ -136,6 +137,11 @@ class SeriesWriter:
         ]
         return not self._predecessors and not self.awaits_only_binding and (self.is_waiting() or self._has_news())
 
+    def can_start_without_registry(self) -> bool:
+        """Return whether the series is new, and `save_series` would start it from a spare grant."""
+        has_start = self.series.start_fingerprint is not None
+        return self._needs_lookup and has_start and self._index.can_start_without_registry(self.series.key)
+
     def describe_problem(self) -> str:
         """Return why frames wait. Thread-safe."""
         for sender in self._runs.list_senders():
@@ -181,7 +187,7 @@ class SeriesWriter:
             # A call to the registry would block while the run is binding, and further images would wait for it.
             if is_closed or (finish is not None and not runs.get_binding_run()):
                 break
-            if not self._has_work.wait(IDLE_INTERVAL):
+            if not self._wait_for_work():
                 if runs.client.registry.reset_event.is_set():  # Do not wait for an image to fail.
                     raise RegistryResetError("the registry was reset")
                 if is_thread_needed() and not runs.get_binding_run():
@@ -207,6 +213,11 @@ class SeriesWriter:
         if start is not None:  # The start message is stored, and an undeclared series can stay open for any time.
             self._release_start()
         self.is_saved = is_closed
+
+    def _wait_for_work(self) -> bool:
+        """Return False after `IDLE_INTERVAL`. The writer of a binding run cannot park until the registry answers."""
+        with record_registry_wait() if self._runs.get_binding_run() else contextlib.nullcontext():
+            return self._has_work.wait(IDLE_INTERVAL)
 
     def _save_without_registry(self, run: GrantedRun) -> None:
         """Leave nothing of the closed series only in this process, except the reasons of its gaps."""

@@ -22,6 +22,7 @@ from wedgeline.protocol.placement import Membership
 from wedgeline.rpc.control_channel import OutgoingCall
 from wedgeline.rpc.control_driver import CLOSED_MESSAGE, ControlDriver
 from wedgeline.rpc.futures import InterruptSafeFuture, start_thread
+from wedgeline.rpc.registry_waits import record_registry_wait
 from wedgeline.transport.connection import Endpoint, block_sigpipe
 
 DEFAULT_TIMEOUT = 30.0
@@ -83,7 +84,8 @@ class RegistryClient:
         timeout = convert_timeout(timeout)
         start_time, future = time.monotonic(), self.start_call(request)
         try:
-            reply = future.result(timeout + getattr(request, "wait_seconds", 0))
+            with record_registry_wait():
+                reply = future.result(timeout + getattr(request, "wait_seconds", 0))
         except TimeoutError:
             if self._channel.is_route_responsive(start_time, time.monotonic()):
                 raise UnavailableError(

@@ -28,6 +28,7 @@ from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.placement import MAX_STRIPE_BYTES, Partition
 from wedgeline.protocol.records import Payload, format_ranges, iter_ranges
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
+from wedgeline.rpc.registry_waits import record_registry_wait
 from wedgeline.sender import events
 from wedgeline.sender.core import State
 from wedgeline.sender.driver import IMAGE_BATCH_DELAY, OutcomeCallback, SenderDriver
@@ -383,7 +384,9 @@ class Sender:
         if sys.is_finalizing():  # The core is closed, but its thread may have stopped before it detached the driver.
             return
         waiter = self._wait_for_outcomes(is_final)
-        if not waiter.wait_for_notification(time.monotonic() + self._call_timeout):
+        with record_registry_wait():
+            is_reported = waiter.wait_for_notification(time.monotonic() + self._call_timeout)
+        if not is_reported:
             raise UnavailableError(
                 f"the registry did not confirm the sender's report within {self._call_timeout:g} s "
                 f"({self._registry.describe_problems()}); "
