@@ -13,6 +13,7 @@ receivers, so none finished, and the backlog only grew.
 
 A writer that continues an earlier series is parked until that one is saved. Waiting on a thread of the pool, as it did before,
 could fill the pool with writers that wait for a queued one. With the pool, 400 of 400 series were finished within the scan.
+The limit later came to count [only the writers that do not wait for the registry](../bugs/gateway/blocked-writers-stop-new-series.md).
 
 ## The start message that filled a disk
 

@@ -26,6 +26,7 @@ Each change by itself, with a takeover, in the same way. That VM was disturbed: 
 
 The 78 are unexplained: that run's buffer filled, so something stalled for 0.35 s. Six further runs of that case on an undisturbed VM, each beside a control
 with `--fault none`, dropped nothing. Both kinds had a peak of 0.1 GB, and emitters 0.6 to 1.5 s late, so those runs show no cost of the takeover.
+The [blocked writers](../bugs/gateway/blocked-writers-stop-new-series.md) do not explain them: that case has one series, and the bug needs as many as there are threads.
 
 ## The buffer's default
 
@@ -93,6 +94,16 @@ rows to report. Aborting that sender would have freed it too, but would make eve
 | No parked sender | 0.01 |
 
 These are single measurements over 4 s on a shared machine. What remains is probably the 768 heartbeats a second, which keep the sessions open when the registry returns.
+
+Parking covered only the writers of binding runs. Any other writer kept its thread during a call to the registry, and 24 of those stopped all later series.
+[The bug's entry](../bugs/gateway/blocked-writers-stop-new-series.md) has the fix and its alternatives.
+
+## A split acquisition of a JUNGFRAU
+
+A starting gateway waits 2 s for the lookup of its predecessor's run, because its readers start only after that. The rest of the acquisition then gets a new key,
+and the search for a split compared keys. That run now records `first_received_image_id`, and the search applies the rule that would have resumed the first run.
+Comparing only the fingerprints was rejected: it would also report a new acquisition whose numbering was set back. The first run stays unfinished until the writer
+of the second has created its run, since both wait for the registry's return, and the search could otherwise come first.
 
 ## A stop that finished its own run
 

@@ -76,18 +76,28 @@ def test_next_64_series_are_saved_and_the_65th_waits_in_the_buffer(cluster, star
     gateway.stop()
 
 
+@pytest.fixture
+def idle_detector():
+    with Detector() as detector:
+        yield detector
+
+
 @pytest.mark.parametrize("awaited_reply", ["finish", "lookup", "binding"])
-def test_series_that_wait_for_the_registry_do_not_block_a_new_one(cluster, start_gateway, detector, awaited_reply):
+def test_series_that_wait_for_the_registry_do_not_block_a_new_one(
+    cluster, start_gateway, detector, idle_detector, awaited_reply
+):
     """More series wait for `awaited_reply` than the gateway saves at a time."""
-    gateway = start_gateway("--reorder-timeout", "0.05s")
-    *earlier_series, new_series = (create_series(2, series_id=index) for index in range(SPARE_WRITER_THREAD_COUNT + 5))
+    # An incomplete series stays open while another endpoint may deliver its images.
+    endpoints = [idle_detector.endpoint] if awaited_reply == "binding" else []
+    gateway = start_gateway(*endpoints, "--reorder-timeout", "0.05s")
+    *earlier_series, new_series = (create_series(2, series_id=index) for index in range(SPARE_WRITER_THREAD_COUNT + 9))
     if awaited_reply == "finish":
         for series in earlier_series:
             detector.send_images(series, [0])
         gateway.wait_for_events("run_created", len(earlier_series))
     kill_registry(cluster, gateway)
     for series in earlier_series:
-        if awaited_reply == "binding":  # Without an end message, the series stays open.
+        if awaited_reply == "binding":
             detector.send_messages(series.encode_start(), series.encode_image(1))
         else:
             detector.send_messages(series.encode_image(1), series.encode_end())
@@ -167,6 +177,31 @@ def test_jungfrau_acquisitions_are_saved_without_the_registry(cluster, tmp_path)
             assert wait_for_declared_count(run).frame_count == len(list(run.iter_frames(range(5)))) == 5
             assert run.get_status().incomplete_frame_count == 1
             assert run.image_format.shape[-2:] == (512, 1024)
+
+
+def test_jungfrau_acquisition_that_is_split_between_two_runs_is_reported(cluster, tmp_path):
+    """The successor receives the rest of the acquisition before the registry answers its lookup of the first run."""
+    with ScriptedPorts((1, 2), 256) as ports, manage_gateways(tmp_path) as start_gateway:
+        arguments = "--protocol", "sls", *ports.endpoints, "--reorder-timeout", "60s"
+        gateway = start_gateway(cluster, *arguments, "--metrics-port", port := allocate_port())
+        ports.wait_for_subscriptions(ports.endpoints)
+        kill_registry(cluster, gateway)
+        ports.send_frames(range(101, 105), origin=101, armed_count=12)
+        wait_for_saved_images(port, 4)
+        gateway.kill()
+        successor = start_gateway(cluster, *arguments, prefix=gateway.prefix)
+        ports.wait_for_subscriptions(ports.endpoints)
+        ports.send_frames(range(108, 113), origin=101, armed_count=12)
+        ports.send_ends()
+        successor.wait_for_events("stalled")
+        cluster.start_registry_nodes()
+        successor.wait_for_events("run_finished", 2)
+        (event,) = successor.list_events("split_series")
+    with wedgeline.connect(cluster.config_path) as client:
+        first, second = client.list_runs()
+        assert event["run"] == first.name
+        assert f"the series is split, and continues in run {second.name}" in first.get_status().finish_reason
+        assert (list_gaps(first), list_gaps(second)) == ([(4, 11)], [(0, 6)])
 
 
 def wait_for_saved_images(metrics_port, image_count):

@@ -18,6 +18,9 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RegistryResetError, RunNotFoundError, UnavailableError
 from wedgeline.gateway.earlier_runs import (
+    FIRST_RECEIVED_ID_KEY,
+    EarlierRun,
+    describe_earlier_run,
     find_armed_count,
     get_series_key,
     list_gateway_runs,
@@ -44,6 +47,14 @@ def _is_settled(status: RunStatus) -> bool:
     is_finished_by_silence = (status.finish_reason or "").startswith(SILENCE_REASON_PREFIX)
     has_finish = status.is_finished or status.finish_reason is not None
     return is_declared(status) or (has_finish and not is_finished_by_silence)
+
+
+def _continues_acquisition(run: Run, earlier_run: EarlierRun | None) -> bool:
+    """A JUNGFRAU sends no ids, so each of the two runs has the key that its gateway has generated."""
+    first_image_id, fingerprint = run.metadata.get(FIRST_RECEIVED_ID_KEY), str(run.metadata.get("start_fingerprint"))
+    if earlier_run is None or not isinstance(first_image_id, int):
+        return False
+    return earlier_run.is_continued_by(fingerprint, first_image_id)
 
 
 class AbandonedRunFinisher(threading.Thread):
@@ -96,23 +107,25 @@ class AbandonedRunFinisher(threading.Thread):
                 return False
             if not has_new_series:
                 if status.saved_frame_count and not status.is_finished:  # An armed detector can wait any time.
-                    self._finish_run(run, SILENCE_FINISH)
+                    self._finish_run(run, status, SILENCE_FINISH)
                 return False
-            self._finish_run(run, ABANDONED_FINISH)
+            self._finish_run(run, status, ABANDONED_FINISH)
         return True
 
-    def _finish_run(self, run: Run, finish: Finish) -> None:
-        if other := self._find_continuation(run):
+    def _finish_run(self, run: Run, status: RunStatus, finish: Finish) -> None:
+        if other := self._find_continuation(run, status):
             split = f"the series is split, and continues in run {other.name}"
             logger.error(split, extra={"event": "split_series", "run": run.name})
             finish = Finish(finish.frame_count, f"{finish.reason}; {split}")
         finish_run(run, finish, find_armed_count(self._client, run))
 
-    def _find_continuation(self, run: Run) -> Run | None:
-        """Return a later run with the ids of `run`, whose gateway did not know that an earlier run had them."""
+    def _find_continuation(self, run: Run, status: RunStatus) -> Run | None:
+        """Return a later run of the series of `run`, whose gateway did not know of `run`."""
+        earlier_run = describe_earlier_run(run, status)
         for other in list_gateway_runs(self._client) if "refused_by" not in run.metadata else ():
             is_later = other.info.frame_set_id > run.info.frame_set_id and shares_endpoint(other, self._settings)
             is_explained = "refused_by" in other.metadata or "are_ids_repeated" in other.metadata
-            if is_later and not is_explained and get_series_key(other) == get_series_key(run):
+            is_same_series = get_series_key(other) == get_series_key(run) or _continues_acquisition(other, earlier_run)
+            if is_later and not is_explained and is_same_series:
                 return other
         return None

@@ -3,6 +3,7 @@
 import contextlib
 import threading
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
@@ -19,7 +20,20 @@ from wedgeline.protocol.records import compute_checksum
 from wedgeline.protocol.status import RunStatus
 
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
+FIRST_RECEIVED_ID_KEY = "first_received_image_id"  # A JUNGFRAU's run has it if the gateway started during its series.
 COMPARISON_TIMEOUT = 2.0
+
+
+class EarlierRun(NamedTuple):
+    """A run of an earlier gateway of a JUNGFRAU, whose acquisition may still be running."""
+
+    key: SeriesKey
+    fingerprint: str
+    extent: int
+
+    def is_continued_by(self, fingerprint: str, first_image_id: int) -> bool:
+        """Return whether an acquisition that a gateway has received from `first_image_id` on is that of this run."""
+        return self.fingerprint == fingerprint and 0 < first_image_id >= self.extent
 
 
 def list_gateway_runs(client: Client) -> list[Run]:
@@ -38,6 +52,14 @@ def wait_for_earlier_runs(client: Client) -> None:
 
 def get_series_key(run: Run) -> SeriesKey:
     return SeriesKey(run.metadata.get("series_unique_id"), run.metadata.get("series_id"))
+
+
+def describe_earlier_run(run: Run, status: RunStatus) -> EarlierRun | None:
+    """Return None unless `run` has an acquisition of a JUNGFRAU, which its frame numbers identify."""
+    if run.metadata.get("may_repeat_frame_numbers", True):
+        return None
+    extent = status.saved_frame_count + status.missing_frame_count
+    return EarlierRun(get_series_key(run), str(run.metadata.get("start_fingerprint")), extent)
 
 
 def shares_endpoint(run: Run, settings: GatewaySettings) -> bool:

@@ -182,7 +182,10 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             if any(series.key == key and not series.is_ready for series in self._tracker.list_open_series()):
                 return True
             writers = self._pool.list_writers()
-        return any(writer.series.key == key and writer.may_write_run(run) for writer in writers)
+        # The finish of `run` names the run of a JUNGFRAU's acquisition that continues it, which has another key.
+        fingerprint = str(run.metadata.get("start_fingerprint"))
+        writers = [each for each in writers if each.series.key == key or each.series.start_fingerprint == fingerprint]
+        return any(writer.may_write_run(run) for writer in writers)
 
     def _tick_while(self, condition: Callable[[], object], deadline: float) -> None:
         while condition() and time.monotonic() < deadline and not self._is_aborted:

@@ -4,7 +4,7 @@ import functools
 import logging
 import secrets
 from datetime import UTC, datetime
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -16,7 +16,14 @@ from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
 from wedgeline.formats.image_format import ImageFormat, convert_geometry
 from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
-from wedgeline.gateway.earlier_runs import get_series_key, list_gateway_runs, shares_endpoint, wait_for_earlier_runs
+from wedgeline.gateway.earlier_runs import (
+    FIRST_RECEIVED_ID_KEY,
+    EarlierRun,
+    describe_earlier_run,
+    list_gateway_runs,
+    shares_endpoint,
+    wait_for_earlier_runs,
+)
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
@@ -33,23 +40,13 @@ from wedgeline.protocol.records import Payload, compute_checksum, format_ranges
 logger = logging.getLogger(__name__)
 
 
-class EarlierRun(NamedTuple):
-    """The latest run of the previous gateway, whose acquisition may still be running."""
-
-    key: SeriesKey
-    fingerprint: str
-    extent: int
-
-
 def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | None:
+    """Return the latest run of the previous gateway, if this gateway may resume it."""
     wait_for_earlier_runs(client)
     runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
-    if not runs or runs[-1].metadata.get("may_repeat_frame_numbers", True):
+    if not runs or is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
         return None
-    if is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
-        return None
-    extent = status.saved_frame_count + status.missing_frame_count
-    return EarlierRun(get_series_key(runs[-1]), str(runs[-1].metadata.get("start_fingerprint")), extent)
+    return describe_earlier_run(runs[-1], status)
 
 
 def _validate_calibration(
@@ -126,9 +123,10 @@ class AcquisitionDescriber:
         identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
         fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
         first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number
-        run = self.earlier_run
-        if run and not acquisition.number and run.fingerprint == fingerprint and 0 < first_image_id >= run.extent:
-            return Description(info, run.key, None, armed_count, calibration)
+        if not acquisition.number and first_image_id > 0:
+            if (run := self.earlier_run) and run.is_continued_by(fingerprint, first_image_id):
+                return Description(info, run.key, None, armed_count, calibration)
+            metadata[FIRST_RECEIVED_ID_KEY] = first_image_id
         key = SeriesKey(secrets.token_hex(8), first_frame_number)
         start_fields = {
             **key._asdict(),
