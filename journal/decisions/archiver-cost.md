@@ -65,6 +65,20 @@ The stored contents serve only derived files, which are never evidence, and only
 
 `export.md` records that `O_DIRECT` lost on the rate of writes, by 5% to 25%, at half the CPU. CPU is now the scarcer resource, and more slots keep the disk busy.
 
+### Whether `O_DIRECT` lowered the rate of large frames
+
+`python -m benchmarks.export --frame-count 192 --wedge-size 12 --repeats 1`, old (a3707d1f, 8 jobs) and new (16 jobs) alternately, at a load average of 110 to 150. A verified copy ran at 1.45 to 1.72 GB/s throughout.
+
+| Measure | Before | After |
+|---|---|---|
+| `archive`, GB/s | 0.43, 0.64, 0.65 | 0.54, 0.57, 0.70 |
+| `export frames`, GB/s | 0.34, 0.39, 0.27 | 0.30, 0.28, 0.37 |
+| `export frames`, core-s/GB | 8.9, 10.3, 10.0 | 12.7, 13.7, 14.1 |
+
+The rates do not differ, but CPU limited both versions, so these runs cannot show a loss at the disk's limit. The export has only 1.7 GB, and its 6 to 7 further core-s are probably the start of eight more processes.
+
+A file system without `O_DIRECT` loses nothing by the change, because the read-back needed it before. On ramfs, `archive` and `export frames` exit with status 1, name the cause, and publish no wedge file.
+
 ## What did not help
 
 | Tried | Result |
@@ -81,9 +95,32 @@ cold each time. The profile is flat: apart from the waits, no line has over 4% o
 
 - **A wedge's fixed cost.** One file for each wedge, with its staging directory, two syncs and a read from the disk, is what the archive's rules and the names in stored results require. Several wedges in one job would share
   only the two registry calls, a quarter of the elapsed time and a tenth of the CPU, so it was not built. A larger `wedge_size` divides the cost.
-- **`export frames` of small frames.** `iter_frames` reads 1.5 to 3 GB/s from the receivers' cache, and half of that is about what this disk can write and read back at all. At 20 ms for 2 MB, it would also take 8 to 15 cores.
+- **`export frames` of small frames** is bound by that fixed cost. [The next section](#why-export-frames-misses-for-small-frames) has the measurements.
 - **`export results` of large results** writes, syncs and reads back one file, which takes as long as the fetch. Starting the writeback during the fetch gave 1.8 to 2.9 s for 800 MB, against 1.6 to 3.8 s without, which is within the noise.
 - **Images.** In a profile, the kernel has 30% of the CPU (the fetch and the disk), Python 28%, the LZ4 check and Fletcher-32 14%, copies 9% and XXH3 8%. Each chunk is copied twice: next to its checksum, and into the aligned buffer.
+
+## Why `export frames` misses for small frames
+
+These figures are for 1,000 wedges of 100 frames of 20 kB, with the receivers on tmpfs, at a load average of 40 to 50 on 32 cores. `iter_frames` read them in 1.25 s, so the aim allowed 2.5 s. Six exports with 16 jobs took 4.4 to 8.6 s, and one took 14 s while the coordinator was profiled.
+
+| Part | Elapsed, in the two fastest exports |
+|---|---|
+| Imports, and the start of 16 processes, until the first file | 0.8 to 0.9 s |
+| The wedges, at 300 a second | 3.3 s |
+| The master file | 0.25 s |
+
+So the wedges would have to fit into 1.4 s, which is 22 ms for each in each job. A job that runs alone takes 32 ms, of which 16 ms are CPU. Under `cProfile`, writing the HDF5 file has 41% of that CPU, the read-back 23%,
+the fetch 9%, and the staging directory, the publication and the registry calls most of the rest. No function has over 4% by itself. The coordinator spent 2.7 ms of CPU on a wedge at that load, mostly in its calls to etcd and its replies.
+
+| Tried | Result |
+|---|---|
+| Writing to tmpfs | 4.4 s, the same as the fastest export to the disk. So the disk is not the limit, which was the first guess |
+| 32 jobs | 7.4 s, against 7.1 s for 16 in the same minute |
+| Not parsing opaque frames at all, as the bound for any faster test of "is this an image" | 17.3 ms of CPU to 16.5, and 19.7 to 19.5 in a second run (medians of ten alternating rounds, at a load average of 110) |
+| No garbage collection | 17.3 ms to 18.4, and 19.7 to 19.5 |
+| Avoiding page faults | There are only 2 for a wedge |
+
+None was kept. Reaching the aim takes fewer files, or files without HDF5's fixed cost, or no read-back. The first two change the format, and the third weakens the verification.
 
 ## Tiles for JUNGFRAU
 

@@ -117,7 +117,7 @@ between 1.4 and 3.6 GB/s, so only ratios within a run mean much. h5py holds one 
 | Buffered, `POSIX_FADV_DONTNEED` every 32 MiB | **3.08 to 3.21** | 0.7 | 2.02 to 2.28 | 0.7 |
 | `O_DIRECT` through an h5py file object | 2.40 to 2.95 | 0.35 | **3.17 to 4.04** | 0.3 |
 
-The guess was that `O_DIRECT` would win both ways. It lost on writes. The product takes the two bold entries.
+The guess was that `O_DIRECT` would win both ways. It lost on writes. The product took the two bold entries, until [CPU became the scarcer resource](archiver-cost.md).
 
 Restoring each frame into one reused buffer, instead of joining new `bytes`, cut the read-back CPU from 1.4 to 0.3 core-s/GB
 with `O_DIRECT`, and from 1.6 to 0.7 without. For small frames, slicing the remainder dataset instead of `read_direct` cut
