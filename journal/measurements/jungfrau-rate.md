@@ -1,0 +1,67 @@
+# A JUNGFRAU 4M from its streams to hits, on one VM
+
+`python -m benchmarks.jungfrau rate --seconds 8`, on 32-core AMD EPYC VMs with AVX2. The simulated detector, eight readers, four assemblers, six discarding
+receivers, the registry and 16 worker slots share one VM. Every VM was contended: its virtual CPUs waited for the host.
+
+## The rate that holds
+
+| Code | Wait of the virtual CPUs, in a run of about 120 s | Probe | Holds | Share | CPU ms a frame: product; probe |
+|---|---|---|---|---|---|
+| Before the readers shed the same wedges | 28 s | 751 | 676 | 90% | 35.2; 32.6 |
+| | 20 s | 774 | 619 | 80% | 35.2; 31.4 |
+| After | 184 s | 647 | 550 | 85% | 36.8; 31.7 |
+| | 245 s | 669 | 602 | 90% | 35.5; 31.8 |
+| | 247 s | 696 | 557 | 80% | 36.3; 31.4 |
+
+The search descends in steps of 5% of the probe's rate, so a share is known only to that step. The two groups ran on different VMs, and do not compare the versions.
+
+At 602 frames/s the roles took these milliseconds of CPU for a frame:
+
+| | Detector | Readers | Assemblers | Leader | Receivers | Registry | Workers |
+|---|---|---|---|---|---|---|---|
+| Product | 5.5 | 15.4 | 2.6 | 0.6 | 3.2 | 2.0 | 6.3 |
+| Probe | 6.0 | 13.9 | 1.7 | | 3.3 | | 6.9 |
+
+## What stands in the way of 1,100 frames/s
+
+The probe misses that rate too. At 32 ms a frame it would need 35 cores, of which the simulated detector takes more than 6. On a busy AVX-512 VM, at 400 frames/s, the product
+took 19.6 ms a frame; its peak there has not been measured.
+
+**The first guess was memory bandwidth**, because a frame moves about 100 MB, of which a third is the G0 tables. The probe tried two remedies, alternately, three times:
+
+| `probe --frames 5600` | Frames/s |
+|---|---|
+| The product's path | 729, 729, 689 |
+| `--batch-size 4`: a reader converts four images for each pass over its tables | 717, 736, 739 |
+| `--split-frames`: a worker decodes and searches one module at a time | 712, 770, 741 |
+| Both | 768, 787, 771 |
+
+Each gains about 3% by itself, which is within the noise, and both gain 8%. So the tables are not the limit, and the product has neither change.
+
+**The 32 virtual CPUs are about 21 cores.** `python -m experiments.core_scaling` runs the conversion kernel on data in the cache. On the most contended VM, 8, 16 and 32 processes gave 6.8 to 7.4,
+12.5 to 13.8 and 21.3 to 22.3 times the throughput of one.
+
+**Seven to nine virtual CPUs stay idle**, under the probe and under an overloaded product alike (`/proc/stat`). The cause is not known.
+
+## Overload
+
+Each port's PUB socket drops images on its own. At an offer of 800 frames/s, where about 660 got through, only 51% of the frames were whole, and at 1,100 only 19%. The readers
+were then changed to shed the same wedges once most ports have overflowed. Two later trials of 8 s, at 5 to 6% above the rate that held and on the most contended VM, kept 40% and 79% of their frames whole and had no gap, so that rule had not engaged.
+
+An overloaded gateway can also lose every end message. The run then stays open for `--silence-timeout`, which the benchmark lowers to 10 s.
+
+## Kills at the rate that holds
+
+`faults --rate 619 --seconds 5`, with two copies on tmpfs. One run. Every pixel of the saved frames was compared with the known photons, and every incomplete frame with the gateway's log.
+
+| Killed | Whole, of 3,095 | Incomplete | Gaps | Worst time to a result |
+|---|---|---|---|---|
+| A reader | 2,140 | 941 until its successor had subscribed, and 14 that a port dropped at the end | 0 | 2.7 s |
+| An assembler | 3,075 | 10 | 10 | 1.4 s |
+| A receiver | 3,095 | 0 | 0 | 1.3 s |
+
+## Separate hosts, as network namespaces
+
+`rehearse` ran 8 modules at 100 frames/s and 40 modules at 20, with two hosts each for the detector, the gateway and the workers. It shows that the roles work, not how they scale.
+When one of the two gateway hosts failed silently and rebooted 5 s later, 7 and 22 frames became gaps in two runs, and the later frames lacked its four modules. Without the reboot, the frames that it held
+stay pending for the five minutes of the link's timeout, and the run does not finish before that.
