@@ -35,6 +35,9 @@ Opaque frames miss theirs narrowly, at 2.8 times the fetch, and images clearly, 
 Two trials of the long run with tiny images on the disk did not finish. One was stopped at a load average of 230, at about 30 wedges a second. The other reached its timeout of 200 s at 50 to 175; `send_image` alone needed 135 s for these
 1.32 million images on tmpfs, at a load average of 75.
 
+Two later trials with opaque frames on the disk did finish, at a load average of 70 to 130. `run delete` met its aim, with 14.0 and 10.1 s. `is_archived` missed it, with 44.6 and 34.2 s, because the two archivers had fallen
+8,114 and 5,500 wedges behind. They worked that backlog off at 160 to 180 wedges a second, about half of the stream's rate.
+
 ## The changes
 
 Figures in this section are from a 32-core VM at a load average of 25 to 100, and are CPU time. They are single runs unless they say otherwise.
