@@ -48,9 +48,10 @@ def measure_tile(tile, parameters):
             / F32(2 * is_included.sum())
             for terms in (first + second, (first - second) ** 2)
         )
-        threshold = mean + compute_margin(parameters, F32(parameters.min_snr), variance * F32(2)) * F32(0.5)
+        margin = compute_margin(parameters, F32(parameters.min_snr), variance * F32(2))
+        threshold = mean + margin * F32(0.5)
         was_first_measurement, background = math.isnan(background[0]), (mean, variance, threshold)
-        is_below = (first <= threshold) & (second <= threshold)
+        is_below = (first <= threshold) & (second <= threshold) & ((first - second) ** 2 <= margin * margin)
         if not was_first_measurement and is_below[is_included].all():
             break
         is_included = is_below

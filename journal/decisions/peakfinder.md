@@ -50,6 +50,17 @@ Known weaknesses:
 | CCDs | On 32 real images of CCDs and image plates, it finds up to six times as many peaks as peakfinder8, which had only a guessed beam center. Correlated noise probably makes many of them false, which errs towards hits |
 | Unmasked hot pixels | Noise beside one makes a peak. The held-out blanks had 0.8 false peaks on average and 9 at most, so a 16M detector with that density of hot pixels would have false hits |
 
+## Cold pixels
+
+An independent test found a missed hit that neither set had: with 0.2% of the pixels unmasked and strongly negative, 40 spots of 200 photons gave 3 to 10 peaks. A JUNGFRAU pixel in the wrong gain
+stage converts to such a count. Only pixels *above* the threshold were left out of the noise, so one cold pixel raised the noise of its whole tile.
+
+A lower limit on the pixels was rejected without a trial, because it would remove the dark half of a tile at a shadow's edge. Instead the measurement omits each pair whose difference is significant, which also covers a dead
+pixel at 0 under an offset. Every count of hits in the benchmark's table stayed the same, on the 4,000 modelled frames and on the 41 real ones with their thinned copies. Two alternating runs on a loaded Zen 5 VM
+had minima of 0.48 and 0.53 ms before, and 0.58 and 0.56 ms after. The figures of the idle AVX2 host predate this change.
+
+The same test found that a spot with a saturated center counts as 3 to 7 peaks, on the rim of its invalid pixels. That errs towards hits, and is open.
+
 ## Speed
 
 One kernel for each dtype converts rows to floats, with NaN for invalid pixels, into a ring buffer of 64 rows. One search kernel serves every dtype. A search kernel for each dtype would save the buffer,

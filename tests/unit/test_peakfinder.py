@@ -249,3 +249,16 @@ print(processor.__version__, processor.compute_source_digest())
     environment = os.environ | {"PYTHONPATH": str(package.parent)}
     output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=environment, text=True)
     assert output.split()[0] == processor.__version__ != output.split()[1]
+
+
+@pytest.mark.parametrize(("offset", "cold_value"), [(0, -3000), (0, -300), (3000, 0)])
+def test_unmasked_cold_pixels_hide_no_peak(offset, cold_value):
+    image = draw_counts(1 + compute_spots(), "i2") + np.int16(offset)
+    image[3::16, 7::16] = cold_value
+    assert classify_image(image)["peak_count"] == len(SPOTS)
+
+
+@pytest.mark.xfail(strict=True, reason="each local maximum on the rim of the invalid pixels is a peak")
+def test_spot_with_a_saturated_center_is_one_peak():
+    image = draw_counts(1 + compute_spots(1e6, 1.5), "i4").clip(max=32767).astype("i2")
+    assert classify_image(image)["peak_count"] == len(SPOTS)

@@ -3,7 +3,8 @@
 Rules:
 - The background of a tile of 32 x 32 pixels is the mean of its pixels. Its variance comes from the differences of pairs
   of pixels that are two rows apart, so that a gradient or the edge of a shadow does not count as noise. Both are
-  measured again without the pixels that could be the maximum of a peak, up to `MAX_MEASUREMENT_COUNT` times.
+  measured again, up to `MAX_MEASUREMENT_COUNT` times, without the pairs that could hold the maximum of a peak or that
+  differ significantly. So neither a hot nor a cold pixel raises the noise.
 - A sum of pixels is *significant* at `snr` if it exceeds its background by `snr * sigma + gain * snr² / 6`. The second
   term is the skew of the Poisson distribution, which dominates where a pixel has less than one photon.
 - The maximum of a peak is the largest of the 5 x 5 pixels around it, and holds at least half of the excess that makes
@@ -81,8 +82,13 @@ class _Background(NamedTuple):
     mean: Value
     variance: Value
     threshold: Value  # The maximum of a peak exceeds it. It is NaN if `pair_count` is 0.
+    square_limit: Value  # The squared difference of a pair exceeds it if that difference is significant.
     maximum: Value
+    max_square: Value  # The largest squared difference of a measured pair.
     pair_count: Value
+
+    def has_outlier(self) -> Value:
+        return (self.maximum > self.threshold) | (self.max_square > self.square_limit)
 
 
 class _Search:
@@ -108,47 +114,50 @@ class _Search:
         """Return the excess above which a sum with `variance` is significant at `snr`."""
         return snr * self._code.compute_square_root(variance) + self._gain * snr * snr * (1 / 6)
 
-    def measure_tile(self, row: Value, column: Value, limit: Value | None = None) -> _Background:
-        """Measure the pairs of valid pixels, and the maximum of all. With `limit`, use only the pairs up to it."""
+    def measure_tile(self, row: Value, column: Value, previous: _Background | None = None) -> _Background:
+        """Measure the pairs of valid pixels, and the maximum of all. Omit the outliers of a `previous` measurement."""
         code, row_size, start = self._code, self._stride * FLOAT_SIZE, self.get_address(row, column)
-        sums, squares, counts, maxima = (self._create_vector(value) for value in (0, 0, 0, -math.inf))
-        zeros, limits = code.create_constant(0, FLOATS), None if limit is None else limit.broadcast(FLOATS)
+        sums, squares, counts, maxima, max_squares = (self._create_vector(value) for value in (0, 0, 0, -math.inf, 0))
+        zeros = code.create_constant(0, FLOATS)
+        limits = [value.broadcast(FLOATS) for value in (previous.threshold, previous.square_limit)] if previous else []
         with code.loop_range(start, start + row_size * TILE_SIZE, row_size * (2 * PAIR_DISTANCE)) as address:
             terms, maximum = [], code.create_constant(-math.inf, FLOATS)
             for row_index, column_index in itertools.product(range(PAIR_DISTANCE), range(0, TILE_SIZE, LANE_COUNT)):
                 first_address = address + row_size * row_index + column_index * FLOAT_SIZE
                 first, second = (code.load(first_address + row_size * step, FLOATS) for step in (0, PAIR_DISTANCE))
                 difference = first - second
-                if limits is None:
+                square = difference * difference
+                if not limits:
                     is_included = difference == difference
                     maximum = code.select_maximum(first, code.select_maximum(second, maximum))
                 else:
-                    is_included = (first <= limits) & (second <= limits)
+                    is_included = (first <= limits[0]) & (second <= limits[0]) & (square <= limits[1])
                     larger = code.select(is_included, code.select_maximum(first, second), maximum)
                     maximum = code.select_maximum(larger, maximum)
-                terms.append(
-                    [code.select(is_included, term, zeros) for term in (first + second, difference * difference, 1)]
-                )
+                terms.append([code.select(is_included, term, zeros) for term in (first + second, square, 1)])
             for total, total_terms in zip((sums, squares, counts), zip(*terms, strict=True), strict=True):
                 total.increment(functools.reduce(operator.add, total_terms))
             maxima.assign(code.select_maximum(maximum, maxima))
+            max_squares.assign(functools.reduce(code.select_maximum, [*(each[1] for each in terms), max_squares]))
         pair_count = _reduce_vector(counts, operator.add)
         mean, variance = (_reduce_vector(total, operator.add) / (pair_count * 2) for total in (sums, squares))
-        threshold = mean + self._compute_margin(self._min_snr, variance * 2) * 0.5
-        return _Background(mean, variance, threshold, _reduce_vector(maxima, code.select_maximum), pair_count)
+        margin = self._compute_margin(self._min_snr, variance * 2)
+        maximum, max_square = (_reduce_vector(vector, code.select_maximum) for vector in (maxima, max_squares))
+        return _Background(mean, variance, mean + margin * 0.5, margin * margin, maximum, max_square, pair_count)
 
     def clip_background(self, row: Value, column: Value, first_background: _Background) -> _Background:
-        """Measure the tile again until no measured pixel exceeds the threshold."""
+        """Measure the tile again until no measured pair is an outlier."""
         code = self._code
         variables = [code.create_variable(value) for value in first_background]
         background, measurement_count = _Background(*variables), code.create_variable(1)
         with code.loop_forever() as break_if:
-            clipped_background = self.measure_tile(row, column, background.threshold)
+            clipped_background = self.measure_tile(row, column, background)
             break_if(clipped_background.pair_count == 0)
             for variable, value in zip(variables, clipped_background, strict=True):
                 variable.assign(value)
             measurement_count.increment(1)
-            break_if((background.maximum <= background.threshold) | (measurement_count == MAX_MEASUREMENT_COUNT))
+            is_final = (background.maximum <= background.threshold) & (background.max_square <= background.square_limit)
+            break_if(is_final | (measurement_count == MAX_MEASUREMENT_COUNT))
         return background
 
     @contextlib.contextmanager
@@ -268,7 +277,7 @@ def search_panel(
         with code.loop_range(0, width, TILE_SIZE) as tile_column:
             background = search.measure_tile(tile_row, tile_column)
             code.store(pair_count_address, code.load(pair_count_address, I64) + background.pair_count.convert(I64))
-            with code.branch_if(background.maximum > background.threshold):
+            with code.branch_if(background.has_outlier()):
                 background = search.clip_background(tile_row, tile_column, background)
                 with (
                     search.loop_pixels_above(tile_row, tile_column, background.threshold) as (row, column),
