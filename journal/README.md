@@ -57,6 +57,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [jungfrau-acquisitions](decisions/jungfrau-acquisitions.md): Which pieces of a JUNGFRAU's ports belong together
 - [jungfrau-calibration](decisions/jungfrau-calibration.md): A JUNGFRAU's counts are int16, and a raw run is converted by attaching a calibration
 - [jungfrau-conversion](decisions/jungfrau-conversion.md): One kernel converts JUNGFRAU pixels as the encoder asks for them
+- [jungfrau-gateway](decisions/jungfrau-gateway.md): A JUNGFRAU's ports through readers and assemblers
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
 - [master-file-guards](decisions/master-file-guards.md): Each source of the master file has a guard
@@ -129,6 +130,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [cost-of-recorded-facts](measurements/cost-of-recorded-facts.md): What the redesign of 0.4.0 costs the main job
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
+- [jungfrau-hosts](measurements/jungfrau-hosts.md): A JUNGFRAU on separate hosts
+- [jungfrau-rate](measurements/jungfrau-rate.md): A JUNGFRAU 4M from its streams to hits, on one VM
 - [main-job](measurements/main-job.md): Where the time goes in the main job
 - [merge-validation](measurements/merge-validation.md): Checking the merge against known intensities, CrystFEL and DIALS
 - [promise-check-0.2](measurements/promise-check-0.2.md): Independent check of the promises, for 0.2.0
@@ -343,6 +346,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 ## Bugs: gateway
 
 - [blocked-attachment-file](bugs/gateway/blocked-attachment-file.md): One blocked `--attach` file cost later series every attachment
+- [blocked-writers-stop-new-series](bugs/gateway/blocked-writers-stop-new-series.md): Writers that waited for the registry stopped new series
 - [command-line-continuation](bugs/gateway/command-line-continuation.md): A line continuation in `--command` became an argument
 - [continuation-angle](bugs/gateway/continuation-angle.md): A continuation was exported with the angle and time of image 0
 - [continuation-with-two-origins](bugs/gateway/continuation-with-two-origins.md): A continuation had files with two time origins after the upgrade
