@@ -29,6 +29,8 @@ with lost and repeated ends, omitted and dropped frames, ports that miss whole a
 | The count must be that of most ports. The schedules keep within the limit below | 1 of 4,000, and 4 of 4,000 with kills |
 | **A late port joins a running acquisition only if another port has delivered a frame well after it** | 0 of 8,000, with and without kills |
 
+After the later rules for late ports, stray end messages and lost boundaries, 4,000 seeds of each of the four kinds of schedule passed.
+
 The first rule failed through its own caution: each doubtful split added a sequence, and so shifted the count on which the next decision rested. The last failures came from
 taking a port that had lost its end message and then fallen silent for one that was running. The first two rows also had schedules in which several ports missed different acquisitions.
 
@@ -38,6 +40,16 @@ alternative, and would discard irreplaceable data on a guess.
 
 The cost falls only on restarted numbering. In a scan of five acquisitions a second on eight modules, a run was finished 0.14 s after its end message (median; at most 0.44 s) with
 continuing numbers, and 2.2 s (2.5 s) with restarted ones. All 860 frames were whole in both, on a machine with a load average of about 40.
+
+## What independent tests found
+
+| Fault | Rule now |
+|---|---|
+| A port that was over a second late at the start got its own run for the whole acquisition | It joins if no acquisition lies between its last one and the running one |
+| With restarted numbers, an overflow on every port hid a boundary, and two samples shared a run | Other parameters, another armed count, or ten frames that no port has had begin a new run |
+| Whole short acquisitions were dropped without a trace | The numbers between two acquisitions are reported |
+| A quotation mark in one parameter cost all, so a frame was converted with another photon energy | `addJsonHeader` is split as the text that it is, and is not parsed as JSON |
+| The armed number and a second of silence ended a run, but one `rx_start` can cover several starts of the detector | The armed number ends nothing by itself |
 
 ## Resuming after a restart
 

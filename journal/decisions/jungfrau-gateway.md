@@ -27,9 +27,17 @@ The host took CPU time from the VM in some rounds, and one run of the first row 
 | Each piece is a message, and each frame a batch | 14.6, 14.7 | 4.06, 4.05 | 0.99, 1.00 | 5.24, 4.94 |
 | Ten frames of one assembler go to the receivers as one batch | 14.5, 14.8, 17.4 | 3.45, 3.50, 3.92 | 0.64, 0.65, 0.78 | 2.62, 2.59, 3.32 |
 | The ten pieces of a stripe go to the assembler together | 16.0, 13.3, 14.7 | 2.94, 2.53, 2.75 | 0.78, 0.63, 0.70 | 3.22, 2.55, 2.80 |
-| The thread that received a piece encodes it, if no other has arrived | 11.2, 10.9, 12.3 | 2.56, 2.59, 2.67 | 0.66, 0.64, 0.69 | 2.58, 2.55, 2.80 |
+| The thread that received a piece encodes it, if no other has arrived (**not kept**) | 11.2, 10.9, 12.3 | 2.56, 2.59, 2.67 | 0.66, 0.64, 0.69 | 2.58, 2.55, 2.80 |
 
-The last change was once removed, because a machine at a load average of 60 showed 8.3 ms against 7.9. A loaded machine evicts the piece from the cache either way.
+The last change saves a fifth of the readers' time, but loses frames. While the thread encodes, nothing reads the socket, and an empty socket does not prove that the publisher has no backlog. So the
+backlog forms in the publisher's queue, which drops, and not in the reader's. Two modules, `--rates 1100 1600 --seconds 6 --slots 6`, in three alternating rounds:
+
+| Variant | Whole frames of 6,600 at 1,100/s | Of 9,600 at 1,600/s | Readers at 1,100/s, ms a frame | Seconds that the host withheld the CPUs |
+|---|---|---|---|---|
+| **Only encoder threads encode** | All, three times | All, three times | 2.22, 2.39, 2.33 | 54, 14, 29 |
+| The receiving thread too | All, three times | 8,411, 6,060, all | 2.38, 2.70, 1.68 | 49, 82, 0 |
+
+So one reader takes a module's 1,100 frames/s with room to spare, and the leader then needs 0.3 cores. Six workers did not keep up at 1,600/s.
 
 Watermarks first went from every reader to every assembler twenty times a second, which is 16,000 messages a second for 40 ports. They now travel with pieces, and alone four times a second.
 With 40 modules at 30 frames/s on a loaded machine, in one run each, that took the readers from 130 to 56 ms a frame, the assemblers from 90 to 33, and the leader from 15 to 8.

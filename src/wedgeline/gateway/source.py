@@ -24,7 +24,6 @@ from wedgeline.gateway.messages import ConnectionEnded, Event, MessageParser, Me
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
 from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
-from wedgeline.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
@@ -100,10 +99,6 @@ class Source(threading.Thread):
     def is_catching_up(self) -> bool:
         """Return whether messages may come from the detector's backlog of an outage."""
         return time.monotonic() < self._catch_up_deadline and not self._is_closed.is_set()
-
-    def has_unread_bytes(self) -> bool:
-        """Call it from `on_messages`. It returns whether the socket has received further bytes."""
-        return self._socket is not None and Connection(self._socket).has_unread_bytes()
 
     def close(self, has_backlog: bool = False) -> None:
         """The thread still passes on the whole messages that the kernel has received."""

@@ -169,11 +169,8 @@ class Connection:
         received_size = libc_with_gil.recv(self.socket.fileno(), buffer, len(buffer) - 1, _RECEIVE_FLAGS | flags)
         return buffer[: max(received_size, 0)]
 
-    def has_unread_bytes(self) -> bool:
-        return bool(self._try_receive(1, _PEEK_FLAGS))
-
     def wait_until_readable(self, timeout: float | None = None) -> bool:
-        if not IS_FREE_THREADED and self.has_unread_bytes():
+        if not IS_FREE_THREADED and self._try_receive(1, _PEEK_FLAGS):
             return True
         poller = select.poll()
         poller.register(self.socket, select.POLLIN)

@@ -57,7 +57,6 @@ class PortState:
         self.waiting_bytes = 0
         self.size_limit = 0  # The caller reads no further image while `waiting_bytes` exceeds it.
         self.shed_ids: dict[int, BitMap] = {}  # The keys are acquisition numbers. The caller removes closed ones.
-        self.has_skipped_frames = False  # Since its latest end message, the port has skipped many frames at once.
         self._has_overflowed = False  # The port has skipped frames while this reader was behind.
 
     @property
@@ -79,7 +78,6 @@ class PortState:
         header, segment = image.header, self._current
         if segment is None or not _is_successor(header, segment):
             if segment and header.frame_number > segment.last_frame_number + messages.MIN_OVERFLOW_FRAME_COUNT:
-                self.has_skipped_frames = True
                 self._has_overflowed |= 2 * self.waiting_bytes > self.size_limit
             self.interrupt_segment()
             self._segments[index := next(self._indexes)] = self._current = segment = Segment(header, 0)
@@ -93,7 +91,6 @@ class PortState:
     def add_end(self) -> None:
         if segment := self._current:
             segment.has_ended = True
-        self.has_skipped_frames = False
         self.interrupt_segment()
         self._send_event(messages.PortEnded(follows_image=segment is not None))
 

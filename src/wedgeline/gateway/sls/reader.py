@@ -77,10 +77,8 @@ class Reader:
         self._port = PortState(self._leader.send_message)
         self._outlets: dict[str, _Outlet] = {}
         self._routes: dict[int, messages.Route] = {}
-        self._transit_limit = 0  # It is 0 until the leader starts this reader.
         self._watermark_delay = self._status_time = 0.0
-        self._scratch = memoryview(bytearray(MAX_BLOCKS_SIZE))  # It belongs to the thread that receives.
-        self._is_outlet_full = self._is_overloaded = self._is_stopping = False
+        self._is_overloaded = self._is_stopping = False
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -93,7 +91,7 @@ class Reader:
             threading.Thread(target=self._encode_images, name="wedgeline-encoder", daemon=True).start()
         while not self._is_stopping:
             self._report_status()
-            if self._source.ident is None and self._transit_limit:
+            if self._source.ident is None and self._port.size_limit:  # The leader has started this reader.
                 self._source.start()
         (drain_thread := threading.Thread(target=drain_sources, args=([self._source],), daemon=True)).start()
         while drain_thread.is_alive() or self._port.has_images:
@@ -125,7 +123,7 @@ class Reader:
         with self._lock:
             match message:
                 case messages.Start():
-                    self._transit_limit = self._port.size_limit = message.transit_limit
+                    self._port.size_limit = message.transit_limit
                     self._watermark_delay = min(message.timeout / 4, MAX_WATERMARK_DELAY)
                 case messages.SetCalibration():
                     self._encoder.add_calibration(message, self._port.list_calibration_ids())
@@ -143,33 +141,17 @@ class Reader:
     def _handle_parts(self, parts: list[Payload]) -> None:
         for part in parts:
             for event in self._parser.parse_part(part):
-                if isinstance(event, ImageReceived):
-                    self._add_image(event)
-                    continue
                 with self._lock:
-                    if isinstance(event, EndReceived):
+                    if isinstance(event, ImageReceived):
+                        self._port.add_image(event)
+                        self._has_image.notify()
+                        while self._port.waiting_bytes > self._port.size_limit:
+                            self._has_image_space.wait()
+                    elif isinstance(event, EndReceived):
                         self._port.add_end()
                     else:
                         self._port.interrupt_segment()
                         self._leader.send_message(event)
-
-    def _add_image(self, received: ImageReceived) -> None:
-        """While nothing else has arrived, this thread encodes the image itself, from its cache and without a wake-up.
-
-        An empty socket does not prove that slsReceiver has no backlog, so this stops once the port has skipped frames.
-        """
-        is_idle = not self._source.has_unread_bytes()
-        with self._lock:
-            is_idle &= not (self._port.waiting_bytes or self._port.has_skipped_frames or self._is_outlet_full)
-            self._port.add_image(received)
-            if (image := self._port.take_image() if is_idle else None) is None:
-                self._has_image.notify()
-                while self._port.waiting_bytes > self._transit_limit:
-                    self._has_image_space.wait()
-                return
-        if outgoing := self._encode_image(image, self._scratch):
-            with self._lock:
-                self._queue_piece(outgoing, may_exceed_limit=True)
 
     def _handle_loss(self, size: int, error: str) -> None:
         self._parser.reset()
@@ -214,8 +196,8 @@ class Reader:
             return True
         outlet = self._outlets[name := messages.select_assembler(route, piece.image_id)]
         # An assembler that the route is leaving gets a bounded number of further pieces, and must stop no others.
-        self._is_outlet_full = outlet.size > self._transit_limit * QUEUE_SHARE and name in route[-1][1]
-        if self._is_outlet_full and not may_exceed_limit:
+        is_full = outlet.size > self._port.size_limit * QUEUE_SHARE and name in route[-1][1]
+        if is_full and not may_exceed_limit:
             return False
         outlet.pieces.append(outgoing)
         outlet.size += piece.size
