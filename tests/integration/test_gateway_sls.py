@@ -131,6 +131,7 @@ def test_calibration_converts_and_follows_its_file_and_darks_stay_raw(start_gate
         assert np.array_equal(read_images(runs[str(first_number)])[0][0], create_image(ports, first_number))
     assert (runs["6"].processor, runs["18"].processor) == (None, gateway.prefix)
     assert [runs[name].metadata.get("skipped_frame_numbers") for name in ("1", "6", "18")] == [None, None, [8, 17]]
+    assert "10 frames (frameNumber 8-17)" in str(runs["18"].get_status().findings)
     assert "high gain" in runs["18"].metadata["conversion_error"]
     assert len(gateway.list_events("not_converted")) == 1
 

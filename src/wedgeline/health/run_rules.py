@@ -386,6 +386,18 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield _create_blocker(Health.WARNING, "Frames missing", detail)
 
 
+def check_acquisition(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    if run.skipped_frame_numbers:
+        first_number, last_number = run.skipped_frame_numbers
+        numbers = str(first_number) if first_number == last_number else f"{first_number}-{last_number}"
+        detail = (
+            f"the gateway did not receive {format_count(last_number - first_number + 1, 'frame')} (frameNumber "
+            f"{numbers}) before this acquisition; unless nextframenumber skipped those numbers, repeat their "
+            "acquisitions, and check the gateway's load and its connection to slsReceiver"
+        )
+        yield Finding(Health.WARNING, "Earlier frames lost", detail)
+
+
 def check_backlog(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.pause_reason:
         detail = f"{run.pause_reason}; once the run is checked, `wedgeline run resume {run.name}` ends this warning"
@@ -428,6 +440,7 @@ RULES = (
     check_archived_objects,
     check_sender,
     check_gaps,
+    check_acquisition,
     check_failures,
     check_integration,
     check_stall,

@@ -187,6 +187,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     has_unordered_frames: bool = False  # A gateway must pause the run if the ids of its series repeat.
     series_dates: list[str] = []  # A gateway has recorded these. `control.RecordSeriesFacts` describes them.
     incomplete_frame_count: int = 0  # A gateway has stored these frames with masked rows in place of lost ones.
+    # The first and the last `frameNumber` that a JUNGFRAU's stream lacked directly before this acquisition.
+    skipped_frame_numbers: tuple[int, int] | None = None
     excluded_frame_count: int = 0
     # This counts the excluded frames that are not hits of the parent, or of the source run.
     non_hit_frame_count: int = 0

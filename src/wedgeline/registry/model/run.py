@@ -24,6 +24,7 @@ from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.model.acquisition_facts import AcquisitionFacts, decode_acquisition_facts
 from wedgeline.registry.model.activity import WorkerActivity
 from wedgeline.registry.model.exclusions import ExclusionTable
 from wedgeline.registry.model.frame_set import UNREPORTED_REASON, FrameSet, GapClass
@@ -145,6 +146,10 @@ class Run:
     @property
     def excluded(self) -> BitMap:
         return self.exclusions.frames
+
+    @functools.cached_property
+    def acquisition_facts(self) -> AcquisitionFacts:
+        return decode_acquisition_facts(self.info.metadata_json)
 
     def get_owner(self) -> "Run":
         """Return the oldest run over the same frames."""

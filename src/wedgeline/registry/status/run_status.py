@@ -170,6 +170,7 @@ class RunReporter:
             has_unordered_frames=frame_set.record.has_unordered_frames or frame_set.record.is_order_unknown,
             series_dates=frame_set.record.series_dates,
             incomplete_frame_count=frame_set.record.incomplete_frame_count,
+            skipped_frame_numbers=run.acquisition_facts.skipped_frame_numbers,
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_gaps(exclusions, 0, gap_limit),

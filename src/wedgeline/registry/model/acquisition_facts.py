@@ -1,0 +1,17 @@
+"""The losses that the gateway of a JUNGFRAU knows when it creates a run, and records in the run's metadata."""
+
+import msgspec
+
+
+class AcquisitionFacts(msgspec.Struct, frozen=True):
+    source: str = ""
+    skipped_frame_numbers: tuple[int, int] | None = None
+
+
+def decode_acquisition_facts(metadata_json: bytes) -> AcquisitionFacts:
+    """Return no facts for a run from another source, whose metadata may use the same keys for anything."""
+    try:
+        facts = msgspec.json.decode(metadata_json, type=AcquisitionFacts)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return AcquisitionFacts()
+    return facts if facts.source == "sls" else AcquisitionFacts()
