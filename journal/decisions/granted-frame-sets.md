@@ -78,6 +78,11 @@ usual order for a gateway that is cut off from a live registry: the run is bound
 no such fault, and its check excused a run that the gateway had bound. The frame set now records the id, the finish is applied whenever it appears, and the wait is gone.
 The same review found that a successor replaced the reason of a stored finish that had not taken effect yet.
 
+A tester then found that a series which began before the outage stored no finish, because its run was bound. SIGTERM waited for the whole timeout, and the successor
+listed the rest of an early stop as a gap. The writer of a closed series now sends one `GetRun`, and stores the finish if that has no answer within 1 s. The registry needed no change.
+Storing the finish of every series would also cover an outage that begins after that answer, or after an idle writer has begun to close its sender. It was not built or measured:
+it adds a synced object and its deletion to every series, and makes each finish depend on two receivers.
+
 The first version recorded in the metadata that a series is unordered, and made a series that became so later wait for the registry, as an older run does.
 With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that the registry binds by itself counts as unordered until its gateway says otherwise.
 

@@ -232,6 +232,39 @@ def test_successor_continues_the_run_that_a_killed_gateway_never_bound(cluster, 
         assert (wait_for_declared_count(run).frame_count, run.processor) == (10, gateway.prefix)
 
 
+def end_series_during_outage(cluster, gateway, detector, series):
+    """Send seven images of `series`, and its end message. The registry is killed after it has created the run."""
+    detector.send_messages(series.encode_start(), series.encode_image(0))
+    gateway.wait_for_events("run_created")
+    kill_registry(cluster, gateway)
+    detector.send_messages(*map(series.encode_image, range(1, 7)), series.encode_end())
+    gateway.wait_for_events("saved_without_registry")
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM, None])
+def test_series_that_began_before_the_outage_gets_its_finish(cluster, start_gateway, detector, stop_signal):
+    end_series_during_outage(cluster, gateway := start_gateway(), detector, series := create_series(20))
+    if stop_signal:
+        gateway.stop() if stop_signal == signal.SIGTERM else gateway.kill()
+    cluster.start_registry_nodes()
+    if not stop_signal:
+        gateway.wait_for_events("run_finished")
+    with wedgeline.connect(cluster.config_path) as client:
+        (run,) = client.list_runs()
+        assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
+        assert_images(run, series, range(7))
+
+
+def test_saved_series_gets_no_empty_run_after_a_reset(cluster, start_gateway, detector):
+    end_series_during_outage(cluster, gateway := start_gateway(), detector, create_series(20))
+    reset_registry(cluster)
+    detector.send_series(create_series(3, series_id=2))
+    gateway.wait_for_events("run_finished")
+    gateway.stop()
+    with wedgeline.connect(cluster.config_path) as client:
+        assert [run.name for run in client.list_runs()] == [f"{gateway.prefix}-2"]
+
+
 def test_successor_keeps_the_stored_finish(cluster, start_gateway, detector):
     """It finishes abandoned runs oldest first, so it has examined the first one when it finishes the second."""
     gateway, open_series = start_gateway("--metrics-port", port := allocate_port()), create_series(20, series_id=2)

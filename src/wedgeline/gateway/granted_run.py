@@ -1,5 +1,6 @@
 """A run that a gateway has started from a granted frame set. It takes frames before the registry knows of it."""
 
+import contextlib
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -25,12 +26,25 @@ class GrantedRun(Run):
         self._unused_session = control.SessionOpened(grant.session_id, None, control.EMPTY_BITMAP)
         self._finish_id: int | None = grant.finish_id
         self._is_answered = threading.Event()
+        self._probe: Future[control.Reply] | None = None
         self.binding = client.registry.start_call(request)
         self.binding.add_done_callback(self._apply_answer)
 
     @property
     def is_binding(self) -> bool:
         return not self._is_answered.is_set()
+
+    @property
+    def awaits_answer(self) -> bool:
+        """Whether the registry has yet to answer the binding, or the call of `probe_registry`."""
+        return self.is_binding or (self._probe is not None and not self._probe.done())
+
+    def probe_registry(self, timeout: float) -> None:
+        """Send one call, and wait up to `timeout` for its answer. A repeat does nothing."""
+        if self._probe is None:
+            self._probe = self.registry.start_call(control.GetRun(self.info.run_id))
+            with record_registry_wait(), contextlib.suppress(TimeoutError):
+                self._probe.result(timeout)
 
     def wait_for_binding(self) -> None:
         """Return when `name` is final. Raise the registry's error if it has not created the run."""

@@ -16,7 +16,8 @@ Rules:
   that, because the registry counts a run that it binds by itself as unordered, until its gateway denies that.
   A successor therefore sends its own mark, whatever status shows.
 - A new series with a start message needs no answer from the registry, up to its finish. While its run is *binding*,
-  the finish is stored on the receivers too, so the run can be completed without this gateway.
+  or if the registry does not answer when the series closes, the finish is stored on the receivers too, so the run can
+  be completed without this gateway.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
 """
 
@@ -129,6 +130,15 @@ class SeriesRuns:
         """Return the main run if the registry has yet to answer its creation. Any thread may call this."""
         run = main.run if (main := self._main) else None
         return run if isinstance(run, GrantedRun) and run.is_binding else None
+
+    def find_unanswered_run(self, timeout: float) -> GrantedRun | None:
+        """Return the main run if a stored finish can complete it, and the registry does not answer within `timeout`."""
+        if (main := self._main) is None or not isinstance(run := main.run, GrantedRun):
+            return None
+        is_order_recorded = main.is_marked_unordered or not self._is_unordered()
+        if not run.is_binding and main.stop_image_id == MAX_FRAME_COUNT and is_order_recorded:
+            run.probe_registry(timeout)
+        return run if run.awaits_answer else None
 
     def has_pending_update(self) -> bool:
         """Return whether there is a run to flag or a late start message to store. Thread-safe."""

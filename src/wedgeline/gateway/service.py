@@ -238,7 +238,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             logger.warning("the series is buffered and not yet saved", extra=fields | writer.get_log_fields())
 
     def _list_unsaved_writers(self) -> list[SeriesWriter]:
-        return [writer for writer in self._pool.list_writers() if not writer.awaits_only_binding]
+        return [writer for writer in self._pool.list_writers() if not writer.awaits_only_registry]
 
     def _wait_for_writers(self, deadline: float) -> None:
         self._handle_tick()

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 
 from wedgeline.gateway.series import DetectorSeries
+from wedgeline.health.indicators import has_unconfirmed_receiver
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.rpc.registry_client import RegistryClient
@@ -48,9 +49,10 @@ class SpaceCheck:
 
     def _apply_status(self, call: "Future[control.Reply]") -> None:
         reply = call.result()
-        if isinstance(reply, control.ClusterStatusReply) and (free_bytes := reply.status.free_frame_bytes) is not None:
+        # The free space omits each receiver that has not reported since the coordinator started.
+        if isinstance(reply, control.ClusterStatusReply) and not has_unconfirmed_receiver(reply.status):
             with self._lock:
-                self._free_bytes = free_bytes
+                self._free_bytes = reply.status.free_frame_bytes
                 self._unsaved_count = (self._series.armed_count or 0) - self._count_saved_images()
                 self._compare_sizes()
 

@@ -36,6 +36,7 @@ from wedgeline.sender.core import OVERFLOW_MESSAGE
 logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL = 0.5
+PROBE_TIMEOUT = 1.0  # The finish of a closed series is stored on the receivers after this wait for the registry.
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 DROP_REASON = (
@@ -86,9 +87,9 @@ class SeriesWriter:
         return self._space_check.is_too_large
 
     @property
-    def awaits_only_binding(self) -> bool:
+    def awaits_only_registry(self) -> bool:
         """Whether the series is saved on the receivers, and the registry has not answered. Thread-safe."""
-        return (run := self._stored_run) is not None and run.is_binding
+        return (run := self._stored_run) is not None and run.awaits_answer
 
     def wake_if_needed(self) -> None:
         series = self.series
@@ -135,7 +136,7 @@ class SeriesWriter:
             for writer in self._predecessors
             if not (writer.is_saved if writer.series.is_closed else writer._has_selected_run)
         ]
-        return not self._predecessors and not self.awaits_only_binding and (self.is_waiting() or self._has_news())
+        return not self._predecessors and not self.awaits_only_registry and (self.is_waiting() or self._has_news())
 
     def can_start_without_registry(self) -> bool:
         """Return whether the series is new, and `save_series` would start it from a spare grant."""
@@ -151,7 +152,7 @@ class SeriesWriter:
         return self.error or f"waiting for the cluster ({problems}); see `wedgeline status`"
 
     def save_series(self, is_thread_needed: Callable[[], bool]) -> None:
-        """Return when the series is saved, when `awaits_only_binding`, or when it is idle and `is_thread_needed`.
+        """Return when the series is saved, when `awaits_only_registry`, or when it is idle and `is_thread_needed`.
 
         A sender stays open only in the second case, so the number of spare grants bounds those without a thread.
         """
@@ -195,7 +196,7 @@ class SeriesWriter:
                     self._raise_failure()
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
-        if run := runs.get_binding_run():
+        if run := runs.find_unanswered_run(PROBE_TIMEOUT) if is_closed else runs.get_binding_run():
             self._save_without_registry(run)
             return
         # This detects a user's declaration. It precedes the close of a sender, which can declare a count too.
@@ -230,7 +231,7 @@ class SeriesWriter:
             self._release_start()
         self._stored_run = run
         fields = {"event": "saved_without_registry", "saved_frame_count": len(self.saved_ids), **self.get_log_fields()}
-        logger.warning("the series is saved, and its run appears when the registry answers", extra=fields)
+        logger.warning("the series is saved, and its run is completed when the registry answers", extra=fields)
 
     def _release_start(self) -> None:
         if (start := self.series.start) is not None:
@@ -350,6 +351,8 @@ class SeriesWriter:
             self._runs.bypass_held_run()
             self._partition_wait_start = None
         elif isinstance(error, RegistryResetError):
+            if self.series.is_closed and self.saved_ids and not self.series.queue.frame_count:
+                self._release_start()  # The old run has the start message, and a new run would get no image.
             with contextlib.suppress(WedgelineError):  # The next attempt then has the same error.
                 self._runs.follow_registry_reset()
                 self._unreported_reset_ids, self._applied_finish = self.saved_ids.copy(), None
