@@ -19,6 +19,7 @@ from wedgeline.protocol.records import Payload
 
 MODULE_IDS_FIELD = "module_ids"  # In the start message.
 DAQ_INFO_KEY = "daq_info"  # In the metadata of a frame.
+OTHER_MODE_PORTS_KEY = "other_mode_ports"  # These ports of a frame have another readout mode than its `daq_info`.
 
 
 def get_module_ids(start: StartMessage | None) -> list[int | None]:
@@ -28,7 +29,14 @@ def get_module_ids(start: StartMessage | None) -> list[int | None]:
 
 
 def get_daq_info(frame_metadata: object) -> int:
-    """Return the `detSpec3` of a frame. A frame without it has the detector's default settings, for which it is 0."""
+    """Return the `detSpec3` of a frame. A frame without it has the detector's default settings, for which it is 0.
+
+    Raise `InvalidRequestError` if the ports of the frame differ in their readout mode, since no calibration applies.
+    """
+    if isinstance(frame_metadata, Mapping) and (ports := frame_metadata.get(OTHER_MODE_PORTS_KEY)):
+        raise InvalidRequestError(
+            f"the ports {ports!r:.100} of the frame have another gain setting or storage cell than its first port"
+        )
     value = frame_metadata.get(DAQ_INFO_KEY, 0) if isinstance(frame_metadata, Mapping) else 0
     if not is_unsigned(value):
         raise InvalidRequestError(f"{DAQ_INFO_KEY} of the frame's metadata is {value!r:.100}, expected an integer")

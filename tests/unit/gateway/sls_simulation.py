@@ -66,6 +66,7 @@ class Simulation:
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
         self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
         self.stall = 0.0, 0.0  # The link from the first reader to the first assembler stalls between these times.
+        self.skipped_numbers = {}  # By the first frame number of each acquisition.
         self.assembler_names = {}  # By image id.
         self._readers, self._routes, self._collectors, self._latest_headers = {}, {}, {}, {}
         for port in range(port_count):
@@ -213,6 +214,7 @@ class Simulation:
 
     def _describe(self, acquisition):
         info = messages.AcquisitionInfo(acquisition.number, acquisition.first_frame_number, acquisition.layout)
+        self.skipped_numbers[acquisition.first_frame_number] = acquisition.skipped_numbers
         armed_count = next(iter(acquisition.members.values())).start.armed_count
         return Description(info, SeriesKey(None, acquisition.first_frame_number), None, armed_count)
 

@@ -1,16 +1,21 @@
 """The parser of slsReceiver's messages, and the collection of pieces."""
 
+import contextlib
 import json
 
 import pytest
 
 from tests.support.sls import encode_header, read_recorded_messages
-from wedgeline.errors import ProtocolError
-from wedgeline.gateway.sls.assembly import FrameCollector
+from wedgeline.errors import InvalidRequestError, ProtocolError
+from wedgeline.formats.stream_v2 import parse_image
+from wedgeline.gateway.sls.assembly import Frame, FrameCollector
+from wedgeline.gateway.sls.encoding import encode_frame
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.messages import AcquisitionInfo, AssignSegment, Piece, SetAcquisitions, ShedFrames
 from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.user_data import is_store_only
+from wedgeline.jungfrau.stored_run import get_daq_info
+from wedgeline.sender.pool import FramePool
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 from wedgeline.synthetic.sls_stream import Acquisition, SlsPort
 
@@ -112,3 +117,11 @@ def test_reader_is_overloaded_only_after_its_port_has_overflowed_and_then_sheds_
         port.assign_segment(AssignSegment(index, INFO, 1))
     assert [image.image_id for image in iter(port.take_image, None)] == [0, 1, 2, 3, 4, 5, 7, 499, 502]
     assert (port.is_overloaded, port.waiting_bytes, port.discarded_count) == (False, 0, 0)
+
+
+@pytest.mark.parametrize(("daq_info", "is_refused"), [(1, True), (5 << 8, True), (7 << 16, False)])
+def test_frame_whose_ports_differ_in_their_readout_mode_has_no_mode(daq_info, is_refused):
+    pieces = {index: (Piece(INFO, index, 0, 0, 0, 0, 0, 0, daq_info * (index == 2)), b"") for index in range(3)}
+    metadata = parse_image(encode_frame(Frame(INFO, 0, pieces), FramePool())[0]).metadata
+    with pytest.raises(InvalidRequestError, match=r"ports \[2\]") if is_refused else contextlib.nullcontext():
+        assert get_daq_info(metadata) == 0

@@ -7,6 +7,7 @@ import pytest
 
 from tests.unit.gateway.sls_simulation import TIMEOUT, Simulation, TrueAcquisition
 from wedgeline.gateway.series import FrameCount
+from wedgeline.protocol.limits import MAX_FRAME_SIZE
 
 SEED_COUNT = int(os.environ.get("WEDGELINE_SLS_SEED_COUNT", "200"))
 
@@ -318,3 +319,20 @@ def test_header_with_an_outlying_number_creates_no_run():
     simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01, armed_count=400)])
     simulation.schedule(1.0, simulation.insert_image, 1, {"frame_number": 9000, "frame_index": 8999})
     assert len(simulation.run()) == 1
+
+
+def test_skipped_numbers_exclude_the_frames_that_other_ports_have():
+    tail = {(0, index) for index in range(30, 100)}
+    others = {(port, index) for port in (1, 2) for index in range(10)}
+    first = TrueAcquisition(1001, 100, armed_count=100, dropped=tail, end_counts={0: 0})
+    simulation = run_schedule(3, [first, TrueAcquisition(1201, 10, omitted=others)])
+    assert simulation.skipped_numbers[1201] == range(1101, 1201)
+
+
+def test_dropped_frames_do_not_count_as_incomplete():
+    simulation = Simulation(2)
+    simulation.add_acquisitions([TrueAcquisition(1, 1, 0, period=5)])
+    simulation.end_time = 0
+    simulation.run(duration=0.5)
+    simulation.tracker.add_frames(0, [(1, b"image", 4), (2, bytes(MAX_FRAME_SIZE + 1), 4)])
+    assert (simulation.tracker.incomplete_frame_count, simulation.tracker.missing_row_count) == (1, 4)

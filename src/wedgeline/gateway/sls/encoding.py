@@ -17,7 +17,8 @@ from wedgeline.gateway.sls.header import COLUMN_COUNT, MODULE_ROW_COUNT, Header,
 from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetCalibration
 from wedgeline.jungfrau.calibration import Calibration, decode_calibration, encode_calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, INVALID_COUNT, RAW_DTYPE, Converter
-from wedgeline.jungfrau.detector import GAIN_CODES, PADDING_VALUE
+from wedgeline.jungfrau.detector import GAIN_CODES, PADDING_VALUE, ReadoutMode
+from wedgeline.jungfrau.stored_run import OTHER_MODE_PORTS_KEY
 from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 
@@ -112,6 +113,10 @@ def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
         "missing_row_count": missing_row_count,
         "timestamp": first_piece.timestamp,
     }
+    if len({piece.daq_info for piece, _ in frame.pieces.values()}) > 1:
+        modes = {index: ReadoutMode.from_daq_info(piece.daq_info) for index, (piece, _) in frame.pieces.items()}
+        if other_ports := sorted(index for index, mode in modes.items() if mode != modes[first_piece.port_index]):
+            metadata[OTHER_MODE_PORTS_KEY] = other_ports
     if missing_row_count:
         metadata["incomplete_ports"] = [index for index, count in enumerate(missing_row_counts) if count]
     blocks_size = sum(map(len, parts))

@@ -143,19 +143,12 @@ class Acquisition:
     layout: Layout
     first_frame_number: int
     members: dict[Port, Sequence]
+    skipped_numbers: range = range(0)  # No port has delivered these numbers, which precede the acquisition.
     is_closed: bool = False
 
     @property
     def last_frame_number(self) -> int:
         return max(member.last_frame_number for member in self.members.values())
-
-    @property
-    def skipped_numbers(self) -> range:
-        """The frame numbers between the previous images of its ports and this acquisition."""
-        numbers = [
-            each.previous_frame_number for each in self.members.values() if each.previous_frame_number is not None
-        ]
-        return range(max(numbers, default=self.first_frame_number) + 1, self.first_frame_number)
 
     def has_space_for(self, sequence: Sequence) -> bool:
         """Return whether the position of the port is free, or is held by the unended predecessor of `sequence`."""
@@ -307,9 +300,21 @@ class SequenceMatcher:
             origin = min(member.start.origin for member in group)
             members = {member.port: member for member in group}
             self._acquisitions.append(new := Acquisition(next(self._numbers), sequence.start.layout, origin, members))
+            new.skipped_numbers = self._find_skipped_numbers(new, now)
             self._on_open(new)
             for member in group:
                 self._assign_sequence(new, member)
+
+    def _find_skipped_numbers(self, acquisition: Acquisition, now: float) -> range:
+        """A port that is still delivering an earlier acquisition may reach the armed number of that."""
+        stop_number, members = acquisition.first_frame_number, acquisition.members.values()
+        last_numbers = [each.previous_frame_number for each in members if each.previous_frame_number is not None]
+        for sequence in (each for port in self._ports.values() for each in port.sequences):
+            if last_numbers and sequence.start.origin < stop_number:
+                last_numbers.append(sequence.last_frame_number)
+                if sequence.is_running and now - sequence.activity_time < self._timeout:
+                    last_numbers.append(sequence.start.origin + (sequence.start.armed_count or stop_number) - 1)
+        return range(max(last_numbers, default=stop_number) + 1, stop_number)
 
     def _is_wait_over(self, sequence: Sequence, now: float) -> bool:
         waiting_time = now - sequence.arrival_time

@@ -32,6 +32,7 @@ logger = logging.getLogger("wedgeline.gateway.sls.reader")
 
 ENCODER_THREAD_COUNT = 2
 REPORT_INTERVAL = 0.05
+WARNING_INTERVAL = 5.0
 # A watermark travels with pieces if it can. Alone, it would cost each pair of a reader and an assembler two wake-ups.
 MAX_WATERMARK_DELAY = 0.25
 QUEUE_SHARE = 1 / 4  # The queue of one assembler holds at most this share of the transit limit.
@@ -77,7 +78,7 @@ class Reader:
         self._port = PortState(self._leader.send_message)
         self._outlets: dict[str, _Outlet] = {}
         self._routes: dict[int, messages.Route] = {}
-        self._watermark_delay = self._status_time = 0.0
+        self._watermark_delay = self._status_time = self._next_warning_time = 0.0
         self._is_overloaded = self._is_stopping = False
 
     def stop(self) -> None:
@@ -107,6 +108,10 @@ class Reader:
             self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
         with self._lock:
             self._port.report_progress()
+            if self._port.waiting_bytes > self._port.size_limit and now >= self._next_warning_time:
+                self._next_warning_time = now + WARNING_INTERVAL
+                message = "the reader's queue is full, so slsReceiver queues further images, and then drops them"
+                logger.warning(message, extra={"event": "reader_full", "endpoint": self._source.endpoint})
             if self._port.is_overloaded != self._is_overloaded:
                 self._is_overloaded = self._port.is_overloaded
                 self._leader.send_message(messages.OverloadChanged(self._is_overloaded))

@@ -75,6 +75,11 @@ class TrackedAcquisition:
         return max(min(reported_extent, MAX_FRAME_COUNT), self.series.extent)
 
     @property
+    def kept_incomplete_ids(self) -> BitMap:
+        """A full buffer can drop a frame after it has taken it."""
+        return self.incomplete_ids - self.series.queue.missing_frames
+
+    @property
     def is_assembled(self) -> bool:
         return min(self.floors.values(), default=0) >= self.extent
 
@@ -156,17 +161,19 @@ class AcquisitionTracker:
             tracked.series.received_ids.add(image_id)
             batch.numbers.append(image_id)
             batch.payloads.append(image)
-            if missing_row_count:
-                tracked.incomplete_ids.add(image_id)
-                self.unreported_ids.setdefault(tracked, BitMap()).add(image_id)
-                tracked.missing_row_count += missing_row_count
-                self.incomplete_frame_count += 1
-                self.missing_row_count += missing_row_count
         if tracked and batch.numbers:
             tracked.series.finish = None
             self.received_frame_count += len(batch.numbers)
             self.received_bytes += batch.size
             self._buffer.add_images(tracked.series.queue, batch)
+            kept_ids = batch.number_set - tracked.series.queue.missing_frames
+            for image_id, row_count in {image_id: count for image_id, _, count in frames if count}.items():
+                if image_id in kept_ids:
+                    tracked.incomplete_ids.add(image_id)
+                    self.unreported_ids.setdefault(tracked, BitMap()).add(image_id)
+                    tracked.missing_row_count += row_count
+                    self.incomplete_frame_count += 1
+                    self.missing_row_count += row_count
 
     def set_floors(self, assembler: str, floors: dict[int, int]) -> None:
         for number, floor in floors.items():
@@ -308,14 +315,14 @@ class AcquisitionTracker:
             self._record_gaps(tracked, tracked.series.armed_count or 0)
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
-        tracked.series.incomplete_frame_count = len(tracked.incomplete_ids)
+        tracked.series.incomplete_frame_count = len(tracked.kept_incomplete_ids)
         tracked.series.finish = finish
         tracked.series.is_closed = True
         self._send_routes()
 
 
 def _create_finish(tracked: TrackedAcquisition, frame_count: FrameCount, reason: str) -> Finish:
-    if image_ids := tracked.incomplete_ids:
+    if image_ids := tracked.kept_incomplete_ids:
         reason += (
             f"; {len(image_ids)} frames lack {tracked.missing_row_count} rows, which are masked: "
             f"{format_numbers(image_ids)}"
