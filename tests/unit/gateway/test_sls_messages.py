@@ -2,18 +2,29 @@
 
 import contextlib
 import json
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 from tests.support.sls import encode_header, read_recorded_messages
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
-from wedgeline.gateway.sls.encoding import encode_frame
+from wedgeline.gateway.sls.detector_files import load_calibration
+from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode_frame
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
-from wedgeline.gateway.sls.messages import AcquisitionInfo, AssignSegment, Piece, SetAcquisitions, ShedFrames
+from wedgeline.gateway.sls.messages import (
+    AcquisitionInfo,
+    AssignSegment,
+    Piece,
+    SetAcquisitions,
+    SetCalibration,
+    ShedFrames,
+)
 from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.user_data import is_store_only
+from wedgeline.jungfrau.calibration import Calibration, encode_calibration
 from wedgeline.jungfrau.stored_run import get_daq_info
 from wedgeline.sender.pool import FramePool
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
@@ -125,3 +136,19 @@ def test_frame_whose_ports_differ_in_their_readout_mode_has_no_mode(daq_info, is
     metadata = parse_image(encode_frame(Frame(INFO, 0, pieces), FramePool())[0]).metadata
     with pytest.raises(InvalidRequestError, match=r"ports \[2\]") if is_refused else contextlib.nullcontext():
         assert get_daq_info(metadata) == 0
+
+
+def test_reader_converts_no_piece_of_another_module():
+    planes = np.ones((3, 3, 512, 1024), np.float32)
+    calibration = Calibration(planes, planes, planes, np.zeros(planes.shape[1:], np.uint32), module_ids=(7, 8, 9))
+    encoder, info = PieceEncoder(), AcquisitionInfo(0, 1, LAYOUT, 5, 10.0)
+    module_payloads = load_calibration(encode_calibration(calibration), Path("file")).module_payloads
+    encoder.add_calibration(SetCalibration(5, 1, module_payloads[1]), set())
+
+    def encode_piece(module_id):
+        header = parse_header(encode_header(LAYOUT, 1, 1, origin=1, modId=module_id))
+        return encoder.encode_piece(info, 0, header, bytes(1 << 20), memoryview(bytearray(MAX_BLOCKS_SIZE)))
+
+    assert encode_piece(8)[0].size
+    with pytest.raises(InvalidRequestError, match="has modId 9, but the calibration is for modId 8"):
+        encode_piece(9)

@@ -5,6 +5,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar
 
@@ -34,10 +35,12 @@ def load_calibration(payload: bytes, path: Path) -> LoadedCalibration:
     calibration = decode_calibration(payload, str(path))
     if calibration.shape[1:] != MODULE_SHAPE:
         raise InvalidRequestError(f"{path} has the shape {calibration.shape}, expected a stack of {MODULE_SHAPE}")
-    module_payloads = [
-        encode_calibration(calibration.select_rows(range(index * MODULE_ROW_COUNT, (index + 1) * MODULE_ROW_COUNT)))
-        for index in range(calibration.shape[0])
-    ]
+    module_payloads = []
+    for index in range(calibration.shape[0]):
+        module = calibration.select_rows(range(index * MODULE_ROW_COUNT, (index + 1) * MODULE_ROW_COUNT))
+        module_payloads.append(
+            encode_calibration(replace(module, module_ids=calibration.module_ids[index : index + 1]))
+        )
     return LoadedCalibration(calibration, payload, compute_checksum(payload), module_payloads)
 
 

@@ -66,6 +66,7 @@ class PieceEncoder:
                 calibration, converter = self._create_converter(
                     info.calibration_id, info.photon_energy, info.layout, port_index
                 )
+            calibration.validate_detector(calibration.shape, [header.mod_id])  # The leader has not seen a late port's.
             calibration.validate_readout_mode(header.daq_info)
             size = converter.compress_blocks(raw, scratch)
         blocks = bytes(scratch[:size])
@@ -77,8 +78,8 @@ class PieceEncoder:
     ) -> tuple[Calibration, Converter]:
         module_index, piece_index = divmod(port_index, layout.ports_per_module)
         rows = range(piece_index * layout.piece_row_count, (piece_index + 1) * layout.piece_row_count)
-        calibration = decode_calibration(self._payloads[calibration_id, module_index]).select_rows(rows)
-        return calibration, Converter(calibration, photon_energy)
+        calibration = decode_calibration(self._payloads[calibration_id, module_index])
+        return calibration, Converter(calibration.select_rows(rows), photon_energy)
 
 
 @functools.cache
