@@ -41,7 +41,8 @@ Each gains about 3% by itself, which is within the noise, and both gain 8%. So t
 **The 32 virtual CPUs are about 21 cores.** `python -m experiments.core_scaling` runs the conversion kernel on data in the cache. On the most contended VM, 8, 16 and 32 processes gave 6.8 to 7.4,
 12.5 to 13.8 and 21.3 to 22.3 times the throughput of one.
 
-**Seven to nine virtual CPUs stay idle**, under the probe and under an overloaded product alike (`/proc/stat`). The cause is not known.
+**Seven to nine virtual CPUs stay idle**, under the probe and under an overloaded product alike (`/proc/stat`). The cause is not known. On a less contended VM, every CPU was idle for 15 to 26% of the time,
+so no group of CPUs is unused. Confining each process of the probe to one of four groups of eight CPUs changed nothing: 733 and 737 frames/s, against 741 and 699.
 
 ## Overload
 
