@@ -111,8 +111,8 @@ class ConnectionPool:
             idle = self._idle[self._busy.pop(connection)]
             if is_reusable and not self.is_closed and len(idle) < MAX_IDLE_CONNECTION_COUNT:
                 idle.append(connection)
-            else:
-                connection.close()
+                return
+        connection.close()  # This releases the GIL, so under the lock it would make every other thread queue.
 
     def close(self) -> None:
         with self._lock:
