@@ -15,6 +15,24 @@ A writer that continues an earlier series is parked until that one is saved. Wai
 could fill the pool with writers that wait for a queued one. With the pool, 400 of 400 series were finished within the scan.
 The limit later came to count [only the writers that do not wait for the registry](../bugs/gateway/blocked-writers-stop-new-series.md).
 
+## The rate of series
+
+An independent tester (a model) sent 500 series of three images at 25 a second, without a fault, and killed the gateway 1 s later. The gateway had fallen behind, and the queued
+series left no record. At 10 a second none was lost. Samples of the stacks showed about 19 of the 24 active writers waiting for the lock of the connection pool, which was held while a
+surplus connection was closed. About 40 more waited for the registry, to which each series also sends a `GetClusterStatus` for the check of its size.
+
+| Change | Series without a run, of 500 |
+|---|---|
+| None | 118, and earlier 173 and 184 |
+| The connection is closed outside the lock (kept) | 53 |
+| No check of the size (an experiment only) | 33 |
+| Both | 20 |
+
+Each is a single run, on a shared 32-core machine with a load average of 65 to 85 and the cluster in memory, so the order is only suggestive. The gateway used about 0.6 cores in all of them.
+With the first change and the cluster on that machine's disk, `benchmarks.gateway_outage --fault none --series 300 --images 3 --rate 90 --frame-size 32768 --endpoints 1` finished about 8 series a second.
+The limit remains, and the manual states it. The next steps are a measurement on an idle host, one shared status call for the series that start together, and more than four idle connections
+to each receiver, since each surplus one costs a handshake.
+
 ## The start message that filled a disk
 
 Creating a run stores the start message under newly reserved ids. That write timed out after 30 s when only one failure domain was
