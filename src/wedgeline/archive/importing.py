@@ -4,6 +4,7 @@ The run gets new ids, and its frames go through a sender, so this cannot change 
 files are read: the manifest, the attachments and the union of each wedge's files.
 """
 
+import contextlib
 import glob
 import itertools
 import logging
@@ -17,17 +18,18 @@ from wedgeline.archive.run_files import get_frame_extent
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
-from wedgeline.errors import InvalidRequestError, StorageError
+from wedgeline.errors import InvalidRequestError, ProtocolError, StorageError
 from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
+from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.records import Payload, format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 logger = logging.getLogger(__name__)
@@ -120,7 +122,10 @@ def _fill_run(
     set_pause_reason(INCOMPLETE_REASON)
     exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
     conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
-    sent_frames = _send_frames(run, directory, wedge_paths, conflicting_frames, omissions)
+    sent_frames, incomplete_frame_count = _send_frames(run, directory, wedge_paths, conflicting_frames, omissions)
+    if incomplete_frame_count:
+        facts = control.RecordSeriesFacts(run.info.run_id, incomplete_frame_count=incomplete_frame_count)
+        client.registry.call(facts, control.Done)
     omissions += _describe_absent_frames(manifest, sent_frames)
     exclude_frames(sent_frames)
     if manifest.is_frame_count_uncertain or not manifest.is_finished:  # A plain finish would declare a count.
@@ -189,11 +194,22 @@ def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[S
             omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
 
 
+def _has_missing_rows(payload: Payload) -> bool:
+    with contextlib.suppress(ProtocolError):  # A frame that cannot be parsed is imported like any other.
+        metadata = parse_image(payload).raw_metadata
+        return isinstance(metadata, dict) and bool(metadata.get("missing_row_count"))
+    return False
+
+
 def _send_frames(
     run: Run, directory: RunDirectory, wedge_paths: dict[int, list[Path]], skipped_frames: BitMap, omissions: list[str]
-) -> BitMap:
-    """Return the frames that were sent, and add each unusable file to `omissions`. The newest version counts."""
+) -> tuple[BitMap, int]:
+    """Return the frames that were sent, and how many of them are JUNGFRAU frames that lack rows.
+
+    The newest version of a frame counts. Each unusable file is added to `omissions`.
+    """
     sent_frames, store = BitMap(), directory.wedges
+    is_jungfrau, incomplete_frame_count = directory.descriptor.metadata.get("source") == "sls", 0
     with run.open_sender() as sender:
         for wedge_index, paths in wedge_paths.items():
             numbers, listed_frames = store.get_frame_numbers(wedge_index), BitMap()
@@ -210,11 +226,12 @@ def _send_frames(
                 for (number, _, _), payload in iter_intact_payloads(path, needed_frames, verifies_chunks=False):
                     sender.send_frame(number, payload)
                     sent_frames.add(number)
+                    incomplete_frame_count += is_jungfrau and _has_missing_rows(payload)
                 if contents is None and any(number in sent_frames for number in needed_frames):
                     omissions.append(f"proof that the damaged file {path.relative_to(directory.path)} is this run's")
             if listed_frames - sent_frames - skipped_frames:
                 omissions.append(f"the unreadable frames of {directory.layout.get_wedge_path(wedge_index).name}")
-    return sent_frames
+    return sent_frames, incomplete_frame_count
 
 
 def _describe_absent_frames(manifest: Manifest, sent_frames: BitMap) -> list[str]:
