@@ -298,6 +298,61 @@ def test_export_and_preview_read_the_stored_frames(start_gateway, client, shared
     assert PreviewService(client, 60).get_preview(run.name).latest.image_id is not None
 
 
+def format_chip_geometry(chip_count):
+    """Return a geometry file for the first `chip_count` chips. Its panels omit the edge pixels of each chip."""
+    lines = ["photon_energy = 10000", "clen = 0.1", "res = 13333.3", "fs = x", "ss = y"]
+    for index in range(chip_count):
+        row, column = divmod(index, 4)
+        entries = {"min_ss": 256 * row + 1, "max_ss": 256 * row + 254, "corner_y": 258 * row}
+        entries |= {"min_fs": 256 * column + 1, "max_fs": 256 * column + 254, "corner_x": 258 * column}
+        lines += [f"chip{index}/{key} = {value}" for key, value in entries.items()]
+    return "\n".join(lines)
+
+
+def test_geometry_that_lacks_chips_is_not_used_and_status_warns(start_gateway, client, tmp_path):
+    (path := tmp_path / "detector.geom").write_text(format_chip_geometry(16))
+    with ScriptedPorts((1, 2), 512) as ports:
+        gateway = start_gateway(ports, "--geometry", path, *LONG_TIMEOUT)
+        ports.send_acquisition([1], armed_count=1)
+        for number, chip_count, event in ((2, 8, "file_loaded"), (3, 11, "file_unusable")):
+            gateway.wait_for_events("run_created", number - 1)
+            path.with_suffix(".new").write_text(format_chip_geometry(chip_count))
+            path.with_suffix(".new").rename(path)
+            gateway.wait_for_events(event)
+            ports.send_acquisition([number], armed_count=1)
+            gateway.wait_for_events("wrong_geometry", number - 1)
+        runs = gateway.wait_for_finished_runs(client, 3)
+    assert len(runs["1"].image_format.geometry.modules) == 16 and "geometry_error" not in runs["1"].metadata
+    for name, error in (("2", "no panel for 8 of the 16 chips"), ("3", "no panel for 5 of the 16 chips")):
+        assert runs[name].image_format.geometry is None and len(read_images(runs[name])) == 1
+        (finding,) = [finding for finding in runs[name].get_status().findings if finding.title == "No geometry"]
+        assert (
+            finding.health == "warning" and error in finding.detail and error in runs[name].metadata["geometry_error"]
+        )
+    corrected_run = runs["2"].reprocess(f"{gateway.prefix}-corrected", geometry=runs["1"].image_format.geometry)
+    assert "No geometry" not in [finding.title for finding in corrected_run.get_status().findings]
+
+
+@pytest.mark.parametrize(("chip_count", "error"), [(3, "5 of the 8 chips"), (8, "8 of the 16 chips")])
+def test_geometry_that_lacks_chips_is_refused_at_the_start(shared_cluster, tmp_path, chip_count, error):
+    write_calibration(calibration_path := tmp_path / "detector.calibration", 100, module_count=2)
+    (path := tmp_path / "detector.geom").write_text(format_chip_geometry(chip_count))
+    with ScriptedPorts((1, 2), 512) as ports:
+        arguments = ("--protocol", "sls", *ports.endpoints, "--calibration", calibration_path, "--geometry", path)
+        result = run_cli("gateway", *arguments, "--processor", "p", cluster=shared_cluster, expected_status=None)
+    assert result.returncode and f"no panel for {error}" in result.stderr
+
+
+def test_import_counts_the_incomplete_frames(start_gateway, client, shared_cluster, tmp_path):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        ports.send_acquisition(range(1, 6), omitted={(1, 2), (0, 4)})
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+    run_cli("export", "frames", run.name, tmp_path / "export", cluster=shared_cluster)
+    run_cli("run", "import", tmp_path / "export", "--name", f"{run.name}-imported", cluster=shared_cluster)
+    assert client.get_run(f"{run.name}-imported").get_status().incomplete_frame_count == 2
+
+
 def test_stop_during_an_acquisition_saves_what_has_arrived(start_gateway, client):
     with ScriptedPorts((1, 2), 256) as ports:
         gateway = start_gateway(ports, *LONG_TIMEOUT)

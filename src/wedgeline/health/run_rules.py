@@ -396,6 +396,12 @@ def check_acquisition(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             "acquisitions, and check the gateway's load and its connection to slsReceiver"
         )
         yield Finding(Health.WARNING, "Earlier frames lost", detail)
+    if run.geometry_error:
+        detail = (
+            f"the run is stored without a geometry: {shorten_reason(run.geometry_error)}; correct the gateway's "
+            "--geometry file, and reprocess this run with `run.reprocess(geometry=...)`"
+        )
+        yield Finding(Health.WARNING, "No geometry", detail)
 
 
 def check_backlog(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:

@@ -130,6 +130,31 @@ def parse_crystfel_geometry(content: str | bytes, shape: tuple[int, ...] | None 
     return geometry
 
 
+def validate_chip_coverage(geometry: Geometry, module_count: int | None = None) -> None:
+    """Raise `InvalidRequestError` if a chip has no panel. A panel may omit pixels of its chip, such as the edges.
+
+    The default `module_count` is that of the modules up to the last one with a panel.
+    """
+    covered_chips: set[tuple[int, ...]] = set()
+    for panel in geometry.modules:
+        assert panel.data_origin is not None and panel.data_size is not None
+        index_ranges = [
+            range(start // chip_size, (start + size - 1) // chip_size + 1)
+            for start, size, chip_size in zip(
+                panel.data_origin, panel.data_size, (1, CHIP_SIZE, CHIP_SIZE), strict=True
+            )
+        ]
+        covered_chips.update(itertools.product(*index_ranges))
+    module_count = module_count or max(covered_chips)[0] + 1
+    all_chips = set(itertools.product(range(module_count), *map(range, _CHIP_COUNTS)))
+    if missing_chips := all_chips - covered_chips:
+        module_index, chip_row, chip_column = min(missing_chips)
+        raise InvalidRequestError(
+            f"the geometry file has no panel for {len(missing_chips)} of the {len(all_chips)} chips, first at module "
+            f"{module_index}, row {chip_row * CHIP_SIZE}, column {chip_column * CHIP_SIZE}"
+        )
+
+
 class _Section(dict[str, str]):
     """The entries of one panel, or those at the top level of the file."""
 

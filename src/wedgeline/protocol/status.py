@@ -189,6 +189,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     incomplete_frame_count: int = 0  # A gateway has stored these frames with masked rows in place of lost ones.
     # The first and the last `frameNumber` that a JUNGFRAU's stream lacked directly before this acquisition.
     skipped_frame_numbers: tuple[int, int] | None = None
+    geometry_error: str | None = None  # This says why a gateway has created the run without its `--geometry`.
     excluded_frame_count: int = 0
     # This counts the excluded frames that are not hits of the parent, or of the source run.
     non_hit_frame_count: int = 0

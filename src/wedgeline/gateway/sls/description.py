@@ -13,7 +13,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.cbor import replace_map_entries
 from wedgeline.formats.geometry import Geometry
 from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
-from wedgeline.formats.image_format import ImageFormat, convert_geometry
+from wedgeline.formats.image_format import ImageFormat
 from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
 from wedgeline.gateway.earlier_runs import (
@@ -28,7 +28,7 @@ from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name, split_calibration
-from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile
+from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile, validate_geometry_shape
 from wedgeline.gateway.sls.matching import Acquisition
 from wedgeline.gateway.sls.messages import AcquisitionInfo
 from wedgeline.gateway.sls.tracker import Description
@@ -78,7 +78,7 @@ class AcquisitionDescriber:
         self.skipped_number_count = 0
         if calibration_file:  # This checks the files against each other, and compiles the kernels.
             calibration = calibration_file.get_content().calibration
-            geometry = geometry_file and convert_geometry(geometry_file.get_content(), calibration.shape)
+            geometry = geometry_file and validate_geometry_shape(geometry_file.get_content(), calibration.shape)
             _encode_format(calibration.shape, calibration, geometry)
         _encode_format((1, 1, 1), None, None)
         if PHOTON_ENERGY_KEY in settings.metadata:
@@ -104,7 +104,7 @@ class AcquisitionDescriber:
             self.skipped_number_count += len(numbers)
             message = "frames before this acquisition have reached no port, unless nextframenumber skipped them"
             logger.error(message, extra={"event": "skipped_frame_numbers", "frame_numbers": format_ranges([numbers])})
-        geometry, calibration, energy = self._select_geometry(layout.image_shape), None, None
+        geometry, calibration, energy = self._select_geometry(layout.image_shape, metadata), None, None
         is_processed = not is_store_only({"user_data": parameters})
         try:
             energy, geometry = self._select_energy(parameters, geometry)
@@ -160,10 +160,12 @@ class AcquisitionDescriber:
             return get_photon_energy({}, geometry.wavelength if geometry else None), geometry
         return None, None
 
-    def _select_geometry(self, shape: tuple[int, ...]) -> Geometry | None:
+    def _select_geometry(self, shape: tuple[int, ...], metadata: dict[str, Any]) -> Geometry | None:
+        """If the geometry file is unusable for `shape`, return None and add the cause to `metadata`."""
         try:
-            return convert_geometry(self._geometry_file.get_content(), shape) if self._geometry_file else None
+            return validate_geometry_shape(self._geometry_file.get_content(), shape) if self._geometry_file else None
         except InvalidRequestError as error:
+            metadata["geometry_error"] = str(error)
             message = "the run is saved without a geometry; add one with `wedgeline run reprocess`"
             logger.error(message, extra={"event": "wrong_geometry", "error": str(error)})
             return None

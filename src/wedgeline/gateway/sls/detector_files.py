@@ -11,10 +11,11 @@ from typing import Generic, NamedTuple, TypeVar
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.geometry import Geometry
+from wedgeline.formats.image_format import convert_geometry
 from wedgeline.gateway.sls.header import MODULE_ROW_COUNT
 from wedgeline.jungfrau.calibration import Calibration, decode_calibration, encode_calibration
 from wedgeline.jungfrau.detector import MODULE_SHAPE
-from wedgeline.jungfrau.geometry import parse_crystfel_geometry
+from wedgeline.jungfrau.geometry import parse_crystfel_geometry, validate_chip_coverage
 from wedgeline.protocol.records import compute_checksum
 
 logger = logging.getLogger(__name__)
@@ -49,11 +50,18 @@ def load_geometry(payload: bytes, path: Path) -> Geometry:
         warnings.simplefilter("always")
         try:
             geometry = parse_crystfel_geometry(payload)
+            validate_chip_coverage(geometry)
         except InvalidRequestError as error:
             raise InvalidRequestError(f"{path}: {error}") from None
     for warning in caught_warnings:
         logger.warning(str(warning.message), extra={"event": "wrong_geometry", "path": str(path)})
     return geometry
+
+
+def validate_geometry_shape(geometry: Geometry, shape: tuple[int, ...]) -> Geometry:
+    """Return `geometry`, or raise `InvalidRequestError` unless it describes exactly the modules of `shape`."""
+    validate_chip_coverage(geometry, shape[0])
+    return convert_geometry(geometry, shape)
 
 
 class WatchedFile(threading.Thread, Generic[_Content]):

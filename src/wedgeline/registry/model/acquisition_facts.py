@@ -1,4 +1,4 @@
-"""The losses that the gateway of a JUNGFRAU knows when it creates a run, and records in the run's metadata."""
+"""The faults that the gateway of a JUNGFRAU knows when it creates a run, and records in the run's metadata."""
 
 import msgspec
 
@@ -6,6 +6,7 @@ import msgspec
 class AcquisitionFacts(msgspec.Struct, frozen=True):
     source: str = ""
     skipped_frame_numbers: tuple[int, int] | None = None
+    geometry_error: str | None = None
 
 
 def decode_acquisition_facts(metadata_json: bytes) -> AcquisitionFacts:

@@ -171,6 +171,8 @@ class RunReporter:
             series_dates=frame_set.record.series_dates,
             incomplete_frame_count=frame_set.record.incomplete_frame_count,
             skipped_frame_numbers=run.acquisition_facts.skipped_frame_numbers,
+            # A reprocessed run inherits the metadata, but may have a corrected geometry.
+            geometry_error=None if info.original_run else run.acquisition_facts.geometry_error,
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_gaps(exclusions, 0, gap_limit),
