@@ -156,6 +156,36 @@ def test_scan_stores_its_calibration_once_and_again_after_a_deletion(start_gatew
         runs["5"].reprocess(f"{gateway.prefix}-again", "processor", metadata={"photon_energy_kev": 20})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not follow calibration_run")
+def test_export_of_a_short_run_has_its_calibration(start_gateway, client, shared_cluster, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 322)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number in (1, 2, 3):
+            ports.send_acquisition([number], armed_count=1)
+        gateway.wait_for_events("calibration_stored")
+        ports.send_acquisition([4], armed_count=1)
+        run = gateway.wait_for_finished_runs(client, 4)["4"]
+    run_cli("export", "frames", run.name, tmp_path / "export", cluster=shared_cluster)
+    exported_paths = list(tmp_path.glob(f"export/**/{CALIBRATION_ATTACHMENT}"))
+    assert exported_paths, f"the export names {run.metadata['calibration_run']}, but has no {CALIBRATION_ATTACHMENT}"
+    assert exported_paths[0].read_bytes() == path.read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece that the calibration does not fit is rejected")
+def test_frames_after_a_change_of_the_readout_mode_are_stored(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number, daq_info in enumerate([0, 1, 5 << 8, 0], 1):  # Frame 2 has high gain, and frame 3 storage cell 5.
+            ports.send_image(0, number, origin=1, armed_count=4, detSpec3=daq_info)
+        ports.send_ends()
+        gateway.wait_for_events("run_finished")
+    images = [image for run in gateway.list_runs(client) for image in read_images(run).values()]
+    assert sorted(metadata["detector_frame_number"] for _, metadata in images) == [1, 2, 3, 4]
+    assert not any(metadata["missing_row_count"] for _, metadata in images)
+
+
 def test_invalid_messages_cost_no_other_frame(start_gateway, client):
     with ScriptedPorts((1, 1), 512) as ports:
         gateway, pixels = start_gateway(ports, *LONG_TIMEOUT), create_pixels(0, 1, 512)

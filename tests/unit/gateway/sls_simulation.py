@@ -111,6 +111,13 @@ class Simulation:
             self._update_assemblers()
             self.schedule(self.now + RESTART_DELAY, self._start_assembler)
 
+    def lose_assembler_host(self, link_timeout):
+        """The first assembler becomes silent. The leader's link to it ends after `link_timeout` seconds."""
+        del self._collectors[name := next(iter(self._collectors))]
+        availabilities = {name: False} | dict.fromkeys(self._collectors, True)
+        self.schedule(self.now + TIMEOUT, self.tracker.set_assemblers, availabilities)
+        self.schedule(self.now + link_timeout, self._update_assemblers)
+
     def set_availability(self, index, is_available):
         """Report an assembler to the leader as silent, or as available again. It keeps working."""
         availabilities = dict.fromkeys(self._collectors, True)

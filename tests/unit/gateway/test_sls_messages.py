@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import socket
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -23,6 +25,7 @@ from wedgeline.gateway.sls.messages import (
     ShedFrames,
 )
 from wedgeline.gateway.sls.port import PortState
+from wedgeline.gateway.sls.reader import Reader
 from wedgeline.gateway.user_data import is_store_only
 from wedgeline.jungfrau.calibration import Calibration, encode_calibration
 from wedgeline.jungfrau.stored_run import get_daq_info
@@ -128,6 +131,23 @@ def test_reader_is_overloaded_only_after_its_port_has_overflowed_and_then_sheds_
         port.assign_segment(AssignSegment(index, INFO, 1))
     assert [image.image_id for image in iter(port.take_image, None)] == [0, 1, 2, 3, 4, 5, 7, 499, 502]
     assert (port.is_overloaded, port.waiting_bytes, port.discarded_count) == (False, 0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blocked reader only logs reader_full")
+def test_blocked_reader_reports_its_full_queue_to_the_leader(monkeypatch):
+    """Status can show the overload only if the leader can distinguish a blocked reader from one with free space."""
+
+    def list_leader_messages(size_limit):
+        leader_link = Mock()
+        monkeypatch.setattr("wedgeline.gateway.link.Link", Mock(return_value=leader_link))
+        reader = Reader("tcp://127.0.0.1:1", None, Mock(family=socket.AF_UNIX))  # It is not started, so has no I/O.
+        reader._port.size_limit = size_limit
+        for number in range(1, 10):
+            reader._port.add_image(ImageReceived(parse_header(encode_header(LAYOUT, 0, number, origin=1)), b"x"))
+        reader._report_status()
+        return [call.args[0] for call in leader_link.send_message.call_args_list]
+
+    assert list_leader_messages(size_limit=8) != list_leader_messages(size_limit=1000)
 
 
 @pytest.mark.parametrize(("daq_info", "is_refused"), [(1, True), (5 << 8, True), (7 << 16, False)])

@@ -321,6 +321,20 @@ def test_header_with_an_outlying_number_creates_no_run():
     assert len(simulation.run()) == 1
 
 
+QUEUED_PIECES_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the stripes of a silent assembler move only when its link ends"
+)
+
+
+@pytest.mark.parametrize("link_timeout", [2, pytest.param(300, marks=QUEUED_PIECES_XFAIL)])
+def test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout(link_timeout):
+    simulation = Simulation(2)
+    simulation.add_acquisitions([TrueAcquisition(1, 100, period=0.02, armed_count=100)])
+    simulation.schedule(1.5, simulation.lose_assembler_host, link_timeout)
+    (run,) = simulation.run()
+    assert [image_id for image_id in range(80, 100) if image_id not in run.frames] == []
+
+
 def test_skipped_numbers_exclude_the_frames_that_other_ports_have():
     tail = {(0, index) for index in range(30, 100)}
     others = {(port, index) for port in (1, 2) for index in range(10)}
