@@ -360,7 +360,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series (open)
 - [gateway-drops-too-many](bugs/gateway/gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bugs/gateway/gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
+- [green-after-lost-acquisitions](bugs/gateway/green-after-lost-acquisitions.md): Status stayed green after whole JUNGFRAU acquisitions were lost
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
+- [import-loses-incomplete-count](bugs/gateway/import-loses-incomplete-count.md): An imported JUNGFRAU run had no incomplete frames
 - [interrupt-at-start-of-close](bugs/gateway/interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [killed-gateway-tail](bugs/gateway/killed-gateway-tail.md): A killed gateway's last images were not a gap
 - [late-image-joins-next-series](bugs/gateway/late-image-joins-next-series.md): After a malformed message, a late image was stored in the next series
@@ -368,12 +370,14 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [late-start-message](bugs/gateway/late-start-message.md): A late start message split its series
 - [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
+- [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [second-address-loses-start](bugs/gateway/second-address-loses-start.md): A late image cost the next series its start message
+- [series-across-an-outage](bugs/gateway/series-across-an-outage.md): A series across the start or the end of an outage
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
