@@ -28,7 +28,7 @@ The runs for a byte have only 2 and 4 wedges, so the run's other files weigh on 
 
 The rate of one archiver hardly rose with its lower CPU time, which is what pointed to the waits for the registry.
 
-The final code was measured only on a loaded VM, once each. [The benchmarks](../../benchmarks/README.md#archiving) list those figures. By them, the aims for a long run are met on tmpfs, and have not been shown on a disk.
+The final code was at first measured only on a loaded VM, once each. [The benchmarks](../../benchmarks/README.md#archiving) list those figures. By them, the aims for a long run are met on tmpfs.
 Opaque frames miss theirs narrowly, at 2.8 times the fetch, and images clearly, at 5.2 to 5.7. The fetch took only 0.26 core-s/GB there, so the floor itself was 3 to 4 times the fetch.
 `export frames` misses by far, and `export results` for all but the smallest results.
 
@@ -37,6 +37,7 @@ Two trials of the long run with tiny images on the disk did not finish. One was 
 
 Two later trials with opaque frames on the disk did finish, at a load average of 70 to 130. `run delete` met its aim, with 14.0 and 10.1 s. `is_archived` missed it, with 44.6 and 34.2 s, because the two archivers had fallen
 8,114 and 5,500 wedges behind. They worked that backlog off at 160 to 180 wedges a second, about half of the stream's rate.
+One trial on an idle VM's disk met both aims: the archivers followed 345 wedges a second with a last backlog of 3, `is_archived` took 6.5 s, and `run delete` 5.7 s.
 
 ## The changes
 
@@ -70,15 +71,18 @@ The stored contents serve only derived files, which are never evidence, and only
 
 ### Whether `O_DIRECT` lowered the rate of large frames
 
-`python -m benchmarks.export --frame-count 192 --wedge-size 12 --repeats 1`, old (a3707d1f, 8 jobs) and new (16 jobs) alternately, at a load average of 110 to 150. A verified copy ran at 1.45 to 1.72 GB/s throughout.
+It did not. This is `python -m benchmarks.export --frame-count 240 --wedge-size 15 --repeats 1`, old (a3707d1f, 8 jobs) and new (16 jobs) alternately, on an idle 32-core VM.
+The first run of the old code reached its timeout after installing etcd and Python.
 
 | Measure | Before | After |
 |---|---|---|
-| `archive`, GB/s | 0.43, 0.64, 0.65 | 0.54, 0.57, 0.70 |
-| `export frames`, GB/s | 0.34, 0.39, 0.27 | 0.30, 0.28, 0.37 |
-| `export frames`, core-s/GB | 8.9, 10.3, 10.0 | 12.7, 13.7, 14.1 |
+| `archive`, GB/s | 1.15, 1.11 | 1.23, 1.19, 1.30 |
+| The same, as a share of a verified copy in that run | 85%, 84% | 91%, 89%, 86% |
+| `export frames`, GB/s | 0.79, 0.76 | 0.81, 0.72, 0.84 |
+| `export frames`, core-s/GB | 8.2, 8.8 | 13.3, 13.4, 12.4 |
 
-The rates do not differ, but CPU limited both versions, so these runs cannot show a loss at the disk's limit. The export has only 1.7 GB, and its 6 to 7 further core-s are probably the start of eight more processes.
+The two changes, `O_DIRECT` and 16 jobs, were not separated. The export has only 2.2 GB, and its 10 further core-s are probably the start of eight more processes: the benchmark calls `export_frames` without
+`disable_blas_threads`, which the command calls. At a load average of 110 to 150, three alternating runs gave 0.43 to 0.65 GB/s before and 0.54 to 0.70 after for `archive`, and 0.27 to 0.39 and 0.28 to 0.37 for the export.
 
 A file system without `O_DIRECT` loses nothing by the change, because the read-back needed it before. On ramfs, `archive` and `export frames` exit with status 1, name the cause, and publish no wedge file.
 
