@@ -99,3 +99,16 @@ other's `is_dir` and `lexists`, which then took it for a foreign file. The two c
 
 Tombstones last for 10 to 20 minutes, so the coordinator reaches its level only then. While a receiver is down and not
 retired they are all kept, at about 1 kB for each deleted run.
+
+## What still grows
+
+Over the second half of an hour's soak each receiver gained 0.3 MB a minute. In the one receiver that was probed, the C heap
+and the count of Python blocks stayed nearly level, and almost all anonymous memory was in the interpreter's arena.
+Fragmentation of the free-threaded allocator's heaps would explain that, but no experiment has shown it.
+
+That soak ran without the fix of the race above, and 6 of its 18,000 runs failed their check: `RUN` had no wedge file. The first
+had a `RUN@ID` beside it. The other five were not examined before the archive was removed. With the fix, a shift of 10,001
+runs had no such directory, and read back whole.
+
+In that shift 27 results took 2 to 2.9 s. All were within 9 s of the first kill of an archiver, while the machine's load
+average rose from 69 to 154. No later kill delayed a result beyond 2 s.
