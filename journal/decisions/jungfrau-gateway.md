@@ -53,6 +53,17 @@ With 40 modules at 30 frames/s on a loaded machine, in one run each, that took t
 
 Shedding starts only after a port has really overflowed. A full queue alone would also shed the frames of a simulator that waits for its reader, and loses nothing. So the first overflow still gives incomplete frames.
 
+It also needs most ports to be overloaded, so a slight overload of a few leaves frames incomplete. Shedding as soon as any port is overloaded was tried in the model of `test_sls_overload.py`, and **not kept**.
+With six ports, 60,000 frames, 1,000 images in each PUB queue and 128 in each reader, one seed gave:
+
+| Readers slower than the detector | Most ports (kept): whole, incomplete, gaps | Any port: whole, incomplete, gaps |
+|---|---|---|
+| One, by 5% | 57,896, 2,104, 0 | 51,674, 526, 7,800 |
+| Three, by 4 to 6% | 54,708, 5,292, 0 | 49,869, 531, 9,600 |
+
+It leaves fewer whole frames, and discards the pieces of healthy ports. The likely cause is that shedding continues until the reader has worked off its PUB queue, so the frames that arrive meanwhile are all shed,
+and the reader then idles. A fix has to shed a fraction of the wedges that follows the slowest reader's rate.
+
 ## What stands in the way
 
 On one VM with the simulator, the receivers and the workers, 620 to 680 frames/s hold, and the probe reaches 750 to 770. Both take twice the CPU time for a frame there that they take at a low rate on another

@@ -43,6 +43,22 @@ The headers equal those recorded from slsReceiver 10.0.1 byte for byte, apart fr
 | `stop` after 21 of 1,000 frames | 21 frames. With one interface, the modules stopped at different frames, and the last one lacks two of them |
 | `rx_zmqhwm 50` while the gateway is connected | slsReceiver failed to bind one port again, and bound the others anew at the next start, which cost its first three frames. The run lists the gaps and the masked rows |
 
+It ran again after the parser and the matching of acquisitions had changed, with 16 acquisitions on one interface and 16 on two, all stored raw. A second subscriber recorded each message,
+and each stored piece, unless it was wholly masked, was compared with it by checksum. The gateway needed no change.
+
+| Acquisition | The gateway's run, with one interface and with two |
+|---|---|
+| Two of 20 frames; a single frame; five of 3 frames; `pedestalmode 2 3`; `nextframenumber 1`, twice | 11 runs with the right counts, and whole frames |
+| `readnrows 256` | 1,024 of each frame's 2,048 rows are masked |
+| `rx_zmqfreq 2` | 5 of 10 frames, and 4 gaps. The tenth is the next run's `skipped_frame_numbers`, so the gateway exits with 3 |
+| A small UDP buffer | 13 and 30 of 50 frames lack 2,312 and 4,580 rows |
+| The same with `rx_padding 0` | 15 and 22 of 50 frames lack 9,252 and 6,972 rows |
+| The same with `rx_discardpolicy discardpartial` | 31 and 12 of 50 frames lack 22,528 and 3,584 rows |
+
+In every frame, the masked rows, `missing_row_count` and the headers' packet counts agree. The check first expected `rx_padding 0` to mask every incomplete piece wholly, and failed for six frames, which had fewer masked rows.
+A reused buffer can still hold an earlier frame's padding in every lost row, and then masking only those is right. The check passed in a repetition that allowed for this, from which the figures above come.
+`stop` and a change of `rx_zmqhwm` were not repeated.
+
 Facts from its source that the recording does not show: `flipRows` is always 0 for a JUNGFRAU; the end message has no position and can be repeated; and with `rx_padding 0`, lost rows keep the pixels of an earlier frame.
 
 ## What the model lacks

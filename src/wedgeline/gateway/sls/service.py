@@ -24,7 +24,7 @@ from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
 from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
-from wedgeline.gateway.sls.tracker import AcquisitionTracker
+from wedgeline.gateway.sls.tracker import AcquisitionTracker, is_shedding_needed
 from wedgeline.gateway.source import parse_endpoint
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges
@@ -275,7 +275,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 self._start_process(reader)
         self._update_assemblers(now)
         self._tracker.expire_timers(now)
-        if 2 * sum(reader.is_overloaded for reader in self._readers.values()) > len(self._readers):
+        if is_shedding_needed([reader.is_overloaded for reader in self._readers.values()]):
             for message, reader in itertools.product(self._tracker.shed_frames(), self._readers.values()):
                 reader.send_message(message)
         if now >= self._next_announcement_time:

@@ -47,6 +47,11 @@ MAX_SHED_SIZE = 200
 NO_ASSEMBLER = ""
 
 
+def is_shedding_needed(overload_flags: list[bool]) -> bool:
+    """`overload_flags` has `is_overloaded` of each reader."""
+    return 2 * sum(overload_flags) > len(overload_flags)
+
+
 class Description(NamedTuple):
     info: messages.AcquisitionInfo
     key: SeriesKey
