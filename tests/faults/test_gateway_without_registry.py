@@ -1,6 +1,8 @@
 """Series that start while the registry is down, from the frame sets that it has granted in advance."""
 
+import os
 import signal
+import sys
 import urllib.request
 from functools import partial
 
@@ -253,6 +255,57 @@ def test_series_that_began_before_the_outage_gets_its_finish(cluster, start_gate
         (run,) = client.list_runs()
         assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
         assert_images(run, series, range(7))
+
+
+# This gateway sends itself SIGSTOP at the first call of one method of `SeriesRuns`.
+PAUSING_GATEWAY_PROGRAM = """
+import signal
+from wedgeline.__main__ import main
+from wedgeline.gateway.runs import SeriesRuns
+
+def pause_and_call(*arguments):
+    SeriesRuns.{method_name} = original_method
+    signal.raise_signal(signal.SIGSTOP)
+    return original_method(*arguments)
+
+original_method, SeriesRuns.{method_name} = SeriesRuns.{method_name}, pause_and_call
+main()
+"""
+CLOSING_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answered probe is not repeated")
+
+
+@pytest.mark.parametrize("method_name", ["find_unanswered_run", pytest.param("finish_runs", marks=CLOSING_XFAIL)])
+def test_series_that_is_closing_when_the_outage_begins_gets_no_false_gap(
+    cluster, start_gateway, detector, monkeypatch, method_name
+):
+    """The outage begins at the call of `method_name`: before the probe of the registry (the control), or after it."""
+    with monkeypatch.context() as patch:
+        command = [sys.executable, "-c", PAUSING_GATEWAY_PROGRAM.format(method_name=method_name)]
+        patch.setattr("tests.support.gateway.WEDGELINE_COMMAND", command)
+        gateway = start_gateway()
+    gateway.wait_for_events("granted")
+    detector.send_messages((series := create_series(20)).encode_start(), *map(series.encode_image, range(7)))
+    gateway.wait_for_events("run_created")
+    with wedgeline.connect(cluster.config_path) as client:
+        wait_until(lambda: client.list_runs()[0].get_status().saved_frame_count == 7)
+    detector.send_messages(series.encode_end())
+    wait_until(lambda: os.waitid(os.P_PID, gateway.process.pid, os.WSTOPPED | os.WNOHANG))
+    kill_registry(cluster, gateway)
+    stall_count = len(gateway.list_events("stalled"))
+    gateway.process.send_signal(signal.SIGCONT)
+    if method_name == "finish_runs":  # A blocked writer logs no other event.
+        wait_until(
+            lambda: gateway.list_events("saved_without_registry") or gateway.list_events("stalled")[stall_count + 1 :]
+        )
+    else:
+        gateway.wait_for_events("saved_without_registry")
+    gateway.kill()
+    cluster.start_registry_nodes()
+    start_gateway(prefix=gateway.prefix)
+    detector.send_series(create_series(1, series_id=2))
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run(f"{gateway.prefix}-1")
+        assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
 
 
 def test_saved_series_gets_no_empty_run_after_a_reset(cluster, start_gateway, detector):

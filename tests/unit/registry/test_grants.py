@@ -16,6 +16,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
 from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer, Series
 from wedgeline.registry import schema
+from wedgeline.registry.replicas import orphans
 from wedgeline.registry.runs import grants
 from wedgeline.registry.runs.requests import RunRequests
 
@@ -233,3 +234,22 @@ def test_damaged_grant_costs_no_record_of_its_series():
     harness.advance_time(100)
     assert "Registry record damaged" in list_titles(harness.create_client())
     assert harness.receivers[0].rows == rows
+
+
+ENDED_GRANT_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended grant leaves no tombstone")
+
+
+@pytest.mark.parametrize("is_later_run_deleted", [True, pytest.param(False, marks=ENDED_GRANT_XFAIL)])
+def test_unacknowledged_frame_of_an_ended_grant_is_deleted(harness, admin, monkeypatch, is_later_run_deleted):
+    """A paused gateway writes one copy after its grant has ended. The removal of a later tombstone is the control."""
+    monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
+    harness.restart_coordinator()
+    grant = (gateway := ModelGateway(harness)).stock.take_grant()
+    gateway.client.disconnect()
+    successor = ModelGateway(harness)
+    harness.wait_until(lambda: not successor.renew_grants().has_predecessor)
+    harness.store_frames(grant, grant.session_id, [0], holders=(0,))
+    if is_later_run_deleted:
+        admin.call(control.DeleteRun(admin.create_run("later").run_id, force=True))
+    harness.advance_time(100)
+    assert harness.list_holders(Series(grant.frame_set_id, grant.session_id), 0) == []
