@@ -24,7 +24,6 @@ from benchmarks.gateway import PROCESSES, RECEIVER_SETTINGS, RING_LENGTH, Messag
 from benchmarks.harness import start_cluster
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
-ARMING_SECONDS = 0.1
 SETTLING_SECONDS = 3.0
 
 
@@ -43,7 +42,7 @@ class SeriesMessages(Messages):
         return super().set_image_id(buffer, image_id)
 
 
-def emit_series(pipe, workload, index, rate):
+def emit_series(pipe, workload, index, rate, arming_seconds):
     """For each (start time, series indexes) from `pipe`, send those series, and reply with the highest delay."""
     messages = SeriesMessages(workload)
     ring, trackers = [bytearray(messages.template) for _ in range(RING_LENGTH)], [None] * RING_LENGTH
@@ -56,7 +55,7 @@ def emit_series(pipe, workload, index, rate):
                 messages.select_series(series_index)
                 time.sleep(max(start_time - time.monotonic(), 0))
                 push.send(messages.series.encode_start(arm_date=None, pixel_mask=None))
-                start_time += ARMING_SECONDS
+                start_time += arming_seconds
                 for image_id in range(index, workload.frame_count, workload.endpoint_count):
                     slot, due_time = image_id // workload.endpoint_count % RING_LENGTH, start_time + image_id / rate
                     while trackers[slot] and not trackers[slot].done:
@@ -92,6 +91,7 @@ def run_benchmark(
     series: int = 1,
     images: int = 3000,
     rate: float = 1100,
+    arming_seconds: float = 0.1,
     frame_size: int = 9_000_000,
     endpoints: int = 8,
     buffer: str | None = None,
@@ -99,7 +99,8 @@ def run_benchmark(
 ):
     workload, pipes = Workload(None, images, frame_size, endpoints), [PROCESSES.Pipe() for _ in range(endpoints)]
     for index, (_, child_pipe) in enumerate(pipes):
-        PROCESSES.Process(target=emit_series, args=(child_pipe, workload, index, rate), daemon=True).start()
+        emitter_arguments = child_pipe, workload, index, rate, arming_seconds
+        PROCESSES.Process(target=emit_series, args=emitter_arguments, daemon=True).start()
     addresses = [pipe.recv() for pipe, _ in pipes]
     with socket.create_server(("127.0.0.1", 0)) as server:
         port = server.getsockname()[1]
@@ -116,6 +117,9 @@ def run_benchmark(
             peak_bytes = max(peak_bytes, get_metric("buffered_bytes"))
             time.sleep(0.1)
         return max(pipe.recv() for pipe, _ in pipes), peak_bytes
+
+    def count_handled_images():
+        return get_metric("saved_frames_total") + get_metric("dropped_frames_total")
 
     def wait_for_runs():
         while get_metric("active_series"):
@@ -136,7 +140,12 @@ def run_benchmark(
             wait_for_runs()
             earlier_count = get_metric("saved_frames_total")
             kill_nodes(cluster, fault)
+            send_time, expected_count = time.monotonic(), count_handled_images() + series * images
             delay, peak_bytes = send_series(range(series))
+            if fault == "none":
+                while count_handled_images() < expected_count:
+                    time.sleep(0.1)
+                print(f"{series / (time.monotonic() - send_time):.1f} series/s, until the last image was handled")
             time.sleep(SETTLING_SECONDS)
             early_count, return_time = get_metric("saved_frames_total") - earlier_count, time.monotonic()
             cluster.start_registry_nodes()
