@@ -30,7 +30,9 @@ surplus connection was closed. About 40 more waited for the registry, to which e
 
 Each is a single run, on a shared 32-core machine with a load average of 65 to 85 and the cluster in memory, so the order is only suggestive. The gateway used about 0.6 cores in all of them.
 With the first change and the cluster on that machine's disk, `benchmarks.gateway_outage --fault none --series 300 --images 3 --rate 90 --frame-size 32768 --endpoints 1` finished about 8 series a second.
-The limit remains, and the manual states it. The next steps are a measurement on an idle host, one shared status call for the series that start together, and more than four idle connections
+That command pauses 0.1 s for each series, so it cannot exceed 10 a second. With `--series 600 --rate 3000 --arming-seconds 0` on an idle 32-core VM, the last image was saved at
+45.7, 44.5 and 45.1 series a second, and the last run finished 8.1, 8.6 and 6.4 s later.
+The limit remains, and the manual states it. The next steps are one shared status call for the series that start together and more than four idle connections
 to each receiver, since each surplus one costs a handshake.
 
 ## The start message that filled a disk
