@@ -102,9 +102,34 @@ retired they are all kept, at about 1 kB for each deleted run.
 
 ## What still grows
 
-Over the second half of an hour's soak each receiver gained 0.3 MB a minute. In the one receiver that was probed, the C heap
-and the count of Python blocks stayed nearly level, and almost all anonymous memory was in the interpreter's arena.
-Fragmentation of the free-threaded allocator's heaps would explain that, but no experiment has shown it.
+Over the second half of an hour's soak each receiver gained 0.3 MB a minute, or 1 kB a run. A second soak, of 6.5 minutes
+at seven runs a second with a retention of 20 s, sampled each receiver every 20 s. It showed the same growth, and no leak of
+Python objects. The table compares about 1,500 deleted runs with about 2,300, where 1 kB a run would be 0.8 MB.
+
+| Measurement | Receivers | After 1,500 runs | After 2,300 runs |
+|---|---|---|---|
+| Anonymous memory, MiB | The three without a heap scan | 88.2, 89.6, 89.8 | 88.9, 90.5, 90.3 |
+| Allocated Python blocks | The same | 289,410, 304,292, 304,439 | 285,926, 302,162, 302,238 |
+| C heap in use (`mallinfo2`), MB | The same | 2.33, 2.45, 2.41 | 2.45, 2.57, 2.51 |
+| Objects that the collector tracks | Two others | 82,725, 86,327 | 81,625, 83,180 |
+| The 150 largest allocation sites in `tracemalloc`, MB | The sixth | 16.35 | 16.35 |
+
+Three containers do grow with the first runs, and each stopped at its limit. An earlier comparison would take them for leaks.
+
+| Container | Limit | Reached after |
+|---|---|---|
+| `SenderActivity._entry_overheads` | 256 frame sets | About 800 runs |
+| `Admission._deleted_collection_ids` | 1,024 ids and those of one directive | About 1,000 runs |
+| `RecentEntries`, which keeps the entries of deleted runs | The ingest pool, and 16,384 entries of about 500 bytes for a pool of up to 4 GiB | About 1,600 runs, when 1,800 to 2,700 entries had filled the pool |
+
+Two guesses were wrong. The collector hardly ever runs in a receiver, but one collection after six minutes found only 1,207
+unreachable objects (0.4 MB), and a receiver that collected every 20 s grew as fast as the others. `pathlib` of Python 3.14 does not
+intern the names of segment files, which would have made them immortal.
+
+Resident memory therefore grows while the live objects do not. About 90% of it is the arena of mimalloc, the free-threaded
+interpreter's allocator, which has separate heaps for each of a receiver's 60 threads. That points to pages which the
+allocator retains. No bound for them has been measured. The C heap's 0.15 kB a run is not explained either: the
+per-thread caches of glibc count as in use, so it may be those or a small leak.
 
 That soak ran without the fix of the race above, and 6 of its 18,000 runs failed their check: `RUN` had no wedge file. The first
 had a `RUN@ID` beside it. The other five were not examined before the archive was removed. With the fix, a shift of 10,001
