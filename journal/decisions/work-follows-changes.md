@@ -131,7 +131,13 @@ interpreter's allocator, which has separate heaps for each of a receiver's 60 th
 allocator retains. No bound for them has been measured. The C heap's 0.15 kB a run is not explained either: the
 per-thread caches of glibc count as in use, so it may be those or a small leak.
 
-That soak ran without the fix of the race above, and 6 of its 18,000 runs failed their check: `RUN` had no wedge file. The first
+A control with frames of 40 kB ran three receivers on Python 3.11 beside three free-threaded ones. In the last 80 s of its
+5.5 minutes (560 runs), the free-threaded ones gained 0.9 to 1.2 MiB. The others gained 0.1, 0.3 and 1.5 MiB, but two of them varied
+by 2 to 4 MiB between samples, so the control is too short to confirm the allocator as the cause. The C heap grew steadily on
+both interpreters: by 0.15 to 0.2 kB a run on the free-threaded one, and by 0.4 to 0.5 kB on 3.11. The next step is the same
+control for an hour, with `GLIBC_TUNABLES=glibc.malloc.tcache_count=0`, which removes the caches from that figure.
+
+The hour's soak ran without the fix of the race above, and 6 of its 18,000 runs failed their check: `RUN` had no wedge file. The first
 had a `RUN@ID` beside it. The other five were not examined before the archive was removed. With the fix, a shift of 10,001
 runs had no such directory, and read back whole.
 
