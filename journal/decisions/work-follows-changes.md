@@ -102,11 +102,11 @@ retired they are all kept, at about 1 kB for each deleted run.
 
 ## What still grows
 
-Over the second half of an hour's soak each receiver gained 0.3 MB a minute, or 1 kB a run. A second soak, of 6.5 minutes
-at seven runs a second with a retention of 20 s, sampled each receiver every 20 s. It showed the same growth, and no leak of
-Python objects. The table compares about 1,500 deleted runs with about 2,300, where 1 kB a run would be 0.8 MB.
+Over the second half of an hour's soak each receiver gained 0.3 MB a minute, or 1 kB a run. A second soak, of six minutes
+at three to seven runs a second (it lagged on a loaded machine) with 140 runs retained, sampled each receiver every 20 s. It showed the same growth, and no leak of
+Python objects. The table compares about 1,400 deleted runs with about 1,800, two minutes later.
 
-| Measurement | Receivers | After 1,500 runs | After 2,300 runs |
+| Measurement | Receivers | After 1,400 runs | After 1,800 runs |
 |---|---|---|---|
 | Anonymous memory, MiB | The three without a heap scan | 88.2, 89.6, 89.8 | 88.9, 90.5, 90.3 |
 | Allocated Python blocks | The same | 289,410, 304,292, 304,439 | 285,926, 302,162, 302,238 |
@@ -120,7 +120,7 @@ Three containers do grow with the first runs, and each stopped at its limit. An 
 |---|---|---|
 | `SenderActivity._entry_overheads` | 256 frame sets | About 800 runs |
 | `Admission._deleted_collection_ids` | 1,024 ids and those of one directive | About 1,000 runs |
-| `RecentEntries`, which keeps the entries of deleted runs | The ingest pool, and 16,384 entries of about 500 bytes for a pool of up to 4 GiB | About 1,600 runs, when 1,800 to 2,700 entries had filled the pool |
+| `RecentEntries`, which keeps the entries of deleted runs | The ingest pool, and 16,384 entries of about 500 bytes for a pool of up to 4 GiB | About 1,500 runs, when 1,800 to 2,700 entries had filled the pool |
 
 Two guesses were wrong. The collector hardly ever runs in a receiver, but one collection after six minutes found only 1,207
 unreachable objects (0.4 MB), and a receiver that collected every 20 s grew as fast as the others. `pathlib` of Python 3.14 does not
@@ -128,13 +128,13 @@ intern the names of segment files, which would have made them immortal.
 
 Resident memory therefore grows while the live objects do not. About 90% of it is the arena of mimalloc, the free-threaded
 interpreter's allocator, which has separate heaps for each of a receiver's 60 threads. That points to pages which the
-allocator retains. No bound for them has been measured. The C heap's 0.15 kB a run is not explained either: the
+allocator retains. No bound for them has been measured. The C heap's 0.3 kB a run is not explained either: the
 per-thread caches of glibc count as in use, so it may be those or a small leak.
 
 A control with frames of 40 kB ran three receivers on Python 3.11 beside three free-threaded ones. In the last 80 s of its
-5.5 minutes (560 runs), the free-threaded ones gained 0.9 to 1.2 MiB. The others gained 0.1, 0.3 and 1.5 MiB, but two of them varied
+5.5 minutes (670 runs), the free-threaded ones gained 0.9 to 1.2 MiB. The others gained 0.1, 0.3 and 1.5 MiB, but two of them varied
 by 2 to 4 MiB between samples, so the control is too short to confirm the allocator as the cause. The C heap grew steadily on
-both interpreters: by 0.15 to 0.2 kB a run on the free-threaded one, and by 0.4 to 0.5 kB on 3.11. The next step is the same
+both interpreters: by 0.1 to 0.2 kB a run on the free-threaded one, and by 0.3 to 0.4 kB on 3.11. The next step is the same
 control for an hour, with `GLIBC_TUNABLES=glibc.malloc.tcache_count=0`, which removes the caches from that figure.
 
 The hour's soak ran without the fix of the race above, and 6 of its 18,000 runs failed their check: `RUN` had no wedge file. The first
