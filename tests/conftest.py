@@ -27,9 +27,24 @@ def pytest_runtest_teardown(item):
     faulthandler.dump_traceback_later(timeout, file=item.config.stash[fault_handler_stderr_fd_key])
 
 
-def pytest_collection_modifyitems(items):
-    """Start a test that waits for minutes at once, so that the other tests run meanwhile."""
-    items.sort(key=lambda item: item.get_closest_marker("starts_first") is None)
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Begin the share of each test process with a test that takes minutes, so that the other tests run meanwhile.
+
+    The scheduler gives each process one contiguous share of the items, and the processes that are left divide the rest.
+    """
+    slow_items = [item for item in items if item.get_closest_marker("starts_first")]
+    other_items = [item for item in items if not item.get_closest_marker("starts_first")]
+    remaining_count = len(items)
+    items.clear()
+    for process_count in range(getattr(config, "workerinput", {}).get("workercount", 1), 0, -1):
+        share_size = remaining_count // process_count
+        slow_count = min(-(-len(slow_items) // process_count), share_size)
+        other_count = share_size - slow_count
+        items += slow_items[:slow_count] + other_items[:other_count]
+        del slow_items[:slow_count], other_items[:other_count]
+        remaining_count -= share_size
+    items += slow_items + other_items
 
 
 @contextlib.contextmanager

@@ -27,3 +27,8 @@ process had shared among its tests. An idle cluster takes 0.5 cores on this VM, 
 
 The rest is spread evenly: an integration test costs 4 core-seconds, mostly for starting interpreters, at 0.5 s each. The tier left a third of the cores idle,
 so it now has a process for each core.
+
+## The long tests start first, each in its own process
+
+The scheduler gives each process a contiguous share of the tests, and an idle process takes the end of another's. So the simulation's seeds, of up to 140 s each, queued in one process
+and started late. `starts_first` now puts one such test at the head of each share.

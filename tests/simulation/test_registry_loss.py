@@ -17,12 +17,14 @@ def run_worlds(world_type):
     return coverage
 
 
+@pytest.mark.starts_first
 def test_rollback_halts_the_registry_and_the_promises_hold_after_the_newest_disks_return():
     coverage = run_worlds(RollbackWorld)
     assert coverage["registry: halted"] >= len(SEEDS) // 2
     assert coverage["registry: answer of a rolled-back registry dropped"]
 
 
+@pytest.mark.starts_first
 def test_promises_hold_after_a_reset_although_old_coordinators_and_clients_keep_running():
     assert run_worlds(ResetWorld)["registry: call of the earlier registry refused"] >= len(SEEDS)
 

@@ -85,6 +85,9 @@ EXPECTED_STAGE_EVENTS = [
 ]
 
 
+pytestmark = pytest.mark.starts_first
+
+
 @pytest.mark.parametrize("first_seed", range(0, 300, SEEDS_PER_TEST))
 def test_promises_hold_and_rare_transitions_are_covered(first_seed):
     coverage = Counter()
