@@ -32,3 +32,5 @@ so it now has a process for each core.
 
 The scheduler gives each process a contiguous share of the tests, and an idle process takes the end of another's. So the simulation's seeds, of up to 140 s each, queued in one process
 and started late. `starts_first` now puts one such test at the head of each share.
+
+One run on an idle VM then took 879 s, of which `test` took 218 s, `test-lowest` 63 s, `test-faults` 399 s and `mutations` 112 s. The run before the change shared its VM, and took 1,118 s, so it is no control.

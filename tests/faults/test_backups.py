@@ -40,13 +40,20 @@ def test_lost_file_without_hits_is_written_again_from_an_export(cluster, client,
 
 @pytest.mark.timeout(400)
 def test_frames_return_with_a_file_whose_copy_outlasts_a_replacement(client, archive, start_archiver):
+    def is_replaced():
+        """The name is absent between the move of the damaged file and the publication of the link file."""
+        try:
+            return path.stat().st_ino != os.fstat(file.fileno()).st_ino
+        except FileNotFoundError:
+            return False
+
     start_archiver("--release")
     release_run(client, run := create_run(client, "run", WEDGE_SIZE))
     content = (path := archive / "run/run_data_000000.h5").read_bytes()
     with path.open("wb") as file:
         assert not verify_run(client, run).is_valid
         send_frames(run, [0])
-        wait_until(lambda: path.stat().st_ino != os.fstat(file.fileno()).st_ino)
+        wait_until(is_replaced)
         file.write(content)
     wait_until(lambda: len(list(iter_intact_frames(path))) == WEDGE_SIZE)
     assert [frame.payload for frame in run.iter_frames(range(WEDGE_SIZE))] == list(map(create_frame, range(WEDGE_SIZE)))
