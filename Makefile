@@ -36,7 +36,7 @@ install: .venv/installed
 	$(PYTHON) -m venv --clear .venv-lowest
 	$(PYTHON) -m tests.lowest_versions > .venv-lowest/constraints.txt
 	.venv-lowest/bin/pip install --quiet --only-binary :all: --constraint .venv-lowest/constraints.txt \
-		--editable '.[gateway,merge]' hypothesis nxmx pytest pytest-timeout pytest-xdist
+		--editable '.[api,bluesky,gateway,merge]' hypothesis nxmx pytest pytest-timeout pytest-xdist
 	touch $@
 
 test: TEST_PROCESSES = $(shell nproc)
@@ -61,9 +61,9 @@ lint: .venv/installed-dev
 benchmark: install
 	$(BIN)/python -m benchmarks.suite
 
-# Needs uv. The files hold versions and hashes, and no URL.
-EXPORT := uv export --quiet --no-header --no-annotate --no-emit-project --group build --extra gateway --extra merge
+# Needs uv. The files hold versions and hashes, and no URL. Pins stay, unless LOCK_OPTIONS is --upgrade.
+COMPILE = uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --generate-hashes --no-header \
+	--no-annotate --group build --extra gateway --extra merge $(LOCK_OPTIONS)
 lock:
-	$(EXPORT) --output-file requirements.txt
-	$(EXPORT) --extra dev --output-file requirements-dev.txt
-	rm uv.lock
+	$(COMPILE) --output-file requirements.txt
+	$(COMPILE) --extra api --extra bluesky --extra dev --output-file requirements-dev.txt
