@@ -158,6 +158,7 @@ class RunFiles:
             accepted_wedges=list_intervals(results.accepted_wedges) if results else old.accepted_wedges,
             earlier_wedges=list_intervals(results.earlier_wedges) if results else old.earlier_wedges,
             pause_reason=status.pause_reason,
+            labels=status.labels,
         )
 
     def update_results(self, earlier_objects: Sequence[RecordSet]) -> ArchivedResults:

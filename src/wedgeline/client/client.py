@@ -21,6 +21,7 @@ from wedgeline.client.stage import Stage
 from wedgeline.config import ClusterConfig, load_config
 from wedgeline.errors import RunExistsError, RunNotFoundError, UnavailableError
 from wedgeline.protocol import control
+from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_optional_mappings, validate_type
 from wedgeline.protocol.records import Payload, split_object_id
 from wedgeline.protocol.status import ClusterStatus
@@ -105,6 +106,7 @@ class Client:
         on_gap: control.GapPolicy = "wait",
         group_by: str | None = None,
         stages: Sequence[Stage] = (),
+        labels: Mapping[str, str] | None = None,
     ) -> Run:
         """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`.
 
@@ -113,9 +115,12 @@ class Client:
         With `on_gap` "exclude", a wedge is processed without the frames that its sender reports as failed or missing.
         `group_by` is a key of each image's metadata, by whose values results and status are divided.
         Each of `stages` is created with the run, as the run `NAME.STAGE`, and processes its hits.
+        `labels` maps keys to text, such as the name of the sample. Unlike `metadata`, `Run.set_labels` can change it.
         """
         validate_optional_mappings(attachments=attachments, metadata=metadata)
-        request = build_run_request(name, processor, wedge_size, metadata or {}, expected_frame_count, on_gap, group_by)
+        request = build_run_request(
+            name, processor, wedge_size, metadata or {}, expected_frame_count, on_gap, group_by, labels
+        )
         all_attachments = attachments = attachments or {}
         if image_format is not None:
             from wedgeline.formats.image_format import ImageFormat, encode_attachments  # Imports NumPy, which is slow.
@@ -147,11 +152,12 @@ class Client:
         validate_name("run name", name)
         return Run(self.registry, self.records, self._fetch_run_info(name, timeout))
 
-    def list_runs(self, timeout: float = DEFAULT_TIMEOUT) -> list[Run]:
-        """Return every run, oldest first."""
+    def list_runs(self, timeout: float = DEFAULT_TIMEOUT, *, where: Mapping[str, str] | None = None) -> list[Run]:
+        """Return the runs that have all the labels in `where`, by default every run, oldest first."""
+        where = validate_labels(where, "where")
         runs: list[Run] = []
         while page := self.registry.call(
-            control.ListRuns(runs[-1].info.run_id if runs else 0), control.RunList, timeout
+            control.ListRuns(runs[-1].info.run_id if runs else 0, where), control.RunList, timeout
         ).runs:
             runs += [Run(self.registry, self.records, info) for info in page]
         return runs

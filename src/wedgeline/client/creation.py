@@ -20,6 +20,7 @@ from wedgeline.formats.run_descriptor import RunDescriptor, encode_descriptor
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.codec import convert_number, encode_value
 from wedgeline.protocol.groups import validate_group_key
+from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_range
 from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import START_ATTACHMENT, ObjectPointer, Payload, compute_checksum
@@ -87,6 +88,7 @@ def build_run_request(
     expected_frame_count: int | None,
     on_gap: control.GapPolicy = "wait",
     group_by: str | None = None,
+    labels: Mapping[str, str] | None = None,
 ) -> control.CreateRun:
     validate_name("run name", name)
     validate_range("wedge_size", wedge_size, 1, limits.MAX_WEDGE_SIZE)
@@ -95,7 +97,16 @@ def build_run_request(
         raise InvalidRequestError(f"on_gap is {on_gap!r:.200}, expected 'wait' or 'exclude'")
     metadata_json = encode_run_metadata(processor, metadata)
     return control.CreateRun(
-        0, name, processor, wedge_size, metadata_json, {}, expected_frame_count, on_gap=on_gap, group_by=group_by
+        0,
+        name,
+        processor,
+        wedge_size,
+        metadata_json,
+        {},
+        expected_frame_count,
+        on_gap=on_gap,
+        group_by=group_by,
+        labels=validate_labels(labels),
     )
 
 
@@ -111,7 +122,9 @@ def build_stage_requests(
         validate_name("the run name of a stage", name)
         metadata = merge_metadata(msgspec.json.decode(parent.metadata_json), stage.metadata)
         metadata_json = encode_run_metadata(stage.processor, metadata)
-        request = msgspec.structs.replace(parent, name=name, processor=stage.processor, metadata_json=metadata_json)
+        request = msgspec.structs.replace(
+            parent, name=name, processor=stage.processor, metadata_json=metadata_json, labels={}
+        )
         views = _validate_attachments({**attachments, **(stage.attachments or {})})
         requests.append(StageRequest(stage.name, request, views))
     return requests
@@ -251,6 +264,7 @@ def require_same_parameters(
         ("expected_frame_count", run.info.expected_frame_count == request.expected_frame_count),
         ("on_gap", run.info.on_gap == request.on_gap),
         ("group_by", run.info.group_by == request.group_by),
+        ("labels", run.info.initial_labels == request.labels),
         ("stages", sorted(run.info.stage_names) == sorted(stage_names)),
     ):
         if not is_equal:

@@ -24,6 +24,7 @@ from wedgeline.errors import (
     UnavailableError,
 )
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.labels import validate_label_changes
 from wedgeline.protocol.limits import validate_optional_mappings, validate_range, validate_type
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import (
@@ -223,6 +224,15 @@ class Run(RunReader):
     def set_priority(self, priority: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Set the weight of this run in the share of grants, from 1 to 1000."""
         self._call(control.SetPriority(self.info.run_id, priority), control.Done, timeout)
+
+    def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
+        """Return the current labels. A stage inherits those of its parent, and a reprocessed run its source's."""
+        return self._call(control.GetLabels(self.info.run_id), control.RunLabels, timeout).labels
+
+    def set_labels(self, labels: Mapping[str, str | None], timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
+        """Merge `labels` into those of the run, and return all of them. The value None removes its key."""
+        request = control.SetLabels(self.info.run_id, validate_label_changes(labels))
+        return self._call(request, control.RunLabels, timeout).labels
 
     def delete(self, force: bool = False, timeout: float = DEFAULT_TIMEOUT, map_files: "FileMapper" = map) -> None:
         """Delete the results and attachments, and the frames unless another run shares them.

@@ -48,6 +48,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # Frames whose version in the wedge files is known to be the saved one. None, which means all, until the first
     # `export cluster`: every other writer compares a frame with the registry's checksum.
     confirmed_frames: list[tuple[int, int]] | None = None
+    labels: dict[str, str] | None = None  # These include inherited labels. None means `descriptor.initial_labels`.
+
+    def get_labels(self) -> dict[str, str]:
+        return self.descriptor.initial_labels if self.labels is None else self.labels
 
     def find_gap_exclusions(self) -> BitMap:
         """Return the excluded frames that a new run would process if it had them, since nobody has rejected them."""

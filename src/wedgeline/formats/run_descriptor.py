@@ -53,6 +53,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     stage_names: list[str] = []
     # The name may have been stored before the registry checked it, and `run_id` does not show the age of the run.
     has_granted_ids: bool = False
+    initial_labels: dict[str, str] = {}  # The run was created with these labels. A manifest has the current ones.
 
     @classmethod
     def create(cls, registry_id: str, info: RunInfo, creation_time: float) -> Self:
@@ -77,6 +78,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             parent_run_id=info.parent_run_id,
             stage_names=info.stage_names,
             has_granted_ids=info.has_granted_ids,
+            initial_labels=info.initial_labels,
         )
 
     def to_run_info(self) -> RunInfo:
@@ -101,6 +103,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             parent_run_id=self.parent_run_id,
             stage_names=self.stage_names,
             has_granted_ids=self.has_granted_ids,
+            initial_labels=self.initial_labels,
         )
 
     def validate_names(self) -> None:

@@ -128,6 +128,7 @@ class RunInfo(Message, frozen=True):
     source_run_id: int | None = None
     # The run was started from a `FrameSetGrant`, so it may be younger than a run with a higher id.
     has_granted_ids: bool = False
+    initial_labels: dict[str, str] = {}  # The run was created with these labels. `GetLabels` returns the current ones.
 
     @property
     def archive_name(self) -> str:
@@ -206,6 +207,7 @@ class CreateRun(Message, frozen=True):
     # The frames in this roaring bitmap are excluded before any wedge can be granted.
     excluded_frames: bytes | None = None
     has_granted_ids: bool = False
+    labels: dict[str, str] = {}  # The stages inherit them.
 
     def describe_runs(self, frame_set_id: int, primaries: list[str], source: RunInfo | None) -> list[RunInfo]:
         """Return the run that this request creates, followed by its stages. `source` is the run `source_run_id`."""
@@ -225,6 +227,7 @@ class CreateRun(Message, frozen=True):
             stage_names=[stage.name for stage in self.stages],
             source_run_id=self.source_run_id,
             has_granted_ids=self.has_granted_ids,
+            initial_labels=self.labels,
         )
         stages = [
             msgspec.structs.replace(
@@ -237,6 +240,7 @@ class CreateRun(Message, frozen=True):
                 original_run=(info.file_run_name, info.file_wedge_size),
                 parent_run_id=self.run_id,
                 stage_names=[],
+                initial_labels={},
             )
             for stage in self.stages
         ]
@@ -315,12 +319,14 @@ class ListRuns(Message, frozen=True):
     """Reply: `RunList`, oldest first: one page, which is empty after the last run."""
 
     after_run_id: Identifier = 0
+    where: dict[str, str] = {}  # Only the runs that have all these labels are listed.
 
 
 class ListRunRows(Message, frozen=True):
     """Reply: `RunRowList`, in pages as for `ListRuns`."""
 
     after_run_id: Identifier = 0
+    where: dict[str, str] = {}
 
 
 class RunRowList(Message, frozen=True):
@@ -332,6 +338,7 @@ class ListRunStatuses(Message, frozen=True):
 
     after_run_id: Identifier
     gap_limit: Count
+    where: dict[str, str] = {}
 
 
 class RunStatusList(Message, frozen=True):
@@ -346,6 +353,7 @@ class SearchRuns(Message, frozen=True):
     is_sorted_by_hit_rate: bool
     offset: Count
     limit: Count
+    where: dict[str, str] = {}  # The runs must also have all these labels.
 
 
 class RunSearchResult(Message, frozen=True):
@@ -419,6 +427,23 @@ class SetPriority(Message, frozen=True):
 
     run_id: Identifier
     priority: int
+
+
+class SetLabels(Message, frozen=True):
+    """Reply: `RunLabels`, after `changes` were merged into the labels of the run. The value None removes its key."""
+
+    run_id: Identifier
+    changes: dict[str, str | None]
+
+
+class GetLabels(Message, frozen=True):
+    """Reply: `RunLabels`."""
+
+    run_id: Identifier
+
+
+class RunLabels(Message, frozen=True):
+    labels: dict[str, str]  # These include the labels that the run inherits from its parent or its source.
 
 
 # Exports and deletion
@@ -1244,6 +1269,7 @@ WorkerRequest = (
     | OpenRelay
     | GetMembership
     | GetRun
+    | GetLabels
     | ListRuns
     | SearchRuns
     | ListRunRows
@@ -1283,6 +1309,7 @@ AdminRequest = (
     | SetPaused
     | RecordSeriesFacts
     | SetPriority
+    | SetLabels
     | OpenExport
     | PlanDeletion
     | DeleteRun
@@ -1312,6 +1339,7 @@ Reply = (
     | RunReservation
     | GrantList
     | RunList
+    | RunLabels
     | RunSearchResult
     | RunRowList
     | RunStatusList

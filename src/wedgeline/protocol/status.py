@@ -94,6 +94,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     processor: str | None  # The processor is None for a run that is only stored.
     fingerprint: str | None  # The first accepted result pins the fingerprint.
     priority: int
+    labels: dict[str, str] = {}  # These include the labels that the run inherits from its parent or its source.
     wedge_size: int
     creation_time: float
     is_finished: bool
@@ -259,6 +260,7 @@ class RunRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
     priority: int
     processor: str | None
     is_archived: bool
+    labels: dict[str, str] = {}
 
     @classmethod
     def create(cls, run_id: int, status: RunStatus) -> "RunRow":
@@ -276,6 +278,7 @@ class RunRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
             status.priority,
             status.processor,
             status.is_archived,
+            status.labels,
         )
 
 

@@ -53,6 +53,7 @@ from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.finishing import Finisher
 from wedgeline.registry.runs.grant_recovery import GrantRecovery
 from wedgeline.registry.runs.grants import GrantIssuer
+from wedgeline.registry.runs.labels import LabelRequests
 from wedgeline.registry.runs.lease_updates import LeaseUpdater
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -132,6 +133,7 @@ class StateMachine:
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
         self.excluder = Excluder(state, scheduler)
         run_requests = RunRequests(state, self.excluder)
+        label_requests = LabelRequests(state)
         grant_issuer = GrantIssuer(state, sessions, run_requests)
         grant_recovery = GrantRecovery(state, grant_issuer)
         self._receivers = Receivers(
@@ -201,6 +203,8 @@ class StateMachine:
             control.SetPaused: run_requests.set_paused,
             control.RecordSeriesFacts: run_requests.record_series_facts,
             control.SetPriority: run_requests.set_priority,
+            control.GetLabels: label_requests.get_labels,
+            control.SetLabels: label_requests.set_labels,
             control.OpenExport: archive.open_export,
             control.ReportFiles: destinations.report_files,
             control.ReportScrub: destinations.report_scrub,

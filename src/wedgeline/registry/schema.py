@@ -250,6 +250,7 @@ class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     result_count: int
     is_frame_count_uncertain: bool = False
     has_pause_reason: bool = False
+    label_version: int = 0
 
 
 class DirectoryRecord(Record):
@@ -413,6 +414,8 @@ class RunRecord(Record):
     needs_descriptor: bool = True
     lowest_watermark: int = 0  # The run had this watermark when a frame count was last withdrawn.
     pause_reason: str | None = None
+    labels: dict[str, str | None] = {}  # These are its own labels. See runs/labels.py.
+    label_version: int = 0  # This id was allocated at the last change of `labels`.
 
 
 class ExclusionRecord(Record):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.runs.labels import get_label_version
 from wedgeline.registry.state import State
 
 
@@ -28,6 +29,7 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
         result_count=0 if is_export else len(run.completed),
         is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
         has_pause_reason=run.record.pause_reason is not None,
+        label_version=get_label_version(state, run),
     )
 
 

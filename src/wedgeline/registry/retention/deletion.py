@@ -25,6 +25,7 @@ from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, Topi
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
 from wedgeline.registry.runs.exclusion import transfer_exclusions
+from wedgeline.registry.runs.labels import transfer_labels
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
@@ -172,6 +173,7 @@ class Deleter:
             self._require_copies(run, request.verified or NO_CONTENTS)
             self._discards.protect_hits(run)
         transfer_exclusions(state, run)
+        transfer_labels(state, run)
         for other in state.list_runs(frame_set):
             if other.record.source_run_id == run.run_id:  # It still inherits from the sources of `run`.
                 other.record.source_run_id = run.record.source_run_id

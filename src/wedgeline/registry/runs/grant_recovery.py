@@ -199,6 +199,7 @@ class GrantRecovery:
             creation_time=descriptors[0].creation_time,
             descriptors=[pointers[address] for address in payloads],
             has_granted_ids=True,
+            labels=info.initial_labels,
         )
         finish = None if finish_payload is None else decode_finish(finish_payload)
         return self._issuer.create_granted_run(record, creation, primaries, finish=finish)

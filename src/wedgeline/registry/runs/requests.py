@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.groups import validate_group_key
+from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.exclusion import Excluder
+from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
@@ -78,6 +80,7 @@ class RunRequests:
                     source_run_id=info.source_run_id,
                     descriptor=descriptors.get(info.run_id),
                     needs_descriptor=False,
+                    labels=dict(info.initial_labels),
                 )
             )
             if info.parent_run_id is not None:
@@ -105,6 +108,8 @@ class RunRequests:
         limits.validate_range("wedge_size", request.wedge_size, 1, limits.MAX_WEDGE_SIZE)
         limits.validate_range("expected_frame_count", request.expected_frame_count or 0, 0, limits.MAX_FRAME_COUNT)
         validate_group_key(request.group_by)
+        if validate_labels(request.labels) and request.source_run_id is not None:
+            raise InvalidRequestError(f"run {request.name} inherits its labels; set others after its creation")
         limits.validate_range("metadata size", len(request.metadata_json), 0, limits.MAX_METADATA_SIZE)
         limits.validate_range("attachment count", len(request.attachments), 0, limits.MAX_ATTACHMENT_COUNT)
         for name, data in (("non_hit_frames", request.non_hit_frames), ("excluded_frames", request.excluded_frames)):
@@ -146,7 +151,7 @@ class RunRequests:
         return self._state.get_run(request.key).info
 
     def list_runs(self, _: PendingCall, request: control.ListRuns) -> control.Reply:
-        runs = itertools.islice(self._state.iter_runs(request.after_run_id), RUN_PAGE_SIZE)
+        runs = itertools.islice(iter_matching_runs(self._state, request.after_run_id, request.where), RUN_PAGE_SIZE)
         return control.RunList([run.info for run in runs])
 
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:

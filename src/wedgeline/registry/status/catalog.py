@@ -18,6 +18,7 @@ from wedgeline.protocol.status import Finding, RunRow
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
+from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.state import State
 from wedgeline.registry.status.observer import Observer
 from wedgeline.registry.status.run_status import RunReporter
@@ -131,7 +132,7 @@ class RunCatalog:
         is_cache_valid = self._is_cache_valid(storage)
         rows: dict[int, RunRow] = {}
         uncached_runs: list[Run] = []
-        for run in itertools.islice(state.iter_runs(request.after_run_id), ROW_PAGE_SIZE):
+        for run in itertools.islice(iter_matching_runs(state, request.after_run_id, request.where), ROW_PAGE_SIZE):
             row = self._rows.get(run.run_id) if is_cache_valid else None
             if row and self._is_row_valid(row, storage) and not _is_doubtful(run.frame_set, doubtful_ids):
                 rows[run.run_id] = row

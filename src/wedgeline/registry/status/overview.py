@@ -17,6 +17,7 @@ from wedgeline.registry.model.replica_policy import count_records
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.replicas.reconciler import Reconciler
+from wedgeline.registry.runs.labels import has_labels
 from wedgeline.registry.state import State, StoreStatus
 from wedgeline.registry.status.catalog import RunCatalog
 from wedgeline.registry.status.observer import Observer, count_workers, list_busy_worker_ids
@@ -62,6 +63,8 @@ class Overview:
         run_ids = state.run_ids.to_array()[::-1].tolist()
         if text:
             run_ids = [run_id for run_id in run_ids if text in state.runs[run_id].info.name.lower()]
+        if request.where:
+            run_ids = [run_id for run_id in run_ids if has_labels(state, state.runs[run_id], request.where)]
         if request.is_sorted_by_hit_rate:
             self._catalog.apply_changes()
             run_ids.sort(key=self._catalog.hit_rates.__getitem__, reverse=True)

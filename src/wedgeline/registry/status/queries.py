@@ -20,6 +20,7 @@ from wedgeline.registry.model.frame_set import FrameSet, list_gaps
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
+from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
 from wedgeline.registry.status.run_status import RunReporter
@@ -112,7 +113,8 @@ class RunQueries:
 
     def list_run_statuses(self, call: PendingCall, request: control.ListRunStatuses) -> control.Reply:
         limits.validate_range("gap_limit", request.gap_limit, 0, MAX_LISTED_GAP_COUNT)
-        runs = list(itertools.islice(self._state.iter_runs(request.after_run_id), STATUS_PAGE_SIZE))
+        matching_runs = iter_matching_runs(self._state, request.after_run_id, request.where)
+        runs = list(itertools.islice(matching_runs, STATUS_PAGE_SIZE))
         statuses = self._describe_current_runs(call, runs, request.gap_limit)
         return control.RunStatusList(statuses, runs[-1].run_id if runs else request.after_run_id)
 
