@@ -13,7 +13,6 @@ from tests.support.monitoring import start_command
 
 # Playwright itself disables background networking, component updates and sync.
 CHROMIUM_FLAGS = ["--disable-gpu", "--disable-quic"]
-STOPPED_SERVER_ERRORS = ("net::ERR_CONNECTION_REFUSED", "net::ERR_CONNECTION_RESET", "net::ERR_EMPTY_RESPONSE")
 LIST_CLIPPED_ELEMENTS_SCRIPT = """() => [...document.querySelectorAll("body *")].filter((element) => {
   const overflows = element.scrollWidth > element.clientWidth + 1 || element.scrollHeight > element.clientHeight + 1;
   return element.getBoundingClientRect().right > 390 || (overflows && getComputedStyle(element).overflow !== "visible");
@@ -46,16 +45,9 @@ def open_page():
         browser.close()
     assert script_errors == []
     console_errors = [(message.text, message.location["url"]) for message in messages]
-    unexpected_errors = [error for error in console_errors if not is_expected_error(*error)]
+    # Chromium logs each failed API request, which is expected for a deleted run or during an outage.
+    unexpected_errors = [(text, url) for text, url in console_errors if "/api/" not in url]
     assert unexpected_errors == [], unexpected_errors
-
-
-def is_expected_error(text, url):
-    """Chromium logs each failed API request, which is expected for a deleted run or during an outage.
-
-    It also requests the icon at each change of the address, when a test may have stopped the dashboard.
-    """
-    return "/api/" in url or (url.endswith("/icon.svg") and text.endswith(STOPPED_SERVER_ERRORS))
 
 
 def send_request(url, path, method="GET"):

@@ -35,7 +35,7 @@ MERGE_HINT = "To plot completeness, multiplicity and CC1/2, use `wedgeline dashb
 RESPONSE_HEADERS = {
     # Trusted Types with no policy make every assignment to innerHTML an error.
     "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; connect-src 'self'; "
         "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
         "require-trusted-types-for 'script'; trusted-types 'none'"
     ),
