@@ -59,7 +59,15 @@ A lower limit on the pixels was rejected without a trial, because it would remov
 pixel at 0 under an offset. Every count of hits in the benchmark's table stayed the same, on the 4,000 modelled frames and on the 41 real ones with their thinned copies. Two alternating runs on a loaded Zen 5 VM
 had minima of 0.48 and 0.53 ms before, and 0.58 and 0.56 ms after. The figures of the idle AVX2 host predate this change.
 
-The same test found that a spot with a saturated center counts as 3 to 7 peaks, on the rim of its invalid pixels. That errs towards hits, and is open.
+The same test found that a spot with a saturated center counts as 3 to 7 peaks, on the rim of its invalid pixels. That erred towards hits.
+
+| Option | Verdict |
+|---|---|
+| Treat a saturated pixel as valid and bright | Not built. Gaps and lost packets have the same marker values, so each would become a ridge that hides the peaks beside it |
+| Merge the maxima that are within a distance of each other and touch an invalid pixel | Not built. Two real spots beside a gap would count once, which errs towards a lost frame |
+| Merge the maxima that touch one *enclosed* region of values above the valid range | Chosen. A gap or a lost packet is never enclosed. It runs after the kernel, and only a peak on such a rim costs more than one vectorized lookup |
+
+The first attempt put this step into `PeakSearch`, whose fuzz test compares it with a plain reference of the kernel. It is in the processor instead, so that comparison is unchanged.
 
 ## Speed
 

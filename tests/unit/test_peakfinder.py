@@ -1,5 +1,6 @@
 """The built-in hit finder, without a cluster."""
 
+import itertools
 import json
 import math
 import os
@@ -258,7 +259,16 @@ def test_unmasked_cold_pixels_hide_no_peak(offset, cold_value):
     assert classify_image(image)["peak_count"] == len(SPOTS)
 
 
-@pytest.mark.xfail(strict=True, reason="each local maximum on the rim of the invalid pixels is a peak")
-def test_spot_with_a_saturated_center_is_one_peak():
-    image = draw_counts(1 + compute_spots(1e6, 1.5), "i4").clip(max=32767).astype("i2")
+@pytest.mark.parametrize(("photon_count", "sigma"), [(1e6, 1.5), (1e7, 1.0), (1e7, 2.0)])
+def test_spot_with_a_saturated_center_is_one_peak(photon_count, sigma):
+    image = draw_counts(1 + compute_spots(photon_count, sigma), "i4").clip(max=32767).astype("i2")
     assert classify_image(image)["peak_count"] == len(SPOTS)
+
+
+def test_spots_beside_one_band_of_marker_values_stay_separate_peaks():
+    image = draw_counts(1, "i2")
+    columns = np.arange(20, 320, 24)
+    for row, column_step in itertools.product((62, 63), (0, 1)):
+        image[row, columns + column_step] = 300 + row + column_step
+    image[64:68] = 32767
+    assert classify_image(image)["peak_count"] == len(columns)

@@ -27,6 +27,7 @@ from wedgeline.formats.peakfinder_parameters import PeakfinderParameters, parse_
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_cached_start, parse_image
 from wedgeline.peakfinder.resolution import ResolutionModel
+from wedgeline.peakfinder.saturation import merge_saturated_peaks
 from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, PeakSearch, compile_kernels
 from wedgeline.worker.wedge import Wedge
 
@@ -45,6 +46,7 @@ class FrameResult(msgspec.Struct, omit_defaults=True):
 class _Detector(NamedTuple):
     search: PeakSearch
     resolution_model: ResolutionModel
+    highest_valid_value: float
 
 
 def compute_source_digest() -> str:
@@ -61,8 +63,9 @@ def _load_detector(
     if shape[-1] > MAX_COLUMN_COUNT:
         raise InvalidRequestError(f"the image has {shape[-1]} columns, expected at most {MAX_COLUMN_COUNT}")
     pixel_mask = pixel_validity.require_pixel_mask(start, channel, shape)
-    search = PeakSearch(shape, dtype, parameters, pixel_validity.get_valid_range(start, dtype), pixel_mask)
-    return _Detector(search, ResolutionModel(start, shape))
+    valid_range = pixel_validity.get_valid_range(start, dtype)
+    search = PeakSearch(shape, dtype, parameters, valid_range, pixel_mask)
+    return _Detector(search, ResolutionModel(start, shape), valid_range[1])
 
 
 def classify_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParameters) -> FrameResult:
@@ -74,6 +77,8 @@ def classify_frame(frame: Frame, start: StartMessage, parameters: PeakfinderPara
     except (InvalidRequestError, ProtocolError) as error:
         return FrameResult(frame.number, True, None, None, str(error))
     peaks, searched_count = detector.search.search_image(image)
+    if 1 < len(peaks) < peakfinder_parameters.MAX_PEAK_COUNT:  # A count at the limit shows that the search has ended.
+        peaks = merge_saturated_peaks(peaks, image.reshape(-1, *image.shape[-2:]), detector.highest_valid_value)
     resolution = detector.resolution_model.compute_resolution(peaks)
     result = FrameResult(frame.number, True, len(peaks), resolution and round(resolution, 2))
     if len(peaks) >= parameters.min_peak_count:
