@@ -372,8 +372,9 @@ class State:
         self._put_membership_record()
 
     def raise_deleted_id_bound(self, collection_id: int) -> None:
-        self.deleted_id_bound = max(self.deleted_id_bound, collection_id)
-        self._put_membership_record()
+        if collection_id > self.deleted_id_bound:
+            self.deleted_id_bound = collection_id
+            self._put_membership_record()
 
     def _put_membership_record(self) -> None:
         receivers = self.locations.receivers.values()

@@ -236,12 +236,9 @@ def test_damaged_grant_costs_no_record_of_its_series():
     assert harness.receivers[0].rows == rows
 
 
-ENDED_GRANT_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended grant leaves no tombstone")
-
-
-@pytest.mark.parametrize("is_later_run_deleted", [True, pytest.param(False, marks=ENDED_GRANT_XFAIL)])
+@pytest.mark.parametrize("is_later_run_deleted", [True, False])
 def test_unacknowledged_frame_of_an_ended_grant_is_deleted(harness, admin, monkeypatch, is_later_run_deleted):
-    """A paused gateway writes one copy after its grant has ended. The removal of a later tombstone is the control."""
+    """A paused gateway writes one copy after its grant has ended. No later deletion is needed to remove it."""
     monkeypatch.setattr(orphans, "TOMBSTONE_SECONDS", 1.0)
     harness.restart_coordinator()
     grant = (gateway := ModelGateway(harness)).stock.take_grant()

@@ -7,9 +7,10 @@ of its own, so one that stays unused is ended by a tombstone, which also refuses
 The decision is persisted, and a `Drop` follows only from the persisted record.
 
 A tombstone is removed once it has outlasted every late request, and every receiver has shown that it holds nothing of
-the collection. An old disk can return the frames of a collection after that, so the registry records the highest such
-id. Frames are written only to a frame set that is stored or granted. An unknown frame set with an id up to that one was
-therefore deleted, or its grant has ended without an acknowledged frame, and it gets a tombstone.
+the collection. An old disk can return the frames of a collection after that, and a paused gateway can write a frame
+after its revoked grant was deleted. So the registry records the highest id of either kind. Frames are written only to
+a frame set that is stored or granted. An unknown frame set with an id up to that one was therefore deleted, or its
+grant has ended without an acknowledged frame, and it gets a tombstone.
 """
 
 from pyroaring import BitMap

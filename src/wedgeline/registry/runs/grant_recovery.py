@@ -102,6 +102,7 @@ class GrantRecovery:
                 if self._locations.has_inventories_since(position):
                     self._try_binding(record)
             elif record.is_revoked and self._are_inventories_complete(record):
+                state.raise_deleted_id_bound(record.frame_set_id)  # A paused holder can still write one copy.
                 grants.delete_record(record)
 
     def list_objects_to_describe(self, receiver: Receiver) -> list[RecordSet]:
