@@ -534,7 +534,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: tests
 
-- [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): A browser test failed now and then with a console error
+- [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion

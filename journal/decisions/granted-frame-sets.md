@@ -80,8 +80,9 @@ The same review found that a successor replaced the reason of a stored finish th
 
 A tester then found that a series which began before the outage stored no finish, because its run was bound. SIGTERM waited for the whole timeout, and the successor
 listed the rest of an early stop as a gap. The writer of a closed series now sends one `GetRun`, and stores the finish if that has no answer within 1 s. The registry needed no change.
-Storing the finish of every series would also cover an outage that begins after that answer, or after an idle writer has begun to close its sender. It was not built or measured:
-it adds a synced object and its deletion to every series, and makes each finish depend on two receivers.
+An outage that began after that answer still cost the finish, if the gateway was killed too. Storing the finish of every series was not built: it adds a synced object and its deletion to each.
+Only one finish differs from what a successor declares without it, that of a series which ends short of its armed count. Such a series now stores its finish before its first call to the registry.
+A kill before that write is the case of a gateway that was down when the series ended, and so is a kill while an idle writer, which has given up its thread to other series, is already blocked in closing its sender.
 
 The first version recorded in the metadata that a series is unordered, and made a series that became so later wait for the registry, as an older run does.
 With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that the registry binds by itself counts as unordered until its gateway says otherwise.
@@ -130,6 +131,6 @@ Such a series has the buffer, as before. A gateway that starts during the outage
 |---|---|
 | After a suffix, the descriptor with the requested name stayed on two receivers for good | A descriptor that the coordinator has replaced is an orphan |
 | `run list` kept a cached row "One copy" after the repair of an unreported frame | Such a frame now prevents the caching |
-| A paused gateway wrote one unacknowledged copy of a frame after its grant was deleted | None. It stays until a later tombstone is removed, like the frames of any unknown frame set |
+| A paused gateway wrote one unacknowledged copy of a frame after its grant was deleted | The deletion of a revoked grant raises the bound below which an unknown frame set gets a tombstone |
 | The mutation that deletes a revoked grant without the inventories survived at first, because the one prompt receiver usually had the descriptor | The fault now also delays all receivers |
 | The mutation that returns a taken grant survived in an outage, because `BindGrant` precedes the next renewal | It is caught with a slow gateway |

@@ -271,14 +271,13 @@ def pause_and_call(*arguments):
 original_method, SeriesRuns.{method_name} = SeriesRuns.{method_name}, pause_and_call
 main()
 """
-CLOSING_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answered probe is not repeated")
 
 
-@pytest.mark.parametrize("method_name", ["find_unanswered_run", pytest.param("finish_runs", marks=CLOSING_XFAIL)])
+@pytest.mark.parametrize("method_name", ["find_unanswered_run", "finish_runs"])
 def test_series_that_is_closing_when_the_outage_begins_gets_no_false_gap(
     cluster, start_gateway, detector, monkeypatch, method_name
 ):
-    """The outage begins at the call of `method_name`: before the probe of the registry (the control), or after it."""
+    """The outage begins at the call of `method_name`: before the probe of the registry, or after it."""
     with monkeypatch.context() as patch:
         command = [sys.executable, "-c", PAUSING_GATEWAY_PROGRAM.format(method_name=method_name)]
         patch.setattr("tests.support.gateway.WEDGELINE_COMMAND", command)

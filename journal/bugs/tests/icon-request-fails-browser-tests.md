@@ -1,13 +1,10 @@
-# A browser test failed now and then with a console error
+# The tab icon's request failed browser tests at random
 
-**Found by** a run of the whole test suite, once, in the teardown of a test in `test_dashboard_merge.py`.
+Chromium requests a linked icon again at each change of the address, and the page changes its address whenever a run is selected. If the dashboard had stopped by then,
+the console had an error, which fails every browser test.
 
-**Cause.** Chromium requests the page's icon in the background, after the load and at each change of the address. Tests stop the
-dashboard before they close the page, and `open_page` took the refused request for an error of the page. Stopping the dashboard right
-after a load, or changing the address afterwards, failed in three of three tries. The original failure did not record its message, so
-this is the only known cause, not a proven one.
-
-**Fix.** `open_page` accepts a refused, reset or unanswered connection for the icon alone. A missing icon or a violation of the content
-security policy still fails.
-
-**Test.** `test_icon_request_to_a_stopped_dashboard_is_no_page_error`.
+| Attempt | Outcome |
+|---|---|
+| Excuse that request if it fails with one of three network errors, and test the excuse | That test itself failed in CI with a fourth error, `ERR_SOCKET_NOT_CONNECTED` |
+| Excuse every network error of that request | Not built. It is a weaker check, and the request is still useless |
+| Embed the icon as a `data:` URL | Chosen. No request exists, so the excuse and its test are deleted, and every console error outside `/api/` fails a test |

@@ -17,7 +17,8 @@ Rules:
   A successor therefore sends its own mark, whatever status shows.
 - A new series with a start message needs no answer from the registry, up to its finish. While its run is *binding*,
   or if the registry does not answer when the series closes, the finish is stored on the receivers too, so the run can
-  be completed without this gateway.
+  be completed without this gateway. A series that ends short of its armed count always stores its finish before it
+  calls the registry, because a successor that lacks this fact declares the armed count.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
 """
 
@@ -133,12 +134,19 @@ class SeriesRuns:
 
     def find_unanswered_run(self, timeout: float) -> GrantedRun | None:
         """Return the main run if a stored finish can complete it, and the registry does not answer within `timeout`."""
+        if run := self.find_finishable_run():
+            if not run.is_binding:
+                run.probe_registry(timeout)
+            if run.awaits_answer:
+                return run
+        return None
+
+    def find_finishable_run(self) -> GrantedRun | None:
+        """Return the main run if a stored finish can complete it."""
         if (main := self._main) is None or not isinstance(run := main.run, GrantedRun):
             return None
         is_order_recorded = main.is_marked_unordered or not self._is_unordered()
-        if not run.is_binding and main.stop_image_id == MAX_FRAME_COUNT and is_order_recorded:
-            run.probe_registry(timeout)
-        return run if run.awaits_answer else None
+        return run if run.awaits_answer or (main.stop_image_id == MAX_FRAME_COUNT and is_order_recorded) else None
 
     def has_pending_update(self) -> bool:
         """Return whether there is a run to flag or a late start message to store. Thread-safe."""

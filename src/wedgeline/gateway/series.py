@@ -154,6 +154,12 @@ class DetectorSeries:
         return self.received_ids.max() + 1 if self.received_ids else 0
 
     @property
+    def has_stopped_early(self) -> bool:
+        """Return whether the finish states that the series has ended before its armed count."""
+        is_declared = self.finish is not None and self.finish.frame_count is FrameCount.RECEIVED
+        return is_declared and self.extent < (self.armed_count or 0)
+
+    @property
     def has_armed_images(self) -> bool:
         """Return whether exactly the armed images have arrived or, after `end`, are skipped.
 

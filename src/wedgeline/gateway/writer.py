@@ -196,6 +196,8 @@ class SeriesWriter:
                     self._raise_failure()
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
+        if is_closed and series.has_stopped_early and (run := runs.find_finishable_run()):
+            self._store_finish(run)
         if run := runs.find_unanswered_run(PROBE_TIMEOUT) if is_closed else runs.get_binding_run():
             self._save_without_registry(run)
             return
@@ -220,13 +222,16 @@ class SeriesWriter:
         with record_registry_wait() if self._runs.get_binding_run() else contextlib.nullcontext():
             return self._has_work.wait(IDLE_INTERVAL)
 
-    def _save_without_registry(self, run: GrantedRun) -> None:
-        """Leave nothing of the closed series only in this process, except the reasons of its gaps."""
+    def _store_finish(self, run: GrantedRun) -> None:
         for sender in self._runs.list_senders():
             sender.wait_for_outcomes()
         self._raise_failure()
         if self.series.finish is not None:
             self._runs.store_finish(run, self.series.finish, len(self.saved_ids))
+
+    def _save_without_registry(self, run: GrantedRun) -> None:
+        """Leave nothing of the closed series only in this process, except the reasons of its gaps."""
+        self._store_finish(run)
         if self.saved_ids:  # An acknowledgment proves that the registry has not ended the grant.
             self._release_start()
         self._stored_run = run
