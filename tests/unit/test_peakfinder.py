@@ -266,7 +266,7 @@ def test_spot_with_a_saturated_center_is_one_peak(photon_count, sigma):
 
 
 def test_spots_beside_one_band_of_marker_values_stay_separate_peaks():
-    image = draw_counts(1, "i2")
+    image = np.ones(SHAPE, "i2")
     columns = np.arange(20, 320, 24)
     for row, column_step in itertools.product((62, 63), (0, 1)):
         image[row, columns + column_step] = 300 + row + column_step
