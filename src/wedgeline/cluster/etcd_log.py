@@ -9,7 +9,6 @@ A snapshot file holds its own CRC-32C, and the membership and the cluster versio
 import itertools
 import json
 import os
-import re
 from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -17,6 +16,7 @@ from typing import Any, NamedTuple
 
 import google_crc32c
 import msgspec
+from aetcd.rpc import rpc_pb2
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from google.protobuf.message import DecodeError
 
@@ -30,23 +30,15 @@ _CONFIGURATION_ENTRY = 1
 _ADD_VOTER, _REMOVE_MEMBER, _UPDATE_MEMBER, _ADD_LEARNER = range(4)
 _WORD_SIZE = 8
 _UNDECIDED_VERSION = (3, 0, 0)  # A new cluster records this version until its leader has reached every member.
-# This pattern matches the start of an entry that sets the cluster version. Up to etcd 3.5 that is a `Request` with the
-# fields id, method, path and value. From 3.6 on it is an `InternalRaftRequest` with a header (field 100) and the
-# version (field 1300).
-_VERSION_ENTRY = re.compile(
-    rb"(?:\x08.{1,10}\x12\x03PUT\x1a\x0a/0/version\x22|\xa2\x06.\x08.{1,10}\xa2\x51.\x0a).(\d+\.\d+\.\d+)", re.DOTALL
-)
-# These bytes are the key and the value tag of a `Compare`.
-_HEAD_COMPARISON = b"\x1a%c%s\x3a" % (len(HEAD_KEY), HEAD_KEY)
-_HEAD_PUT = b"\x0a%c%s\x12" % (len(HEAD_KEY), HEAD_KEY)  # These bytes are the key and the value tag of a `PutRequest`.
+_VERSION_PATH = b"/0/version"
 _EXAMINED_TRANSACTION_COUNT = 5000
 
 
-def _define_message(name: str, **fields: type) -> Any:
-    """Return a protobuf class whose fields, numbered from 1, are unsigned integers or bytes."""
+def _define_message(name: str, numbers: Iterable[int] = (), **fields: type) -> Any:
+    """Return a protobuf class whose fields are unsigned integers or bytes. Without `numbers`, they count from 1."""
     file = descriptor_pb2.FileDescriptorProto(name=name)
     message = file.message_type.add(name=name)
-    for number, (field_name, field_type) in enumerate(fields.items(), start=1):
+    for number, (field_name, field_type) in zip(numbers or range(1, len(fields) + 1), fields.items(), strict=True):
         wire_type = "TYPE_UINT64" if field_type is int else "TYPE_BYTES"
         message.field.add(name=field_name, number=number, type=wire_type, label="LABEL_OPTIONAL")
     pool = descriptor_pool.DescriptorPool()
@@ -62,6 +54,11 @@ _SnapshotMark = _define_message("SnapshotMark", index=int, term=int)
 _ConfigurationChange = _define_message("ConfigurationChange", id=int, type=int, member_id=int, context=bytes)
 _SnapshotFile = _define_message("SnapshotFile", crc=int, data=bytes)
 _Snapshot = _define_message("Snapshot", data=bytes)
+# The data of an ordinary entry is an `InternalRaftRequest`. Up to etcd 3.5, the cluster version is set by a request of
+# the older API instead, whose first four fields are these.
+_RaftRequest = _define_message("InternalRaftRequest", (6, 1300), transaction=bytes, version_change=bytes)
+_VersionChange = _define_message("ClusterVersionSetRequest", version=bytes)
+_StoreRequest = _define_message("Request", id=int, method=bytes, path=bytes, value=bytes)
 
 
 class _Frame(NamedTuple):
@@ -142,23 +139,21 @@ def _get_voters(members: dict[int, _Member]) -> dict[str, int]:
     return {member.peer_url: member_id for member_id, member in members.items() if member.is_voter}
 
 
-def _read_field(data: bytes, offset: int) -> bytes:
-    """Return the protobuf bytes whose size, a variable-length integer, starts at `offset`."""
-    size = 0
-    for index, byte in enumerate(data[offset : offset + _WORD_SIZE]):
-        size |= (byte & 0x7F) << 7 * index
-        if byte < 0x80:
-            return data[offset + index + 1 : offset + index + 1 + size]
-    return b""
-
-
 def _parse_transaction(entry_index: int, data: bytes) -> _Transaction | None:
-    """The comparison comes first in a transaction of the registry, and the write of the head is the last write."""
-    comparison_offset, put_offset = data.find(_HEAD_COMPARISON), data.rfind(_HEAD_PUT)
-    if put_offset < 0:
+    """Return None unless the entry is a transaction whose last operation writes the head, as the registry's do."""
+    request = rpc_pb2.TxnRequest.FromString(_RaftRequest.FromString(data).transaction)
+    if not request.success or (put := request.success[-1].request_put).key != HEAD_KEY:
         return None
-    expected_head = _read_field(data, comparison_offset + len(_HEAD_COMPARISON)) if comparison_offset >= 0 else b""
-    return _Transaction(entry_index, expected_head, _read_field(data, put_offset + len(_HEAD_PUT)))
+    expected_head = next((comparison.value for comparison in request.compare if comparison.key == HEAD_KEY), b"")
+    return _Transaction(entry_index, expected_head, put.value)
+
+
+def _parse_cluster_version(data: bytes) -> Version | None:
+    """Return the cluster version that the entry sets, or None if it is another kind of entry."""
+    if change := _RaftRequest.FromString(data).version_change:
+        return parse_version(_VersionChange.FromString(change).version.decode())
+    request = _StoreRequest.FromString(data)
+    return parse_version(request.value.decode()) if (request.method, request.path) == (b"PUT", _VERSION_PATH) else None
 
 
 def _decode_head(value: bytes) -> Head | None:
@@ -229,8 +224,8 @@ def _read_log_summary(etcd_directory: Path) -> LogSummary | None:
                 changes.append((entry.index, _ConfigurationChange.FromString(entry.data)))
             elif transaction := _parse_transaction(entry.index, entry.data):
                 transactions.append(transaction)
-            elif match := _VERSION_ENTRY.match(entry.data):
-                versions[entry.index] = parse_version(match[1].decode())
+            elif version := _parse_cluster_version(entry.data):
+                versions[entry.index] = version
         elif record.type == _STATE_RECORD:
             commit_index = _HardState.FromString(record.data).commit
         elif record.type == _METADATA_RECORD:

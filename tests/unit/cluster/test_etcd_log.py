@@ -59,7 +59,8 @@ class LogWriter:
         request = rpc_pb2.TxnRequest()
         request.compare.add(key=HEAD_KEY, target="VALUE", result="EQUAL", value=encode_stored(expected_head))
         request.success.add(request_put={"key": HEAD_KEY, "value": encode_stored(new_head)})
-        self.append_entries(1, is_committed, data=request.SerializeToString())
+        entry_request = etcd_log._RaftRequest(transaction=request.SerializeToString())
+        self.append_entries(1, is_committed, data=entry_request.SerializeToString())
 
     def save_snapshot(self):
         members = {
