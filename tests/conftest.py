@@ -4,6 +4,7 @@ import contextlib
 import faulthandler
 import os
 import shutil
+import signal
 
 import pytest
 from _pytest.faulthandler import fault_handler_stderr_fd_key
@@ -18,6 +19,8 @@ SMALL_RECEIVER_SETTINGS = {"buffer_pool": "64MiB", "result_reserve": "16MiB"}
 # The tests start thousands of interpreters. Each would compile its imports, and spin a BLAS thread on each core.
 os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
+# A script's background job ignores SIGINT, and so would the programs that the tests interrupt.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.hookimpl(tryfirst=True)
