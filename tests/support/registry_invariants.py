@@ -153,6 +153,7 @@ def describe_durable_state(machine: StateMachine) -> dict[str, Any]:
                 frame_set.record,
                 frame_set.rows.get_rows(frame_set.rows.numbers).tobytes(),
                 frame_set.parts.entries,
+                (frame_set.chunks.entries, frame_set.chunks.keys),
                 frame_set.saved_bytes,
                 frame_set.classify_gaps(),
             )

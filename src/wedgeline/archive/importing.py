@@ -15,10 +15,12 @@ from pyroaring import BitMap
 
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import get_frame_extent
+from wedgeline.client.added_metadata import ChunkStore
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, ProtocolError, StorageError
+from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
@@ -27,6 +29,7 @@ from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.protocol import control
+from wedgeline.protocol.added_metadata import MAX_CALL_CHUNK_COUNT
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload, format_numbers
@@ -121,6 +124,7 @@ def _fill_run(
     omissions: list[str] = []
     set_pause_reason(INCOMPLETE_REASON)
     exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
+    omissions += _add_frame_metadata(client, run, directory, manifest)
     conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
     sent_frames, incomplete_frame_count = _send_frames(run, directory, wedge_paths, conflicting_frames, omissions)
     if incomplete_frame_count:
@@ -133,6 +137,19 @@ def _fill_run(
         run.finish(max(run.info.expected_frame_count or 0, frame_extent), may_lack_last_frames=True)
     set_pause_reason(manifest.pause_reason)
     return omissions
+
+
+def _add_frame_metadata(client: Client, run: Run, directory: RunDirectory, manifest: Manifest) -> list[str]:
+    """Return a description of what could not be read."""
+    try:
+        with name_path_in_errors("read", directory.layout.added_metadata_directory):
+            chunks = read_added_metadata(directory.layout, manifest).list_chunks()
+    except StorageError as error:
+        return [f"its added frame metadata ({error})"]
+    store = ChunkStore(client.registry, client.records, run.info)
+    for start in range(0, len(chunks), MAX_CALL_CHUNK_COUNT):
+        store.add_chunks(chunks[start : start + MAX_CALL_CHUNK_COUNT])
+    return []
 
 
 def _find_run_name(path: Path, name: str | None) -> str:

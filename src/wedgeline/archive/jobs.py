@@ -219,7 +219,7 @@ class Slot:
     def _write_run_files(self, job: control.RunJob) -> control.CommitArchiveJob:
         files, history = self.open_run_files(job.run_id, job.sources), self._create_history(job)
         files.update_attachments()
-        results = None
+        has_added_metadata, results = files.update_added_metadata(), None
         if isinstance(self._settings, control.ArchiveSettings):
             self._link_absent_files(files, job.sources, history)
             results = files.update_results(job.earlier_objects)
@@ -232,7 +232,7 @@ class Slot:
             stub_frames=derived.stub_frames.serialize(),
             corrupt_frames=derived.corrupt_frames.serialize(),
             objects=results.objects if results else [],
-            is_complete=results is None or results.is_complete,
+            is_complete=results is None or (results.is_complete and has_added_metadata),
         )
 
     @contextlib.contextmanager

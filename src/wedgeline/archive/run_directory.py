@@ -1,7 +1,7 @@
 """The directory of one run in the archive or in an export. Nothing here needs a registry.
 
 Rules:
-- Frames, results, attachments and manifests are in record files, which are published once and never changed.
+- Frames, results, added metadata, attachments and manifests are in record files, which are never changed.
 - The listing says which record files exist, and the newest manifest says what they cannot.
 - A manifest claims the run's file names. A directory whose names belong to another run is never written to.
 - The link files, the master file, `RUN_run.json` and the joined results are derived from the record files. They are
@@ -35,8 +35,10 @@ from wedgeline.archive.write_once import (
 )
 from wedgeline.client.export_audit import read_attachment, read_back_file
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
+from wedgeline.formats.added_metadata_files import encode_chunk_file, read_chunk_payloads
 from wedgeline.formats.export_layout import (
     BATCH_SUFFIX,
+    CHUNK_FILE_SUFFIX,
     MANIFEST_SUFFIX,
     MARKER_NAME,
     NAMES_DIRECTORY_NAME,
@@ -271,6 +273,29 @@ class RunDirectory:
             create_subdirectory(self.path, path.parent)
         update_file(path, publish_attachment)
 
+    # Added metadata
+
+    def read_metadata_chunks(self) -> dict[int, bytes]:
+        """Return the chunks of which the disk has an intact copy, by object id."""
+        with name_path_in_errors("read", self.layout.added_metadata_directory):
+            for path in self.layout.list_added_metadata_paths():
+                evict_file(path)
+            return read_chunk_payloads(self.layout, self.descriptor.creation_time)
+
+    def add_metadata_chunks(self, payloads: dict[int, bytes]) -> None:
+        """Publish the chunks in `payloads` as one file, unless there are none."""
+        directory = self.layout.added_metadata_directory
+
+        def publish_file(staging: Staging) -> None:
+            path = directory / create_unique_name(CHUNK_FILE_SUFFIX)
+            data = encode_chunk_file(self.descriptor.creation_time, payloads)
+            publish_once(write_staged_file(path, data, staging), path)
+
+        if payloads:
+            with name_path_in_errors("write to", self.path):
+                create_subdirectory(self.path, directory)
+            update_file(directory, publish_file)
+
     # Frames
 
     def read_wedge(self, wedge_index: int) -> Wedge:
@@ -390,6 +415,7 @@ class RunDirectory:
                 update_joined_results(self.layout, manifest, batches, validate_lease)
             for directory in (self.path, self.layout.manifest_directory, self.layout.batch_directory):
                 remove_unpublished_files(directory)
+            remove_unpublished_files(self.layout.added_metadata_directory)
         return DerivedFiles(master, writer.list_frames(), writer.list_stub_frames(), corrupt_frames)
 
 

@@ -14,6 +14,7 @@ from wedgeline.archive.losses import iter_readable
 from wedgeline.archive.run_directory import DerivedFiles, RunDirectory
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.archive.wedges import LocationFilter, WedgeExporter, WedgeOutcome
+from wedgeline.client.added_metadata import ChunkStore
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
 from wedgeline.client.object_reader import ObjectReader
@@ -77,6 +78,7 @@ class RunFiles:
         self._select_locations = select_locations
         self._awaits_receivers = awaits_receivers
         self._skipped_frames = BitMap()
+        self._metadata_chunk_count = 0
 
     def _create_object_reader(self, info: control.RunInfo) -> ObjectReader:
         """A reader that leaves out directories reports no loss, because one of those may have the object."""
@@ -108,6 +110,24 @@ class RunFiles:
             self.directory.add_attachment(name, payload)
             absent_names.remove(name)
         self.lost_attachments = absent_names
+
+    def update_added_metadata(self) -> bool:
+        """Write the chunks of added metadata that are absent or damaged. Return False if one of them is lost."""
+        store = ChunkStore(self._client.registry, self._client.records, self.run.info)
+        entries, payloads = store.list_chunks().entries, self.directory.read_metadata_chunks()
+        absent_entries = [entry for entry in entries if entry.pointer.object_id not in payloads]
+        fetched = iter_readable(
+            self._client,
+            self.run.info.run_id,
+            sorted(absent_entries, key=lambda entry: entry.pointer.object_id),
+            store.iter_stored_payloads,
+            lambda lost_records, entry: lost_records.has_object(entry.pointer),
+            self._awaits_receivers,
+        )
+        new_payloads = {entry.pointer.object_id: payload for entry, payload in fetched}
+        self.directory.add_metadata_chunks(new_payloads)
+        self._metadata_chunk_count = len(payloads) + len(new_payloads)
+        return len(new_payloads) == len(absent_entries)
 
     def load_original_start(self) -> None:
         """Give the wedge files that are named after another run the geometry of that run, while it exists."""
@@ -158,6 +178,7 @@ class RunFiles:
             accepted_wedges=list_intervals(results.accepted_wedges) if results else old.accepted_wedges,
             earlier_wedges=list_intervals(results.earlier_wedges) if results else old.earlier_wedges,
             pause_reason=status.pause_reason,
+            metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
         )
 

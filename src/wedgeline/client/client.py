@@ -104,7 +104,7 @@ class Client:
         exist_ok: bool = False,
         image_format: "ImageFormat | None" = None,
         on_gap: control.GapPolicy = "wait",
-        group_by: str | None = None,
+        group_by: str | Sequence[str] | None = None,
         stages: Sequence[Stage] = (),
         labels: Mapping[str, str] | None = None,
     ) -> Run:
@@ -113,7 +113,7 @@ class Client:
         With `processor` None, the frames are only stored. With `exist_ok`, an existing run that has the same name and
         parameters is returned, so each of several senders can make the same call. `send_image` needs `image_format`.
         With `on_gap` "exclude", a wedge is processed without the frames that its sender reports as failed or missing.
-        `group_by` is a key of each image's metadata, by whose values results and status are divided.
+        `group_by` is a key of the frames' metadata, or a list of keys, by whose values results and status are divided.
         Each of `stages` is created with the run, as the run `NAME.STAGE`, and processes its hits.
         `labels` maps keys to text, such as the name of the sample. Unlike `metadata`, `Run.set_labels` can change it.
         """

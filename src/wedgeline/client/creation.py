@@ -19,7 +19,7 @@ from wedgeline.formats.peakfinder_parameters import PEAKFINDER, parse_peakfinder
 from wedgeline.formats.run_descriptor import RunDescriptor, encode_descriptor
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.codec import convert_number, encode_value
-from wedgeline.protocol.groups import validate_group_key
+from wedgeline.protocol.groups import normalize_group_by
 from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.limits import convert_timeout, validate_name, validate_range
 from wedgeline.protocol.payloads import get_byte_view
@@ -87,12 +87,12 @@ def build_run_request(
     metadata: Mapping[str, Any],
     expected_frame_count: int | None,
     on_gap: control.GapPolicy = "wait",
-    group_by: str | None = None,
+    group_by: str | Sequence[str] | None = None,
     labels: Mapping[str, str] | None = None,
 ) -> control.CreateRun:
     validate_name("run name", name)
     validate_range("wedge_size", wedge_size, 1, limits.MAX_WEDGE_SIZE)
-    validate_group_key(group_by)
+    keys = normalize_group_by(group_by)
     if not isinstance(on_gap, str) or on_gap not in get_args(control.GapPolicy):
         raise InvalidRequestError(f"on_gap is {on_gap!r:.200}, expected 'wait' or 'exclude'")
     metadata_json = encode_run_metadata(processor, metadata)
@@ -105,7 +105,7 @@ def build_run_request(
         {},
         expected_frame_count,
         on_gap=on_gap,
-        group_by=group_by,
+        group_by=keys,
         labels=validate_labels(labels),
     )
 

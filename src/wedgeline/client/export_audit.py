@@ -31,6 +31,7 @@ from wedgeline.errors import (
     UnavailableError,
     WedgelineError,
 )
+from wedgeline.formats.added_metadata_files import read_chunk_payloads
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 from wedgeline.formats.export_layout import ExportLayout, is_run_directory
 from wedgeline.formats.link_stamp import list_record_paths
@@ -43,6 +44,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import WedgeContents, read_contents, verify_wedge_file
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import (
     ObjectPointer,
     Row,
@@ -137,6 +139,7 @@ class ExportAudit:
         self._problems: list[str] = []
         self._requested_frames = BitMap()
         self._is_metadata_requested = False
+        self._are_chunks_requested = False
 
     def _plan_deletion(self) -> control.RunContents:
         return self._registry.call(control.PlanDeletion(self._run.run_id), control.RunContents, self._timeout)
@@ -148,6 +151,8 @@ class ExportAudit:
         """
         contents = self._plan_deletion()
         frames = decode_bitmap(contents.frames) | decode_bitmap(contents.non_hits)
+        if contents.metadata_chunk_count and not self._are_chunks_requested:
+            return True
         return not frames <= self._requested_frames or (contents.has_metadata and not self._is_metadata_requested)
 
     def verify_contents(self) -> control.RunContents:
@@ -161,6 +166,7 @@ class ExportAudit:
         contents = self._plan_deletion()
         self._requested_frames |= decode_bitmap(contents.non_hits)
         self._is_metadata_requested = contents.has_metadata
+        self._are_chunks_requested = contents.metadata_chunk_count > 0
         return control.RunContents(
             frames.serialize(),
             self._verify_results(
@@ -175,7 +181,23 @@ class ExportAudit:
             self.verify_stubs(decode_bitmap(contents.non_hits), exports.frame_locations).serialize(),
             contents.has_metadata and any(map(self._verify_metadata, exports.frame_locations)),
             contents.verification_id,
+            self._verify_added_metadata(exports.frame_locations) if contents.metadata_chunk_count else 0,
         )
+
+    def _verify_added_metadata(self, locations: list[control.FrameLocation]) -> int:
+        """Return the number of chunks of added metadata if one directory holds them all, and otherwise 0."""
+        request = control.ListChunks(self._run.run_id, 0, MAX_FRAME_COUNT)
+        pointers = [each.pointer for each in self._registry.call(request, control.ChunkList, self._timeout).entries]
+        for location in locations:
+            layout, manifest = get_layout(location), self._read_manifest(location)
+            with contextlib.suppress(OSError):
+                for path in layout.list_added_metadata_paths():
+                    evict_file(path)
+                payloads = read_chunk_payloads(layout, manifest.descriptor.creation_time) if manifest else {}
+                if all(pointer.matches_payload(payloads.get(pointer.object_id, b"")) for pointer in pointers):
+                    return len(pointers)
+            self._problems.append(f"{layout.added_metadata_directory} is absent, damaged or out of date")
+        return 0
 
     def _require_shared_files(self, exports: control.ExportList) -> None:
         """Raise if only this run's archive directories hold a released frame or stub that another run needs.

@@ -28,14 +28,16 @@ def find_metadata_value(metadata: object, key: str) -> object:
 class GroupCollector:
     """Belongs to one grant of a run that has `group_by`."""
 
-    def __init__(self, key: str, grant: Grant) -> None:
-        self._key = key
+    def __init__(self, group_by: groups.GroupBy, grant: Grant) -> None:
+        self._keys = groups.list_group_keys(group_by)
         self._grant = grant
         self._names: dict[int, str] = {}  # This maps a frame number to the name of its group.
 
     def add_frame(self, frame: "Frame") -> None:
         if frame.number not in self._names:
-            self._names[frame.number] = groups.format_group_name(find_metadata_value(frame.metadata, self._key))
+            metadata = frame.metadata
+            names = [groups.format_group_name(find_metadata_value(metadata, key)) for key in self._keys]
+            self._names[frame.number] = groups.format_joint_name(names)
 
     def read_remaining_frames(self, fetch_frames: Callable[[Grant], Iterator["Frame"]]) -> None:
         if table := pack_rows(row for row in unpack_rows(self._grant.table) if row[0] not in self._names):
@@ -52,8 +54,6 @@ class GroupCollector:
             is_omitted = is_new_value and value_count > groups.MAX_RESULT_GROUP_COUNT
             frames_by_name.setdefault(groups.OVERFLOW_GROUP if is_omitted else name, BitMap()).add(number)
         return {
-            name: groups.FrameGroup(
-                frames.serialize(), len(frames & indexed), sum(counts.get(number, 0) for number in frames)
-            )
+            name: groups.FrameGroup(frames.serialize(), {number: counts.get(number, 0) for number in frames & indexed})
             for name, frames in frames_by_name.items()
         }

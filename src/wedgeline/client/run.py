@@ -6,7 +6,9 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from wedgeline.client.added_metadata import ChunkStore
 from wedgeline.client.creation import build_run_request, build_stage_requests, merge_metadata, register_run
+from wedgeline.client.metadata_columns import create_chunks
 from wedgeline.client.reprocessing import (
     describe_stage,
     find_non_hits,
@@ -124,6 +126,17 @@ class Run(RunReader):
             return None
         problems = [finding.detail for finding in findings if finding.is_problem]
         return " | ".join(problems) or "the last frames of its sender are still being collected; repeat the call"
+
+    def add_frame_metadata(
+        self, first_frame: int, columns: Mapping[str, Any], timeout: float = DEFAULT_TIMEOUT
+    ) -> None:
+        """Store values of the frames from `first_frame` on, which come from another source than the detector.
+
+        `columns` maps each key to a sequence or an array of booleans, numbers or text. None and NaN stand for a value
+        that has not come. The values are synced on two receivers when the call returns. Repeating a value is accepted.
+        If one contradicts a stored value, the call raises `InvalidRequestError`, and stores none.
+        """
+        ChunkStore(self.registry, self._records, self.info).add_chunks(create_chunks(first_frame, columns), timeout)
 
     def exclude_frames(
         self, frame_numbers: Iterable[int], reason: str, timeout: float | None = DEFAULT_TIMEOUT

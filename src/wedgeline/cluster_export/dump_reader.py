@@ -72,6 +72,10 @@ class DumpReader:
         rows = self._call_with_parts(partial(frame_set.get_rows, frames), read_part)
         return [] if rows is None else [row for row in rows.tolist() if row[2]]  # A lost row has the checksum 0.
 
+    def list_chunk_pointers(self, frame_set_id: int) -> list[ObjectPointer]:
+        frame_set = self._state.frame_sets.get(frame_set_id)
+        return [entry.pointer for entry in frame_set.chunks.entries] if frame_set else []
+
     def iter_results(self, run_id: int, read_part: PartReader) -> Iterator[AcceptedResult]:
         """Yield the accepted results, except those of a lost part."""
         cursor, run = 0, self._state.runs.get(run_id)

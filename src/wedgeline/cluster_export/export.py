@@ -17,6 +17,7 @@ from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, sync_ancestors
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.cluster import probes
+from wedgeline.cluster_export.added_metadata import export_chunks
 from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
 from wedgeline.cluster_export.directories import VERSION_INFIX, find_run_directories, format_version_id
 from wedgeline.cluster_export.dump_reader import DumpReader
@@ -199,6 +200,7 @@ class _RegistryExporter:
         shared = list(itertools.chain(*knowledge.values()))
         for directory in directories:
             self._export_objects(directory)
+        self._export_added_metadata(entry, directories)
         # Only a run that version 0.1.0 has reprocessed has wedge files of another size than its source.
         for wedge_size in dict.fromkeys(directory.wedges.wedge_size for directory in directories):
             first, *others = group = [each for each in directories if each.wedges.wedge_size == wedge_size]
@@ -231,6 +233,14 @@ class _RegistryExporter:
             objects.add_results(directory, self.dump.iter_results(run_id, objects.read_object))
         descriptors = {version for version in objects.stored.versions if version.is_descriptor}
         self.report.unassigned_object_count += objects.keep_unassigned(list_directory_objects(directory) | descriptors)
+
+    def _export_added_metadata(self, entry: FrameSetEntry, directories: list[RunDirectory]) -> None:
+        objects = ObjectExporter(self.source, entry.frame_set_id, [self.root])
+        pointers = self.dump.list_chunk_pointers(entry.frame_set_id) if self.dump else []
+        problems, unassigned_count = export_chunks(objects, directories, pointers)
+        self.report.unassigned_object_count += unassigned_count
+        for problem in problems:
+            self.source.problems[f"run {entry.descriptors[0].name} is not exported in full: {problem}"] = None
 
     def _write_frames(
         self,
@@ -288,6 +298,8 @@ class _RegistryExporter:
         found.frames, found.stub_frames = _scan_frames(directory, history)
         manifest = create_manifest(descriptor, own, shared, found)
         old = directory.read_manifest()
+        chunk_count = max(len(directory.read_metadata_chunks()), old.metadata_chunk_count if old else 0)
+        manifest = msgspec.structs.replace(manifest, metadata_chunk_count=chunk_count)
         if old is None or manifest != msgspec.structs.replace(old, generation=0, data_name="", file_wedge_size=0):
             directory.write_manifest(manifest)
         derived = directory.regenerate_derived_files(history)

@@ -62,6 +62,9 @@ class StoredObjects:
         for index, version in enumerate(list_object_versions(self.copies)):
             self.versions.setdefault(version, []).append(index)
 
+    def select_copies(self, versions: Iterable[ObjectVersion]) -> RecordArray:
+        return self.copies.take([index for version in versions for index in self.versions[version]])
+
     def iter_intact(self, versions: Iterable[ObjectVersion]) -> Iterator[tuple[ObjectVersion, bytes]]:
         """Yield those of `versions` that have an intact copy, in the given order, with their payloads."""
         stored = [version for version in versions if version in self.versions]

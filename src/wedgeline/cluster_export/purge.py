@@ -6,13 +6,13 @@ Rules:
 - A frame must also be accounted for by the manifest of a finished export, because nothing can finish it afterwards.
 - The objects of a frame set and of its runs stay while one of its frames may, and a run's descriptor goes last.
   Another export of the remainder therefore still has its names and attachments.
-- The objects in a frame set's own collection go with its last frame. They hold only the checksums of those frames.
+- The packed parts of a frame set go with its last frame, whose checksums they hold. Its added metadata needs a file.
 - A record of which no intact copy exists goes only with `drops_corrupt_records`, because a read error may pass.
 """
 
 import contextlib
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,11 +21,12 @@ from pyroaring import BitMap
 
 from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, sync_ancestors
+from wedgeline.cluster_export.added_metadata import classify_objects
 from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
 from wedgeline.cluster_export.directories import find_run_directories
 from wedgeline.cluster_export.frames import Location, ReadTask, WedgePool, WedgeProcessor
 from wedgeline.cluster_export.knowledge import UNREADABLE_REASON, group_gaps
-from wedgeline.cluster_export.objects import ObjectVersion, StoredObjects, UnassignedFiles, list_directory_objects
+from wedgeline.cluster_export.objects import StoredObjects, UnassignedFiles, list_directory_objects
 from wedgeline.cluster_export.report import ClusterPurge, Remainder
 from wedgeline.cluster_export.source import NO_COPIES, CopySpool, RecordSource, group_versions, list_rows
 from wedgeline.config import ClusterConfig
@@ -84,7 +85,13 @@ def _read_finished_manifest(directory: RunDirectory) -> Manifest | None:
     layout = directory.layout
     for path in layout.list_manifest_paths():
         evict_file(path)
-    for path in filter(Path.is_dir, (layout.manifest_directory, layout.attachment_directory, layout.batch_directory)):
+    paths = (
+        layout.manifest_directory,
+        layout.attachment_directory,
+        layout.batch_directory,
+        layout.added_metadata_directory,
+    )
+    for path in filter(Path.is_dir, paths):
         sync_directory(path)
     sync_ancestors(directory.path)
     manifest = directory.read_manifest()
@@ -113,10 +120,10 @@ class _RegistryPurger:
     def purge_frame_set(self, entry: FrameSetEntry) -> None:
         manifests = {each: manifest for each in entry.directories if (manifest := _read_finished_manifest(each))}
         is_purged = self._purge_frames(entry, manifests)
-        parts = self.source.list_object_copies(entry.frame_set_id)
         if is_purged:
-            self._purge_copies(entry.frame_set_id, parts)
+            is_purged = self._purge_frame_set_objects(entry, list(manifests))
         else:
+            parts = self.source.list_object_copies(entry.frame_set_id)
             self._add_object_remainder(f"the frames of run {entry.descriptors[0].name}", parts, NEEDED_REASON)
         for descriptor in entry.descriptors:
             owner, directory = f"run {descriptor.name}", entry.find_directory(descriptor)
@@ -127,6 +134,20 @@ class _RegistryPurger:
             else:
                 copies = self.source.list_object_copies(descriptor.run_id)
                 self._add_object_remainder(owner, copies, UNEXPORTED_REASON if is_purged else NEEDED_REASON)
+
+    def _purge_frame_set_objects(self, entry: FrameSetEntry, directories: list[RunDirectory]) -> bool:
+        """Return whether none remains."""
+        objects, owner = (
+            StoredObjects(self.source, entry.frame_set_id),
+            f"the frames of run {entry.descriptors[0].name}",
+        )
+        unassigned = UnassignedFiles([self.root], self.source.registry_id, entry.frame_set_id).list_versions()
+        unexported, corrupt = classify_objects(objects, directories, unassigned)
+        corrupt = set() if self.drops_corrupt_records else corrupt
+        self._purge_copies(entry.frame_set_id, objects.select_copies(objects.versions.keys() - unexported - corrupt))
+        self._add_object_remainder(owner, objects.select_copies(unexported), UNEXPORTED_REASON)
+        self._add_object_remainder(owner, objects.select_copies(corrupt), CORRUPT_REASON)
+        return not (unexported or corrupt)
 
     def _purge_frames(self, entry: FrameSetEntry, manifests: dict[RunDirectory, Manifest]) -> bool:
         """Return whether no frame of `entry` can remain, also on a receiver or a disk that could not be read."""
@@ -181,10 +202,7 @@ class _RegistryPurger:
     def purge_objects(self, collection_id: int, owner: str, directory: RunDirectory | None) -> None:
         """`directory` is that of the run `collection_id`, and is finished."""
         objects = StoredObjects(self.source, collection_id)
-
-        def select_copies(versions: Sequence[ObjectVersion] | set[ObjectVersion]) -> RecordArray:
-            return objects.copies.take([index for version in versions for index in objects.versions[version]])
-
+        select_copies = objects.select_copies
         paths = [directory.path, self.root] if directory else [self.root]
         held = UnassignedFiles(paths, self.source.registry_id, collection_id).list_versions()
         held |= list_directory_objects(directory) if directory else set()

@@ -1,7 +1,7 @@
 """The names of a run's files in an export or in the archive, and the marker that identifies an archive.
 
-A *record file* holds frames, results, an attachment or a manifest, and is written once. A *derived file* is computed
-from the record files, and is replaced freely. docs/archive.md lists both kinds.
+A *record file* holds frames, results, added metadata, an attachment or a manifest, and is written once. A *derived
+file* is computed from the record files, and is replaced freely. docs/archive.md lists both kinds.
 """
 
 import contextlib
@@ -21,6 +21,7 @@ from wedgeline.protocol.records import START_ATTACHMENT
 DATA_DIRECTORY_NAME = "data"
 WEDGE_SUFFIX = ".h5"
 BATCH_SUFFIX = ".batch"
+CHUNK_FILE_SUFFIX = ".columns"
 MANIFEST_SUFFIX = ".json"
 MARKER_NAME = ".wedgeline-archive"
 NAMES_DIRECTORY_NAME = ".wedgeline-names"
@@ -144,6 +145,13 @@ class ExportLayout:
     @property
     def batch_directory(self) -> Path:
         return self.path / f"{self.run_name}_results"
+
+    @property
+    def added_metadata_directory(self) -> Path:
+        return self.path / f"{self.run_name}_frame_metadata"
+
+    def list_added_metadata_paths(self) -> list[Path]:
+        return _list_files(self.added_metadata_directory, CHUNK_FILE_SUFFIX)
 
     def get_wedge_path(self, wedge_index: int) -> Path:
         """Return the wedge's *primary path*, which results name. It is a record file or a link file."""

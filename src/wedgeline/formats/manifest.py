@@ -53,6 +53,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     def get_labels(self) -> dict[str, str]:
         return self.descriptor.initial_labels if self.labels is None else self.labels
 
+    metadata_chunk_count: int = 0  # The directory has had this many chunks of added metadata.
+
     def find_gap_exclusions(self) -> BitMap:
         """Return the excluded frames that a new run would process if it had them, since nobody has rejected them."""
         unsaved_frames = get_gap_frames(self.gaps) | get_interval_numbers(self.late_frames)

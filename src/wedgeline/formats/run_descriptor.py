@@ -10,6 +10,7 @@ import msgspec
 
 from wedgeline.formats.json_checksum import decode_with_checksum, encode_with_checksum
 from wedgeline.protocol.control import GapPolicy, RunInfo
+from wedgeline.protocol.groups import GroupBy
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.records import ObjectPointer
 
@@ -46,7 +47,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     attachments: dict[str, AttachmentEntry]
     expected_frame_count: int | None = None
     on_gap: GapPolicy = "wait"
-    group_by: str | None = None
+    group_by: GroupBy = None
     original_run: OriginalRun | None = None  # The original run is None if this run stored the frames.
     source_run_id: int | None = None  # The run that this run reprocesses.
     parent_run_id: int | None = None  # The run of which this run is a stage.

@@ -3,7 +3,14 @@
 import msgspec
 
 from wedgeline.health.indicators import NO_VALUE
-from wedgeline.protocol.groups import MAX_GROUP_COUNT, OVERFLOW_GROUP, GroupStatus
+from wedgeline.protocol.groups import (
+    MAX_GROUP_COUNT,
+    MISSING_GROUP,
+    OVERFLOW_GROUP,
+    GroupStatus,
+    list_group_keys,
+    split_joint_name,
+)
 from wedgeline.protocol.status import RunStatus
 from wedgeline.units import format_count
 
@@ -46,7 +53,10 @@ def create_group_table(run: RunStatus) -> GroupTable | None:
     """Join the frames and hits of `run` with the crystals of `select_indexing_run`. Return None without `group_by`."""
     if run.group_by is None:
         return None
-    notes = [f"By {run.group_by}, over the processed frames"]
+    keys = list_group_keys(run.group_by)
+    notes = [f"By {', '.join(keys)}, over the processed frames"]
+    if run.are_groups_lagging:
+        notes.append("added metadata is still being counted")
     indexing_run = select_indexing_run(run)
     indexing_groups = indexing_run.groups if indexing_run else {}
     indexing_total = sum(indexing_groups.values(), GroupStatus()) if indexing_run else None
@@ -64,6 +74,8 @@ def create_group_table(run: RunStatus) -> GroupTable | None:
     if run.omitted_non_hit_count:
         non_hits = format_count(run.omitted_non_hit_count, "discarded non-hit")
         notes.append(f"{non_hits} in no group, so the groups have no hit rate")
+    if any(MISSING_GROUP in split_joint_name(name, len(keys)) for name in run.groups):
+        notes.append(f"{MISSING_GROUP} means that the value is unknown")
     # After an overflow, a run and its stage can name different values. Only their totals are then comparable.
     has_same_names = indexing_run is run or OVERFLOW_GROUP not in {*run.groups, *indexing_groups}
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from wedgeline.health.findings import StorageStatus, format_reprocess_command
-from wedgeline.protocol.groups import MISSING_GROUP
+from wedgeline.protocol.groups import CONFLICT_GROUP, MISSING_GROUP, list_group_keys, split_joint_name
 from wedgeline.protocol.status import Finding, Health, RunStatus
 from wedgeline.units import format_count
 
@@ -51,9 +51,24 @@ def check_classification(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
 
 
 def check_groups(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
-    if run.groups.keys() == {MISSING_GROUP}:
+    keys = list_group_keys(run.group_by)
+    if run.group_problem:
+        detail = f"the added metadata cannot be joined with the results at present: {run.group_problem}"
+        yield Finding(Health.WARNING, "Groups outdated", detail)
+    if conflicts := run.groups.get(CONFLICT_GROUP):
         detail = (
-            f"none of {format_count(run.groups[MISSING_GROUP].frame_count, 'processed frame')} has the metadata key "
-            f"{run.group_by!r}; check group_by against the metadata of the images"
+            f"for {format_count(conflicts.frame_count, 'processed frame')}, the image's own metadata contradicts the "
+            f"added metadata of {' or '.join(repr(key) for key in keys if key in run.added_metadata_keys)}, so they "
+            f"are in the group {CONFLICT_GROUP}; check that both sources number the frames alike"
+        )
+        yield Finding(Health.WARNING, "Conflicting metadata", detail)
+    rows = [split_joint_name(name, len(keys)) for name in run.groups]
+    absent_keys = [key for index, key in enumerate(keys) if all(row[index] == MISSING_GROUP for row in rows)]
+    if rows and absent_keys and not run.are_groups_lagging:
+        frame_count = sum(group.frame_count for group in run.groups.values())
+        detail = (
+            f"none of {format_count(frame_count, 'processed frame')} has the metadata key "
+            f"{' or '.join(map(repr, absent_keys))}; check group_by against the metadata of the images, or add the "
+            "values with `wedgeline run add-metadata`"
         )
         yield Finding(Health.WARNING, "No groups", detail)

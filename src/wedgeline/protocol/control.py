@@ -19,7 +19,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.protocol.groups import FrameGroup
+from wedgeline.protocol.groups import FrameGroup, GroupBy
 from wedgeline.protocol.limits import (
     ARCHIVE_LEASE_DURATION,
     MAX_ATTACHMENT_COUNT,
@@ -121,7 +121,7 @@ class RunInfo(Message, frozen=True):
     on_gap: GapPolicy = "wait"
     # The first name is set if the run lost it to another run while its record was damaged.
     first_name: str | None = None
-    group_by: str | None = None  # This key of each image's metadata divides the frames into groups. See groups.py.
+    group_by: GroupBy = None  # These keys of each frame's metadata divide the frames into groups. See groups.py.
     parent_run_id: int | None = None  # The parent's id is set for a stage, also after the deletion of the parent.
     stage_names: list[str] = []  # These names of the stages that were created with this run omit the prefix `PARENT.`.
     # This is the id of the run that this run reprocesses, also after the deletion of that run.
@@ -198,7 +198,7 @@ class CreateRun(Message, frozen=True):
     source_run_id: Identifier | None = None
     on_gap: GapPolicy = "wait"
     non_hit_frames: bytes | None = None  # This roaring bitmap holds frames of the source run that the new run excludes.
-    group_by: str | None = None
+    group_by: GroupBy = None
     stages: list[NewStage] = []  # The stages are created in the same transaction as the run.
     # `reserved_frame_set_id` and `creation_time` come from the `RunReservation`.
     reserved_frame_set_id: Identifier | None = None
@@ -446,6 +446,68 @@ class RunLabels(Message, frozen=True):
     labels: dict[str, str]  # These include the labels that the run inherits from its parent or its source.
 
 
+# Added metadata
+
+
+class ChunkEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A chunk of added metadata, which is an object in the collection of its frame set. See added_metadata.py."""
+
+    pointer: ObjectPointer
+    first_frame: Count
+    frame_count: Count
+
+    @property
+    def frame_numbers(self) -> range:
+        return range(self.first_frame, self.first_frame + self.frame_count)
+
+
+class ListChunks(Message, frozen=True):
+    """Reply: `ChunkList`, with the chunks from the index `after` on that cover a frame of this range."""
+
+    run_id: Identifier
+    first_frame: Count
+    stop_frame: Count
+    after: Count = 0
+
+
+class ChunkList(Message, frozen=True):
+    entries: list[ChunkEntry]
+    chunk_count: int  # This counts all chunks of the frame set.
+    lost_object_ids: list[int] = []  # No reachable receiver holds these chunks of `entries`.
+    is_loss_final: bool = False  # No receiver can return with one of them.
+
+
+class ReserveChunks(Message, frozen=True):
+    """Reply: `ChunkReservation`. A repeat gets another reservation, and the first one expires."""
+
+    run_id: Identifier
+    chunk_count: Count
+    keys: list[str]
+
+
+class ChunkReservation(Message, frozen=True):
+    first_object_id: int  # The reserved ids are consecutive.
+
+
+class CommitChunks(Message, frozen=True):
+    """Reply: `ChunkCommit`. The chunks are already stored on two receivers. Without `entries`, it ends the reservation.
+
+    The caller has found no contradiction with the first `compared_count` chunks of the frame set.
+    """
+
+    run_id: Identifier
+    first_object_id: Identifier
+    entries: list[ChunkEntry]
+    keys: list[str]
+    compared_count: Count
+
+
+class ChunkCommit(Message, frozen=True):
+    """The outcome is "outdated" if a chunk past `compared_count` overlaps one, and "ended" without a reservation."""
+
+    outcome: Literal["stored", "outdated", "ended"]
+
+
 # Exports and deletion
 
 
@@ -579,6 +641,7 @@ class RunContents(Message, frozen=True):
     non_hits: bytes = EMPTY_BITMAP
     has_metadata: bool = False  # This flag refers to the metadata of the run, not to that of its frames.
     verification_id: int = 0  # This id comes from the `PlanDeletion` that preceded the reads of the results.
+    metadata_chunk_count: int = 0  # This counts the first chunks of the frame set's added metadata.
 
 
 class DeleteRun(Message, frozen=True):
@@ -1275,6 +1338,7 @@ WorkerRequest = (
     | ListRunRows
     | ListRunStatuses
     | GetFrameTable
+    | ListChunks
     | ClaimWedge
     | CancelClaim
     | RenewLease
@@ -1309,6 +1373,8 @@ AdminRequest = (
     | SetPaused
     | RecordSeriesFacts
     | SetPriority
+    | ReserveChunks
+    | CommitChunks
     | SetLabels
     | OpenExport
     | PlanDeletion
@@ -1344,6 +1410,9 @@ Reply = (
     | RunRowList
     | RunStatusList
     | ExcludedFrames
+    | ChunkList
+    | ChunkReservation
+    | ChunkCommit
     | SessionOpened
     | ReportReceipt
     | FrameTable

@@ -1,17 +1,22 @@
-"""The groups of a run: its frames, divided by the value of the metadata key `group_by`.
+"""The groups of a run: its frames, divided by the values of the metadata keys in `group_by`.
 
 Rules:
 - The name of a group is `str(value)`, and equal numbers have one name, whatever their types.
 - A longer name than `MAX_GROUP_NAME_SIZE` ends in a checksum of the whole text.
-- No value gives the name `MISSING_GROUP` or `OVERFLOW_GROUP`: such a text gets a backslash in front.
+- No value gives a name in `RESERVED_GROUPS`: such a text gets a backslash in front.
+- With several keys, the *joint name* lists the name for each key, separated by commas. A comma or a backslash in one of
+  those gets a backslash in front. A frame without a value for any of the keys is in `MISSING_GROUP`.
 - The groups of a result partition the frames of its wedge. It names `MAX_RESULT_GROUP_COUNT` values at most.
 - Status names the first `MAX_GROUP_COUNT` values in commit order, and sums the others in `OVERFLOW_GROUP`.
+  Joint names that lack a value have a limit of their own, because their frames may yet move to other groups.
 """
 
 import ctypes
 import math
+import re
 import sys
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -22,24 +27,28 @@ from wedgeline.protocol.records import Count, compute_checksum
 
 MISSING_GROUP = "(no value)"
 OVERFLOW_GROUP = "(other values)"
-RESERVED_GROUPS = (OVERFLOW_GROUP, MISSING_GROUP)
+CONFLICT_GROUP = "(conflicting values)"  # The image's own metadata and the added metadata disagree.
+RESERVED_GROUPS = (OVERFLOW_GROUP, MISSING_GROUP, CONFLICT_GROUP)
 MAX_GROUP_COUNT = 64
 MAX_RESULT_GROUP_COUNT = 256
 MAX_GROUP_NAME_SIZE = 128  # The size of a name is measured in bytes of UTF-8.
 MAX_GROUP_KEY_LENGTH = 200
+MAX_GROUP_KEY_COUNT = 4
 MAX_CRYSTAL_COUNT = 1000  # This limit applies to the crystals of one frame.
 MAX_EXACT_INTEGER = 2**53
 FLOAT32_DIGIT_COUNT = 9  # So many decimal digits identify any 32-bit float.
 
+GroupBy = str | list[str] | None  # A list has at least two keys.
+
 _Value = TypeVar("_Value")
+_NAME_PART = re.compile(r"((?:[^\\,]|\\.)*),", re.DOTALL)
 
 
 class FrameGroup(msgspec.Struct, frozen=True, array_like=True):
     """The frames of one result that are in one group."""
 
     frames: bytes  # The frames are a roaring bitmap.
-    indexed_count: Count = 0
-    crystal_count: Count = 0
+    crystal_counts: dict[Count, Count] = {}  # This maps each indexed frame to its number of crystals, which may be 0.
 
 
 class GroupStatus(msgspec.Struct, frozen=True, gc=False):
@@ -71,14 +80,59 @@ class GroupStatus(msgspec.Struct, frozen=True, gc=False):
             self.unmarked_frame_count + other.unmarked_frame_count,
         )
 
+    def __sub__(self, other: "GroupStatus") -> "GroupStatus":
+        return self + GroupStatus(*(-count for count in msgspec.structs.astuple(other)))
+
 
 def add_group_counts(totals: dict[str, GroupStatus], counts: Mapping[str, GroupStatus]) -> None:
     for name, status in counts.items():
         totals[name] = totals[name] + status if name in totals else status
 
 
-def get_sort_key(name: str) -> tuple[bool, float, str]:
-    """Order numbers by value, then other names as text, and the reserved groups last."""
+def add_limited_counts(
+    totals: dict[str, GroupStatus], counts: Mapping[str, GroupStatus], group_by: GroupBy
+) -> dict[str, GroupStatus]:
+    """Add `counts` to `totals`, those of names past `MAX_GROUP_COUNT` to `OVERFLOW_GROUP`. Return what was added."""
+
+    def lacks_value(name: str) -> bool:
+        return isinstance(group_by, list) and MISSING_GROUP in split_joint_name(name, len(group_by))
+
+    added: dict[str, GroupStatus] = {}
+    name_counts: Counter[bool] = Counter()
+    if counts.keys() - totals.keys():
+        name_counts.update(lacks_value(name) for name in totals if name not in RESERVED_GROUPS)
+    for name, status in counts.items():
+        if name not in totals and name not in RESERVED_GROUPS:
+            name_counts[is_partial := lacks_value(name)] += 1
+            name = name if name_counts[is_partial] <= MAX_GROUP_COUNT else OVERFLOW_GROUP
+        add_group_counts(added, {name: status})
+    add_group_counts(totals, added)
+    return added
+
+
+def format_joint_name(names: Sequence[str]) -> str:
+    """Return the name of the group whose keys have the `names` of `format_group_name`."""
+    if len(names) == 1:
+        return names[0]
+    if all(name == MISSING_GROUP for name in names):
+        return MISSING_GROUP
+    return ",".join(name.replace("\\", "\\\\").replace(",", "\\,") for name in names)
+
+
+def split_joint_name(name: str, key_count: int) -> list[str]:
+    """Return the name for each key. This is the inverse of `format_joint_name`."""
+    if key_count == 1 or name in RESERVED_GROUPS:
+        return [name] * key_count
+    parts = _NAME_PART.findall(name + ",")
+    return [re.sub(r"\\(.)", r"\1", part, flags=re.DOTALL) if "\\" in part else part for part in parts]
+
+
+def get_sort_key(name: str) -> tuple[bool, list[tuple[bool, float, str]], str]:
+    """Order by each key in turn: numbers by value, then other names as text, and the reserved names last."""
+    return name in RESERVED_GROUPS, list(map(_get_value_sort_key, name.split(","))), name
+
+
+def _get_value_sort_key(name: str) -> tuple[bool, float, str]:
     try:
         number = float(name)
     except ValueError:
@@ -118,9 +172,29 @@ def format_group_name(value: object) -> str:
     return data[: MAX_GROUP_NAME_SIZE - len(suffix)].decode(errors="ignore") + suffix
 
 
-def validate_group_key(key: str | None) -> None:
-    if key is None:
-        return
+def validate_metadata_key(parameter: str, key: str) -> None:
     if not isinstance(key, str) or not key.isprintable():
-        raise InvalidRequestError(f"group_by is {key!r:.200}, expected a metadata key of printable characters")
-    validate_range("the length of group_by", len(key), 1, MAX_GROUP_KEY_LENGTH)
+        raise InvalidRequestError(f"{parameter} is {key!r:.200}, expected a metadata key of printable characters")
+    validate_range(f"the length of {parameter}", len(key), 1, MAX_GROUP_KEY_LENGTH)
+
+
+def list_group_keys(group_by: str | Sequence[str] | None) -> list[str]:
+    if group_by is None:
+        return []
+    return list(group_by) if isinstance(group_by, list | tuple) else [group_by]  # type: ignore[list-item]
+
+
+def validate_group_key(group_by: str | Sequence[str] | None) -> None:
+    keys = list_group_keys(group_by)
+    validate_range("the number of keys in group_by", len(keys), 0, MAX_GROUP_KEY_COUNT)
+    for key in keys:
+        validate_metadata_key("group_by", key)
+        if keys.count(key) > 1:
+            raise InvalidRequestError(f"group_by has the key {key!r} more than once")
+
+
+def normalize_group_by(group_by: str | Sequence[str] | None) -> GroupBy:
+    """Validate `group_by`, and return it as a run stores it."""
+    validate_group_key(group_by)
+    keys = list_group_keys(group_by)
+    return keys if len(keys) > 1 else next(iter(keys), None)

@@ -4,7 +4,7 @@ import enum
 
 import msgspec
 
-from wedgeline.protocol.groups import GroupStatus
+from wedgeline.protocol.groups import GroupBy, GroupStatus
 from wedgeline.protocol.placement import ReceiverState
 
 ARCHIVE_LOSS_REASON = "released, and its archive file was later found damaged or absent"
@@ -231,8 +231,12 @@ class RunStatus(msgspec.Struct, kw_only=True):
     unreadable_wedge_count: int = 0
     # This counts the wedges that are not granted, because one of their frames is unreachable.
     unreachable_wedge_count: int = 0
-    group_by: str | None = None
+    group_by: GroupBy = None
     groups: dict[str, GroupStatus] = {}  # This maps a group name to its sums over the accepted results. See groups.py.
+    added_metadata_keys: list[str] = []  # `add_frame_metadata` has stored a value for each of these keys.
+    # The added metadata is still being joined with the results. Until then, frames count as having no value.
+    are_groups_lagging: bool = False
+    group_problem: str | None = None  # This says why that join cannot continue.
     parent: str | None = None  # If this run is a stage, this is the name of its parent, while the parent exists.
     # This names the oldest run over the same frames, if that is another run. A finish of that run finishes both.
     owner: str | None = None

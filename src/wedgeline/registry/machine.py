@@ -28,6 +28,7 @@ from wedgeline.registry import schema
 from wedgeline.registry.archive.destinations import Destinations
 from wedgeline.registry.archive.scheduler import ArchiveScheduler
 from wedgeline.registry.clock import MAX_RESTART_COUNT
+from wedgeline.registry.frame_sets.chunks import ChunkRequests
 from wedgeline.registry.frame_sets.liveness import SenderMonitor
 from wedgeline.registry.frame_sets.opening import SessionOpener
 from wedgeline.registry.frame_sets.reports import ReportHandler
@@ -53,6 +54,7 @@ from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.finishing import Finisher
 from wedgeline.registry.runs.grant_recovery import GrantRecovery
 from wedgeline.registry.runs.grants import GrantIssuer
+from wedgeline.registry.runs.group_tally import GroupCounter
 from wedgeline.registry.runs.labels import LabelRequests
 from wedgeline.registry.runs.lease_updates import LeaseUpdater
 from wedgeline.registry.runs.requests import RunRequests
@@ -92,6 +94,7 @@ QueryRequest = (
     | control.GetResult
     | control.ListResults
     | control.GetFrameTable
+    | control.ListChunks
 )
 
 
@@ -128,7 +131,8 @@ class StateMachine:
         self._report_handler = ReportHandler(state, sessions)
         self._sender_monitor = SenderMonitor(state, sessions)
         self._sealer = Sealer(state, sessions)
-        self._packer = Packer(state)
+        chunk_requests = ChunkRequests(state)
+        self._packer = Packer(state, chunk_requests.has_reservation)
         self._descriptors = DescriptorWriter(state)
         self.reconciler = Reconciler(state, sessions, self._sealer, OrphanCollector(state, scheduler, self._packer))
         self.excluder = Excluder(state, scheduler)
@@ -179,6 +183,8 @@ class StateMachine:
             "the retirement of receivers": self._receivers.retire_drained_receivers,
             "the abandonment of absent disks": AbsentDisks(state, sessions).abandon_unneeded_disks,
             "the finishing of runs": self._finisher.apply_waiting_finishes,
+            "the expiry of reserved chunks": chunk_requests.expire_reservations,
+            "the counting of groups": GroupCounter(state).advance_tallies,
             "packing": self._packer.start_jobs,
             "the storing of run descriptors": self._descriptors.start_writes,
             "the search for lost results": state.lost_results.advance_searches,
@@ -205,6 +211,9 @@ class StateMachine:
             control.SetPriority: run_requests.set_priority,
             control.GetLabels: label_requests.get_labels,
             control.SetLabels: label_requests.set_labels,
+            control.ListChunks: chunk_requests.list_chunks,
+            control.ReserveChunks: chunk_requests.reserve_chunks,
+            control.CommitChunks: chunk_requests.commit_chunks,
             control.OpenExport: archive.open_export,
             control.ReportFiles: destinations.report_files,
             control.ReportScrub: destinations.report_scrub,
@@ -299,6 +308,11 @@ class StateMachine:
                 self._old_records.append(record)
             case schema.LostPartRecord():
                 self._packer.forget_part(record)
+            case schema.ChunkPageRecord():
+                state.frame_sets[record.frame_set_id].chunks.restore_page(record)
+                state.locations.require_metadata((entry.pointer for entry in record.entries), state.batches.position)
+            case schema.GroupTallyRecord():
+                state.runs[record.run_id].group_tally = record
             case schema.FrameLogRecord():
                 state.restore_frames(record)
             case schema.SessionRecord():

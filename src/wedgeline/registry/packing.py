@@ -65,8 +65,9 @@ def summarize_failures(frame_set: FrameSet, sections: list[LogSection]) -> list[
 
 
 class Packer:
-    def __init__(self, state: State) -> None:
+    def __init__(self, state: State, has_reservation: Callable[[int], bool]) -> None:
         self._state = state
+        self._has_reservation = has_reservation
         self._jobs: dict[int, Job] = {}  # The jobs are keyed by collection id.
         # `_loaded_parts` and `_loaded_results` are kept until `finish_page`.
         self._loaded_parts: list[schema.PackedPart] = []
@@ -78,7 +79,8 @@ class Packer:
         self._loss_scan_time = 0.0
 
     def has_job(self, collection_id: int) -> bool:
-        return collection_id in self._jobs
+        """Return whether a part, or a chunk of added metadata, may be in transit to the collection."""
+        return collection_id in self._jobs or self._has_reservation(collection_id)
 
     def start_jobs(self) -> None:
         state = self._state

@@ -25,6 +25,7 @@ QUOTA_HINT = "raise etcd.quota in the cluster file and restart the registry node
 _GROWING_REQUESTS = (
     control.ReserveRun,
     control.CreateRun,
+    control.ReserveChunks,
     control.RenewGrants,
     control.OpenSession,
     control.ClaimWedge,

@@ -14,7 +14,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
 from wedgeline.migration.registry import LAST_CONVERTED_VERSION, convert_value
-from wedgeline.protocol.control import FailedFrames, FrameSetGrant, HostPath, RunInfo
+from wedgeline.protocol.control import ChunkEntry, FailedFrames, FrameSetGrant, HostPath, RunInfo
 from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
@@ -250,6 +250,7 @@ class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     result_count: int
     is_frame_count_uncertain: bool = False
     has_pause_reason: bool = False
+    metadata_chunk_count: int = 0
     label_version: int = 0
 
 
@@ -327,6 +328,18 @@ class LostPartRecord(Record):
     KEY_FIELD_COUNT = 2
     frame_set_id: int
     object_id: int
+
+
+class ChunkPageRecord(Record):
+    """The chunks of a frame set's added metadata from the index `first_index` on. Only the last page changes."""
+
+    KIND = "chunk-page"
+    KEY_FIELD_COUNT = 2
+    PAGE_SIZE = 64
+    frame_set_id: int
+    first_index: int
+    entries: list[ChunkEntry]
+    keys: list[str]  # No earlier page has a value for these metadata keys.
 
 
 class FrameLogRecord(Record):
@@ -459,6 +472,16 @@ class RunSummaryRecord(Record):
         return self.format_key(self.run_id, *filter(None, [self.sequence]))
 
 
+class GroupTallyRecord(Record):
+    """The groups of the run's first `result_count` results, with the values of the first `chunk_count` chunks."""
+
+    KIND = "group-tally"
+    run_id: int
+    result_count: int
+    chunk_count: int
+    counts: dict[str, GroupStatus]
+
+
 class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     token: int
     client_id: str
@@ -475,6 +498,9 @@ class StoredLease(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class StoredGroups(msgspec.Struct, frozen=True, array_like=True, gc=False):
     frames: dict[str, bytes]  # This maps a group name to a roaring bitmap of frames.
     counts: dict[str, GroupStatus]  # The result adds these counts to the status of its run.
+    # This maps each indexed frame to its number of crystals. It is None in a result from before 0.4.1.
+    crystal_counts: dict[int, int] | None = None
+    parent_hit_frames: bytes | None = None  # A stage's result without `hit_frames` counts this roaring bitmap as hits.
 
 
 class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -530,6 +556,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     *COPY_RECORD_TYPES,
     FrameSummaryRecord,
     LostPartRecord,
+    ChunkPageRecord,
     FrameLogRecord,
     SessionRecord,
     GrantRecord,
@@ -537,6 +564,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     ExclusionRecord,
     OptionalGapsRecord,
     RunSummaryRecord,
+    GroupTallyRecord,
     WedgeRecord,
     ReleasedObjectsRecord,
 )

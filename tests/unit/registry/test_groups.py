@@ -14,7 +14,10 @@ from wedgeline.protocol.status import DISCARDED_REASON
 
 
 def create_group(frames, indexed_count=0, crystal_count=0):
-    return FrameGroup(BitMap(frames).serialize(), indexed_count, crystal_count)
+    """The first frames are indexed, and the first of them has all crystals."""
+    first_frame = min(frames)
+    counts = {first_frame + index: 0 if index else crystal_count for index in range(indexed_count)}
+    return FrameGroup(BitMap(frames).serialize(), counts)
 
 
 def format_commit(client, grant, groups, hit_frames=()):
@@ -51,7 +54,7 @@ def test_stale_and_repeated_commits_add_nothing(admin):
         {"a": create_group(range(1, 11))},
         {"a": create_group(range(10)), "b": create_group([0])},
         {"a": create_group(range(10), 11)},
-        {"a": create_group(range(10), 0, 1)},
+        {"a": create_group(range(10), 1, 1001)},
         {"a" * 129: create_group(range(10))},
     ],
 )

@@ -15,7 +15,7 @@ HITS = [1, 2, 3, 4]
 
 
 def create_groups(frames, name="a", indexed_count=0):
-    return {name: FrameGroup(BitMap(frames).serialize(), indexed_count, indexed_count)}
+    return {name: FrameGroup(BitMap(frames).serialize(), dict.fromkeys(list(frames)[:indexed_count], 1))}
 
 
 def create_finished_run(admin, request):

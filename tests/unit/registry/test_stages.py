@@ -380,7 +380,7 @@ def test_stage_result_without_hit_frames_counts_each_frame_as_a_hit(harness, adm
     commit = format_hit_commit(admin, [1, 2, 3, 4])
     admin.wait_for_reply(replace(commit, groups={"a": FrameGroup(BitMap(range(10)).serialize())}))
     commit = admin.format_commit(claim_stage_wedge(admin))
-    groups = {"a": FrameGroup(BitMap([1, 2, 3, 4]).serialize(), 1, 1)}
+    groups = {"a": FrameGroup(BitMap([1, 2, 3, 4]).serialize(), {1: 1})}
     admin.wait_for_reply(replace(commit, groups=groups, hit_frames=None if hits is None else BitMap(hits).serialize()))
     harness.restart_coordinator()
     group = admin.get_status(admin.call(control.GetRun("run.index"))).groups["a"]
@@ -394,7 +394,8 @@ def test_blanks_of_a_wedge_that_the_parent_passes_on_whole_are_not_hits(admin, p
     admin.save_frames(parent, range(10))
     frames = BitMap(range(10)).serialize()
     admin.wait_for_reply(replace(format_hit_commit(admin, parent_hits, False), groups={"a": FrameGroup(frames)}))
-    admin.wait_for_reply(replace(admin.format_commit(claim_stage_wedge(admin)), groups={"a": FrameGroup(frames, 2, 2)}))
+    groups = {"a": FrameGroup(frames, {1: 1, 2: 1})}
+    admin.wait_for_reply(replace(admin.format_commit(claim_stage_wedge(admin)), groups=groups))
     assert admin.get_status(stage).groups == {"a": GroupStatus(10, hit_count, 2, 2, 0 if parent_hits else 10)}
     assert create_group_table(admin.get_status(parent)).rows[0][-1] == "20.0% of 10"
 
@@ -406,7 +407,7 @@ def test_stage_has_one_indexing_rate_in_its_own_table_and_in_that_of_its_parent(
         groups = {"a": FrameGroup(BitMap(range(first_frame, first_frame + 10)).serialize())}
         admin.wait_for_reply(replace(format_hit_commit(admin, parent_hits), groups=groups))
         grant = claim_stage_wedge(admin)
-        groups = {"a": FrameGroup(BitMap(list_frames(grant)).serialize(), len(own_hits), len(own_hits))}
+        groups = {"a": FrameGroup(BitMap(list_frames(grant)).serialize(), dict.fromkeys(own_hits, 1))}
         admin.wait_for_reply(
             replace(admin.format_commit(grant), groups=groups, hit_frames=BitMap(own_hits).serialize())
         )

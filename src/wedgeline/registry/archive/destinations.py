@@ -256,7 +256,8 @@ class Destinations:
         frames = locations.find_lost_frames(run.info.frame_set_id) - copies.find_archived_frames()
         frames |= copies.released.numbers & copies.discarded.numbers
         objects = []
-        for series in locations.list_series(run.run_id):
+        frame_set_series = [each for each in locations.list_series(run.info.frame_set_id) if not each.holds_frames]
+        for series in locations.list_series(run.run_id) + frame_set_series:
             locations.assess_series(series)
             if series in locations.lost:
                 objects.append(RecordSet(series, bitmaps.serialize_bitmap(locations.lost[series])))

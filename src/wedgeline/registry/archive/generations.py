@@ -30,6 +30,7 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
         is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
         has_pause_reason=run.record.pause_reason is not None,
         label_version=get_label_version(state, run),
+        metadata_chunk_count=len(frame_set.chunks.entries),
     )
 
 

@@ -22,6 +22,7 @@ from wedgeline.protocol.records import ROW, ROW_FIELDS, decode_bitmap, validate_
 from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.model.chunk_log import ChunkLog
 from wedgeline.registry.model.frame_log import FrameLog
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex, PartMissError
 from wedgeline.registry.model.row_recovery import RowRecovery
@@ -186,6 +187,7 @@ class FrameSet:
         self.rows = RowStore()
         self.log = FrameLog(self.frame_set_id)
         self.parts = PartIndex()
+        self.chunks = ChunkLog(self.frame_set_id)
         self.version = 0  # The version rises with each change of the frames, the sessions or the frame count.
         self.failure_time = -math.inf  # The service time at which a sender last reported failed frames.
         self.last_frame_time = 0.0  # The service time of the last saved frame, or of the takeover if that is later.

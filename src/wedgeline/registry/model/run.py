@@ -32,6 +32,7 @@ from wedgeline.registry.model.optional_frames import classify_omissions, classif
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex
 from wedgeline.registry.schema import (
     ExclusionRecord,
+    GroupTallyRecord,
     OptionalGapsRecord,
     PackedPart,
     RunRecord,
@@ -130,7 +131,10 @@ class Run:
         self.idle_start_time = 0.0  # At this service time, a lease last ended or the backlog began.
         self.was_drained = False  # `RunIndex` has found it drained at some time in this epoch.
         self.counters: dict[str, int] = {}
-        self.groups: dict[str, GroupStatus] = {}
+        self.groups: dict[str, GroupStatus] = {}  # These are the groups by the images' own metadata.
+        self.group_tally: GroupTallyRecord | None = None  # runs/group_tally.py maintains this and the next two.
+        self.is_tally_lagging = True  # No tick has found the tally current since its last step.
+        self.tally_problem: str | None = None
         # This counts the results that distinguish the hits of their wedge from its non-hits.
         self.marked_wedge_count = 0
         self.hit_frame_count = 0  # This counts the hits of the results in `marked_wedge_count`.
@@ -461,10 +465,10 @@ class Run:
         index = bisect.bisect_right(self.parts.entry_offsets, after) - 1
         return index if index < len(self.parts.entries) else None
 
-    def list_committed(self, after: int) -> list[WedgeRecord]:
-        """Return one page of the wedges whose cursor is above `after`."""
+    def list_committed(self, after: int, limit: int = RESULT_PAGE_SIZE) -> list[WedgeRecord]:
+        """Return one page of at most `limit` wedges whose cursor is above `after`."""
         index = self.find_cursor_part(after)
-        page_size = RESULT_PAGE_SIZE if self.info.group_by is None else GROUPED_RESULT_PAGE_SIZE
+        page_size = min(limit, RESULT_PAGE_SIZE if self.info.group_by is None else GROUPED_RESULT_PAGE_SIZE)
         if index is None:
             start = after - self.parts.entry_offsets[-1]
             return self.committed[start : start + page_size]

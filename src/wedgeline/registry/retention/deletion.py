@@ -36,6 +36,7 @@ RUN_RECORD_TYPES = (
     schema.OptionalGapsRecord,
     schema.ResultFilesRecord,
     schema.RunSummaryRecord,
+    schema.GroupTallyRecord,
     schema.WedgeRecord,
     schema.ReleasedObjectsRecord,
 )
@@ -45,9 +46,15 @@ FRAME_SET_RECORD_TYPES = (
     schema.BitmapBlockRecord,
     schema.FrameSummaryRecord,
     schema.LostPartRecord,
+    schema.ChunkPageRecord,
     schema.FrameLogRecord,
     schema.SessionRecord,
 )
+
+
+def _count_last_chunks(run: Run) -> int:
+    """Return the number of chunks of added metadata that the deletion of `run` would remove."""
+    return len(run.frame_set.chunks.entries) if len(run.frame_set.run_ids) == 1 else 0
 
 
 class Deleter:
@@ -77,6 +84,7 @@ class Deleter:
             bitmaps.serialize_bitmap(frames & discarded_frames),
             self._has_last_metadata(run),
             self._verification_ids.setdefault(run.run_id, verification_id),
+            _count_last_chunks(run),
         )
 
     def withdraw_result_export(self, _: PendingCall, request: control.WithdrawResultExport) -> control.Reply:
@@ -148,6 +156,8 @@ class Deleter:
         ]
         if self._has_last_metadata(run) and not verified.has_metadata:
             phrases.append("its metadata (use `wedgeline export attachments`)")
+        if verified.metadata_chunk_count < _count_last_chunks(run):
+            phrases.append("all of its added frame metadata (use `wedgeline export frames`)")
         if phrases:
             raise PreconditionError(
                 f"run {run.info.name} is not deleted without --force: no verified export holds {' and '.join(phrases)}"

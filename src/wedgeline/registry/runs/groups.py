@@ -10,7 +10,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, UnavailableError
 from wedgeline.protocol import control, groups
-from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.run import Run
@@ -22,17 +22,19 @@ def count_groups(run: Run, request: control.CommitResult) -> StoredGroups | None
         return None
     frames_by_name = _decode_groups(run, request)
     hit_frames = _get_hit_frames(run, request)
-    named_values = set(run.groups).difference(groups.RESERVED_GROUPS)
     counts: dict[str, groups.GroupStatus] = {}
+    crystal_counts: dict[int, int] = {}
     for name, frames in frames_by_name.items():
-        if name not in groups.RESERVED_GROUPS and len(named_values) < groups.MAX_GROUP_COUNT:
-            named_values.add(name)
-        group = request.groups[name]
+        crystals = request.groups[name].crystal_counts
         hit_count, unmarked_count = (0, len(frames)) if hit_frames is None else (len(frames & hit_frames), 0)
-        status = groups.GroupStatus(len(frames), hit_count, group.indexed_count, group.crystal_count, unmarked_count)
-        is_named = name in named_values or name == groups.MISSING_GROUP
-        groups.add_group_counts(counts, {name if is_named else groups.OVERFLOW_GROUP: status})
-    return StoredGroups({name: bitmaps.serialize_bitmap(frames) for name, frames in frames_by_name.items()}, counts)
+        counts[name] = groups.GroupStatus(len(frames), hit_count, len(crystals), sum(crystals.values()), unmarked_count)
+        crystal_counts |= crystals
+    return StoredGroups(
+        {name: bitmaps.serialize_bitmap(frames) for name, frames in frames_by_name.items()},
+        groups.add_limited_counts(dict(run.groups), counts, run.info.group_by),
+        crystal_counts,
+        None if hit_frames is None or request.hit_frames is not None else bitmaps.serialize_bitmap(hit_frames),
+    )
 
 
 def _get_hit_frames(run: Run, request: control.CommitResult) -> BitMap | None:
@@ -56,12 +58,18 @@ def _get_hit_frames(run: Run, request: control.CommitResult) -> BitMap | None:
 def _decode_groups(run: Run, request: control.CommitResult) -> dict[str, BitMap]:
     validate_range("group count", len(request.groups), 0, groups.MAX_RESULT_GROUP_COUNT + len(groups.RESERVED_GROUPS))
     frames_by_name = {name: decode_bitmap(group.frames) for name, group in request.groups.items()}
+    key_count = len(groups.list_group_keys(run.info.group_by))
     for name, group in request.groups.items():
-        validate_range("the size of a group name", len(name.encode()), 0, groups.MAX_GROUP_NAME_SIZE)
+        parts = groups.split_joint_name(name, key_count)
+        if len(parts) != key_count or name == groups.CONFLICT_GROUP:
+            raise InvalidRequestError(f"{name!r:.200} is no name of a group by the keys {run.info.group_by}")
+        for part in parts:
+            validate_range("the size of a group name", len(part.encode()), 0, groups.MAX_GROUP_NAME_SIZE)
         validate_range(f"the frame count of group {name!r}", len(frames_by_name[name]), 1, run.info.wedge_size)
-        validate_range(f"indexed_count of group {name!r}", group.indexed_count, 0, len(frames_by_name[name]))
-        crystal_limit = group.indexed_count * groups.MAX_CRYSTAL_COUNT
-        validate_range(f"crystal_count of group {name!r}", group.crystal_count, 0, crystal_limit)
+        for number, count in group.crystal_counts.items():
+            if number >= MAX_FRAME_COUNT or number not in frames_by_name[name]:
+                raise InvalidRequestError(f"crystal_counts of group {name!r} has frame {number}, which is not in it")
+            validate_range(f"the crystal count of frame {number}", count, 0, groups.MAX_CRYSTAL_COUNT)
     wedge_frames = run.get_wedge_frames(request.wedge_index)
     frame_count = sum(map(len, frames_by_name.values()))
     if frame_count != len(wedge_frames) or bitmaps.compute_union(frames_by_name.values()) != wedge_frames:

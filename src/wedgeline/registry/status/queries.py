@@ -20,6 +20,7 @@ from wedgeline.registry.model.frame_set import FrameSet, list_gaps
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
+from wedgeline.registry.runs.group_tally import is_tally_current
 from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
@@ -28,6 +29,7 @@ from wedgeline.registry.status.run_status import RunReporter
 MAX_PAGE_SIZE = 100_000
 STATUS_PAGE_SIZE = 100
 MAX_LISTED_GAP_COUNT = 100
+TALLY_TIMEOUT = 3.0  # A status waits this long for the tally of its groups, and then says that it lags.
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
 
@@ -96,6 +98,9 @@ class RunQueries:
         run = self._state.get_run(request.run_id)
         if not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.DRAINED, run.run_id)
+        is_counting = any(not (is_tally_current(each) or each.tally_problem) for each in (run, *run.stages))
+        if is_counting and self._state.clock.monotonic < call.deadline + TALLY_TIMEOUT:
+            return Topic(TopicKind.PACKED_PART)
         [status] = self._describe_current_runs(call, [run], request.gap_limit)
         return control.RunStatusReply(status)
 

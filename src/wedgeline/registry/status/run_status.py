@@ -19,6 +19,7 @@ from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.runs.archived_records import find_unreachable_wedges
 from wedgeline.registry.runs.exclusion import find_excludable_gaps
+from wedgeline.registry.runs.group_tally import get_group_counts
 from wedgeline.registry.runs.labels import get_labels
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import WedgeRecord
@@ -108,6 +109,7 @@ class RunReporter:
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
         owner, late_frames = run.get_owner(), run.find_late_frames()
+        group_counts, are_groups_lagging = get_group_counts(run)
         status = RunStatus(
             name=info.name,
             processor=info.processor,
@@ -188,7 +190,10 @@ class RunReporter:
             skipped_wedge_count=len(run.skipped),
             counters=dict(run.counters),
             group_by=info.group_by,
-            groups=sort_groups(run.groups),
+            groups=sort_groups(group_counts),
+            added_metadata_keys=sorted(frame_set.chunks.keys),
+            are_groups_lagging=are_groups_lagging,
+            group_problem=run.tally_problem,
             ingest_frames_per_second=frame_rate,
             ingest_bytes_per_second=frame_set.byte_rate.get_rate(now),
             completed_wedges_per_second=completion_rate,

@@ -1,0 +1,62 @@
+"""The write-once files of added metadata in a run's directory: `MAGIC`, MessagePack, and the XXH3-64 of both.
+
+Each file holds the chunks that one job has added, as the receivers store them. The directory has their union.
+"""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from wedgeline.errors import InvalidRequestError, StorageError
+from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.manifest import Manifest
+from wedgeline.protocol.added_metadata import AddedMetadata, decode_chunk
+
+MAGIC = b"WDGLCLS1"
+CHECKSUM_SIZE = 8
+
+
+class _ChunkFile(msgspec.Struct, frozen=True):
+    creation_time: float  # The creation time of the run distinguishes it from another run of the same name.
+    chunks: dict[int, bytes]  # The payloads are keyed by object id.
+
+
+def encode_chunk_file(creation_time: float, payloads: dict[int, bytes]) -> bytes:
+    data = MAGIC + msgspec.msgpack.encode(_ChunkFile(creation_time, payloads))
+    return data + xxhash.xxh3_64_digest(data)
+
+
+def _read_chunk_file(path: Path) -> _ChunkFile | None:
+    """Return None for a file that is absent or damaged."""
+    with contextlib.suppress(FileNotFoundError):
+        data = memoryview(path.read_bytes())
+        if data[: len(MAGIC)] == MAGIC and xxhash.xxh3_64_digest(data[:-CHECKSUM_SIZE]) == data[-CHECKSUM_SIZE:]:
+            return msgspec.msgpack.decode(data[len(MAGIC) : -CHECKSUM_SIZE], type=_ChunkFile)
+    return None
+
+
+def read_chunk_payloads(layout: ExportLayout, creation_time: float | None = None) -> dict[int, bytes]:
+    """Return the chunks by object id. Without the run's `creation_time`, the caller must compare their checksums."""
+    files = filter(None, map(_read_chunk_file, layout.list_added_metadata_paths()))
+    return {
+        object_id: payload
+        for file in files
+        if creation_time in (None, file.creation_time)
+        for object_id, payload in file.chunks.items()
+    }
+
+
+def read_added_metadata(layout: ExportLayout, manifest: Manifest) -> AddedMetadata:
+    """Raise `StorageError` if the files lack a chunk that `manifest` counts."""
+    payloads, path = read_chunk_payloads(layout, manifest.descriptor.creation_time), layout.added_metadata_directory
+    if len(payloads) < manifest.metadata_chunk_count:
+        raise StorageError(
+            f"{path} has {len(payloads)} intact chunks of added frame metadata, expected "
+            f"{manifest.metadata_chunk_count}; restore that directory from a backup"
+        )
+    try:
+        return AddedMetadata(map(decode_chunk, payloads.values()))
+    except InvalidRequestError as error:
+        raise StorageError(f"the files in {path} contradict each other: {error}") from None
