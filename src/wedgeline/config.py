@@ -136,7 +136,9 @@ class ClusterConfig(_Section, frozen=True, kw_only=True):
         return _get_node(self.registry_nodes, name, "registry node")
 
     def load_credential(self) -> Credential:
-        match = re.fullmatch(r"(admin|worker):([0-9a-f]{64})", _read_text(self.credential_file, "credential").strip())
+        match = re.fullmatch(
+            r"(admin|worker):([0-9a-f]{64})", read_text_file(self.credential_file, "credential").strip()
+        )
         if match is None:
             raise ConfigurationError(f"{self.credential_file} is not a credential file; copy it again from its source")
         return Credential(Role[match[1].upper()], bytes.fromhex(match[2]))
@@ -163,7 +165,7 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-def _read_text(path: Path, kind: str) -> str:
+def read_text_file(path: Path, kind: str) -> str:
     try:
         return path.read_text(encoding="utf-8-sig")
     except OSError as error:
@@ -186,7 +188,7 @@ def load_toml(path: Path, schema: type[_Schema], kind: str) -> _Schema:
         return path.absolute().parent / os.path.expanduser(value)
 
     try:
-        return msgspec.convert(tomllib.loads(_read_text(path, kind)), schema, dec_hook=convert_value)
+        return msgspec.convert(tomllib.loads(read_text_file(path, kind)), schema, dec_hook=convert_value)
     except tomllib.TOMLDecodeError as error:
         raise ConfigurationError(
             f'invalid {kind} file {path}: {error}; in TOML, text and values with a unit need quotes, as in "2GiB"'

@@ -14,6 +14,7 @@ from wedgeline.client.client import DEFAULT_WEDGE_SIZE, Client
 from wedgeline.config import Role, load_config
 from wedgeline.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from wedgeline.gateway import settings as defaults
+from wedgeline.gateway.control_server import ControlServer
 from wedgeline.gateway.processes import (
     ProcessSupervisor,
     ReaderSupervisor,
@@ -26,6 +27,7 @@ from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls.service import SlsGateway, SlsSettings, create_supervisors
 from wedgeline.gateway.stream_service import Gateway
 from wedgeline.observability import configure_logging, start_metrics_server
+from wedgeline.protocol.labels import parse_labels
 
 logger = logging.getLogger(__name__)
 
@@ -74,15 +76,17 @@ def run_gateway(
     wedge_size: int = DEFAULT_WEDGE_SIZE,
     attach: Sequence[str] = (),
     metadata: Sequence[str] = (),
+    label: Sequence[str] = (),
     exclude_gaps: bool = False,
     stage: Sequence[str] = (),
-    group_by: str | None = None,
+    group_by: Sequence[str] = (),
     buffer: Size = defaults.DEFAULT_BUFFER_BYTES,
     reorder_timeout: Duration = defaults.DEFAULT_REORDER_TIMEOUT,
     silence_timeout: Duration = defaults.DEFAULT_SILENCE_TIMEOUT,
     shutdown_timeout: Duration = defaults.DEFAULT_SHUTDOWN_TIMEOUT,
     listen: str | None = None,
     join: str | None = None,
+    control: str | None = None,
     metrics_host: MetricsHost = LOOPBACK_HOST,
     metrics_port: MetricsPort = None,
     cluster: ClusterFile = None,
@@ -112,10 +116,13 @@ def run_gateway(
         NAME=FILE: an attachment for every run, read when its series starts. Repeatable.
     metadata
         KEY=VALUE: a metadata entry for every run, such as `peakfinder`. VALUE is JSON, or else text. Repeatable.
+    label
+        KEY=VALUE: a label for every run, such as sample=lysozyme. VALUE is text. Repeatable.
     exclude_gaps
         Process wedges without the images that were dropped or skipped, while the series runs.
     group_by
-        A key of each image's user_data, such as laser_on. Status counts frames, hits and crystals for each value.
+        A key of each image's user_data or of added metadata, such as laser_on. Status counts frames, hits and crystals
+        for each value. Repeatable.
     stage
         NAME=PROCESSOR: with each run, create the run RUN.NAME, in which PROCESSOR gets the hits. Repeatable.
     buffer
@@ -132,6 +139,8 @@ def run_gateway(
         HOST:PORT at which the gateways of other hosts can join this one, to share its series.
     join
         HOST:PORT of the leading gateway, whose options then apply to ENDPOINTS too.
+    control
+        HOST:PORT at which `wedgeline api` can set the name, labels and other settings of the next run.
     """
     if processor is None and join is None:
         raise InvalidRequestError("--processor is required, except with --join")
@@ -143,18 +152,21 @@ def run_gateway(
         wedge_size=wedge_size,
         attachment_paths=parse_attachment_paths(attach),
         metadata=parse_metadata(metadata),
+        labels=parse_labels("--label", label),
         on_gap="exclude" if exclude_gaps else "wait",
-        group_by=group_by,
+        group_by=list(group_by) or None,
         stages=tuple(parse_stages(stage)),
         buffer_bytes=buffer,
         reorder_timeout=reorder_timeout,
         silence_timeout=silence_timeout,
         is_listening=listen is not None,
+        is_controlled=control is not None,
         shutdown_timeout=shutdown_timeout,
     )
     if protocol != "sls" and (calibration, geometry, assemblers) != (None, None, None):
         raise InvalidRequestError("--calibration, --geometry and --assemblers need --protocol sls")
     listen_address = None if listen is None else parse_leader_address("--listen", listen)
+    control_address = None if control is None else parse_leader_address("--control", control)
     sls_settings = None
     if protocol == "sls":
         sls_settings = SlsSettings(endpoints, assemblers, calibration, geometry, listen_address and listen_address.host)
@@ -190,6 +202,8 @@ def run_gateway(
         start_metrics_server(metrics_host, metrics_port, gateway.get_metrics)
         if listen_address is not None:
             start_listener(listen_address, credential, gateway.accept_link)
+        if control_address is not None:
+            ControlServer(gateway, geometry is not None).start(control_address, credential)
         _install_signal_handlers(gateway.stop, gateway.abort)
         gateway.serve()
     metrics = gateway.get_metrics()

@@ -110,4 +110,4 @@ class GrantPool:
     def _create_stock(self) -> GrantStock:
         settings = self._settings
         key = f"{compute_checksum(' '.join(sorted(set(settings.endpoints))).encode()):016x}"
-        return GrantStock(key, len(settings.stages))
+        return GrantStock(key, settings.max_stage_count)

@@ -11,13 +11,14 @@ from typing import Any
 from wedgeline.client.client import Client
 from wedgeline.client.creation import build_run_request, build_stage_requests, register_run
 from wedgeline.client.run import Run
-from wedgeline.errors import RunExistsError
+from wedgeline.errors import InvalidRequestError, RunExistsError
 from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
 from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, RunIndex
 from wedgeline.gateway.granted_run import GrantedRun
+from wedgeline.gateway.next_run_settings import apply_geometry
 from wedgeline.gateway.series import DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
@@ -44,7 +45,11 @@ class RunCreator:
         attachments: AttachmentReads,
     ) -> None:
         self._index = index
-        self._settings, self._buffer, self._series, self._attachments = settings, buffer, series, attachments
+        self._default_settings, self._buffer, self._series, self._attachments = settings, buffer, series, attachments
+
+    @property
+    def _settings(self) -> GatewaySettings:
+        return hand_over.settings if (hand_over := self._series.hand_over) else self._default_settings
 
     def create_series_run(
         self, client: Client, start: SeriesStart | None, flags: Mapping[str, bool], is_unordered: bool
@@ -52,6 +57,8 @@ class RunCreator:
         """Create the run of the series. `flags` are added to its metadata."""
         series = self._series
         name = format_run_name(self._settings.name_template, series.key, start and start.message, series.arrival_time)
+        if start and series.hand_over:
+            name = series.hand_over.next_run.name
         name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
         return self._create_run(client, name, start, flags, is_unordered)
 
@@ -91,20 +98,37 @@ class RunCreator:
     def _create_run(
         self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any], is_unordered: bool = False
     ) -> GrantedRun:
-        series, settings = self._series, self._settings
+        series, hand_over = self._series, self._series.hand_over if start else None
+        settings = hand_over.settings if hand_over else self._default_settings
+        geometry_error = None
+        if start and hand_over:
+            try:
+                start = apply_geometry(start, hand_over.next_run.geometry)
+            except InvalidRequestError as error:
+                geometry_error = str(error)
+                extra = {**extra, "geometry_error": geometry_error}
         metadata = {"source": settings.protocol, **series.key._asdict(), "origin_id": secrets.token_hex(8)}
         metadata["first_image_id"] = 0
         metadata |= {"endpoints": list(settings.endpoints), **settings.metadata, **_describe_start(start), **extra}
         earlier_endpoints = self._index.earlier_joined_endpoints if series.lacks_earlier_endpoints else None
         if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):
             metadata[JOINED_ENDPOINTS_KEY] = sorted(joined_endpoints)
-        processor = self._select_processor(metadata)
+        processor = None if geometry_error else self._select_processor(metadata)
         attachments = self._wait_for_attachment_files()
+        if hand_over:
+            attachments |= {key: text.encode() for key, text in hand_over.next_run.attachments.items()}
         if start:
             attachments |= {**start.attachments, START_ATTACHMENT: start.payload}
         expected_count = series.armed_count if start else None
         request = build_run_request(
-            name, processor, settings.wedge_size, metadata, expected_count, settings.on_gap, settings.group_by
+            name,
+            processor,
+            settings.wedge_size,
+            metadata,
+            expected_count,
+            settings.on_gap,
+            settings.group_by,
+            settings.labels,
         )
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
         run = self._index.grants.start_run(client, request, attachments, stages, is_unordered)
@@ -113,6 +137,8 @@ class RunCreator:
 
         def log_creation() -> None:
             logger.info("created a run", extra={"event": "run_created", "run": run.name, **fields})
+            if hand_over and name == hand_over.next_run.name:  # An unconverted part has a suffix.
+                hand_over.record.record_run(run.name, geometry_error)
             for problem in problems:
                 logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
 

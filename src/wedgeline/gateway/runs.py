@@ -189,6 +189,9 @@ class SeriesRuns:
                     is_resumed=True,
                 )
                 series.stored_ids = saved_ids
+                if hand_over := series.hand_over:
+                    series.hand_over = None
+                    hand_over.record.discard_settings(f"their series continues run {latest.name}")
                 if (armed_count := find_armed_count(self.client, latest)) is not None:
                     series.armed_count = armed_count
                 return

@@ -17,6 +17,8 @@ from wedgeline.protocol.records import Payload
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+    from wedgeline.gateway.hand_over import HandOver
+
 # The reason of a finish after silence begins with this text, if no end message has arrived.
 SILENCE_REASON_PREFIX = "no message"
 
@@ -116,6 +118,7 @@ class DetectorSeries:
     # The fingerprint is also set if the start message did not fit into the buffer.
     start_fingerprint: str | None = None
     armed_count: int | None = None
+    hand_over: "HandOver | None" = None  # These settings of `PUT /next-run` replace the gateway's options.
     holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.
     received_ids: BitMap = field(default_factory=BitMap)
     stored_ids: BitMap = field(default_factory=BitMap)  # The resumed run already had these images.

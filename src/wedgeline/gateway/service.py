@@ -4,11 +4,12 @@ A subclass reads the detector, and has a tracker that assigns the images to seri
 """
 
 import abc
+import contextlib
 import logging
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Generic, Protocol, TypeVar
 
 from wedgeline.client.client import Client
@@ -20,6 +21,7 @@ from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.clock import RunningClock
 from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
 from wedgeline.gateway.grant_keeper import GrantKeeper
+from wedgeline.gateway.hand_over import NextRunSlot
 from wedgeline.gateway.messages import MessageRejected
 from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
@@ -62,7 +64,8 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
 
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self._index, self._settings = RunIndex(client, settings), settings
-        self._lock = threading.RLock()  # The lock protects the tracker, the writer pool and the clock.
+        self._lock = threading.RLock()  # The lock protects the tracker, the writer pool, the slot and the clock.
+        self._next_run_slot = NextRunSlot()
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
         load_kernels()  # Otherwise the first series would wait for their compilation.
@@ -80,6 +83,23 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
         self._advance_clock = RunningClock().advance
         self._is_aborted = False
         self._is_stopping = False
+
+    @property
+    def settings(self) -> GatewaySettings:
+        return self._settings
+
+    @property
+    def is_stopping(self) -> bool:
+        return self._is_stopping
+
+    def get_client(self) -> Client:
+        return self._index.client
+
+    @contextlib.contextmanager
+    def lock_next_run(self) -> Iterator[tuple[NextRunSlot, float]]:
+        """Yield the slot and the present time. The block must not wait, because no message is handled during it."""
+        with self._lock:
+            yield self._next_run_slot, self._advance_clock()
 
     def serve(self) -> None:
         """Return after `stop`, when everything is saved. Raise `UnavailableError` after `shutdown_timeout`."""
@@ -100,6 +120,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
                 self._drain_sources(deadline)
                 with self._lock:
                     self._tracker.close_all()
+                    self._next_run_slot.withdraw_settings(None, "the gateway was stopped before their series")
                 self._wait_for_writers(deadline)
             finally:
                 self._close_links()
@@ -193,6 +214,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             self._handle_tick()
 
     def _start_writer(self, series: DetectorSeries) -> None:
+        series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]
         attachments, endpoints = self._attachment_reader.start_read(), list(self._tracker.endpoints)
         self._pool.add_writer(

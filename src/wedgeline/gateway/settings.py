@@ -17,6 +17,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, StartMessag
 from wedgeline.protocol import limits
 from wedgeline.protocol.control import GapPolicy
 from wedgeline.protocol.groups import validate_group_key
+from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.limits import validate_name, validate_range
 from wedgeline.sender.api import DEFAULT_FRAME_TIMEOUT
 from wedgeline.transport.memory import read_memory_limit
@@ -37,7 +38,7 @@ MAX_OPTION_METADATA_SIZE = limits.MAX_METADATA_SIZE // 8  # The rest is for `use
 RESERVED_METADATA_KEYS = {
     *("source", "endpoints", "joined_endpoints", "origin_id", "first_image_id", "series_id", "series_unique_id"),
     *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
-    *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by"),
+    *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by", "detector_geometry"),
     *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
     *("skipped_frame_numbers", "first_received_image_id", "geometry_error"),
 }
@@ -52,14 +53,16 @@ class GatewaySettings:
     wedge_size: int = DEFAULT_WEDGE_SIZE
     attachment_paths: Mapping[str, Path] = field(default_factory=dict)
     metadata: Mapping[str, Any] = field(default_factory=dict)  # Every run gets these entries.
+    labels: Mapping[str, str] = field(default_factory=dict)  # Every run gets these labels.
     on_gap: GapPolicy = "wait"
-    group_by: str | None = None
+    group_by: str | Sequence[str] | None = None
     stages: Sequence[Stage] = ()
     buffer_bytes: int = DEFAULT_BUFFER_BYTES
     reorder_timeout: float = DEFAULT_REORDER_TIMEOUT
     silence_timeout: float = DEFAULT_SILENCE_TIMEOUT
     shutdown_timeout: float = DEFAULT_SHUTDOWN_TIMEOUT
     is_listening: bool = False  # The readers of other hosts can join this gateway.
+    is_controlled: bool = False  # `wedgeline api` can change the settings of the next run.
 
     def __post_init__(self) -> None:
         validate_range("the number of endpoints", len(self.endpoints), 1, MAX_ENDPOINT_COUNT)
@@ -79,11 +82,17 @@ class GatewaySettings:
             size = len(encode_run_metadata(processor, self.metadata))
             validate_range("the size of metadata", size, 0, MAX_OPTION_METADATA_SIZE)
         validate_group_key(self.group_by)
+        validate_labels(self.labels)
         _validate_template(self.name_template)
         limits.validate_stage_names([stage.name for stage in self.stages], self.processor)
         for stage in self.stages:
             validate_range(f"the length of stage name {stage.name}", len(stage.name.encode()), 1, MAX_STAGE_NAME_LENGTH)
             validate_range(f"the length of the processor of stage {stage.name}", len(stage.processor), 1, 256)
+
+    @property
+    def max_stage_count(self) -> int:
+        """Each grant needs the ids of this many stages, because a series may get its settings during an outage."""
+        return limits.MAX_STAGE_COUNT if self.is_controlled else len(self.stages)
 
     def truncate_run_name(self, name: str, max_length: int) -> str:
         """Return a prefix of `name` with which the run name of each stage has at most `max_length` bytes."""

@@ -1,0 +1,118 @@
+"""Answers the requests of `wedgeline api` at the gateway's control port. No thread that handles images waits for it."""
+
+import contextlib
+import logging
+import socket
+import threading
+import time
+import warnings
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from wedgeline.config import Credential
+from wedgeline.errors import (
+    RegistryResetError,
+    RunExistsError,
+    RunNotFoundError,
+    UnavailableError,
+    WedgelineError,
+)
+from wedgeline.formats import geometry_correction
+from wedgeline.gateway.hand_over import HandOver
+from wedgeline.gateway.next_run_settings import create_hand_over
+from wedgeline.gateway.processes import LeaderAddress, start_listener
+from wedgeline.gateway.service import GatewayService
+from wedgeline.protocol import next_run
+from wedgeline.protocol.control import format_stage_run_name
+from wedgeline.protocol.json_input import decode_json_body
+from wedgeline.protocol.messages import Failure
+from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
+
+logger = logging.getLogger(__name__)
+
+TRANSFER_TIMEOUT = 60.0
+REQUEST_DECODER = msgspec.msgpack.Decoder[next_run.GatewayRequest](next_run.GatewayRequest)
+
+
+class ControlServer:
+    def __init__(self, gateway: GatewayService[Any], has_geometry_file: bool) -> None:
+        self._gateway, self._has_geometry_file = gateway, has_geometry_file
+        self._change_lock = threading.Lock()  # Changes take effect in the order in which they were requested.
+
+    def start(self, address: LeaderAddress, credential: Credential) -> None:
+        # The reply and the log event `wrong_geometry` report an unusual value.
+        warnings.filterwarnings("ignore", category=UserWarning, module=geometry_correction.__name__)
+        start_listener(address._replace(name=next_run.CONTROL_PEER_NAME), credential, self._accept_connection)
+
+    def _accept_connection(self, tcp_socket: socket.socket) -> None:
+        threading.Thread(target=self._serve_request, args=[tcp_socket], name="wedgeline-control", daemon=True).start()
+
+    def _serve_request(self, tcp_socket: socket.socket) -> None:
+        with tcp_socket, contextlib.suppress(*CONNECTION_ERRORS):
+            connection = Connection(tcp_socket)
+            connection.set_timeouts(TRANSFER_TIMEOUT, TRANSFER_TIMEOUT)
+            request = connection.receive_message(REQUEST_DECODER)
+            try:
+                reply = self._handle_request(request)
+            except WedgelineError as error:
+                reply = Failure.create(error)
+            connection.send_message(reply)
+
+    def _handle_request(self, request: next_run.GatewayRequest) -> next_run.GatewayReply:
+        gateway = self._gateway
+        match request:
+            case next_run.SetNextRun():
+                with self._change_lock:
+                    return next_run.NextRunReply(self._set_next_run(request.next_run_json))
+            case next_run.WithdrawNextRun():
+                with self._change_lock, gateway.lock_next_run() as (slot, _):
+                    return next_run.NextRunReply(slot.withdraw_settings(request.name, "they were withdrawn"))
+            case next_run.GetNextRun():
+                with gateway.lock_next_run() as (slot, _):
+                    return next_run.NextRunReply(slot.get_status(request.name))
+            case next_run.GetGatewayState():
+                with gateway.lock_next_run() as (slot, _):
+                    metrics = gateway.get_metrics()
+                    return next_run.GatewayState(
+                        list(gateway.settings.endpoints),
+                        int(metrics["gateway_connected_endpoints"]),
+                        int(metrics["gateway_active_series"]),
+                        int(metrics["gateway_dropped_frames_total"]),
+                        slot.get_latest_status(),
+                    )
+
+    def _set_next_run(self, next_run_json: bytes) -> next_run.NextRunStatus:
+        request, gateway = decode_json_body(next_run_json, next_run.NextRun), self._gateway
+        hand_over = create_hand_over(request, gateway.settings, self._has_geometry_file)
+        with gateway.lock_next_run() as (slot, _):
+            slot.validate_name(request.name)  # If a series has taken the name, the registry then has its run.
+            earlier_status = slot.get_status(request.name)
+        status = hand_over.record.status = self._check_names(hand_over, earlier_status)
+        with gateway.lock_next_run() as (slot, now):
+            if gateway.is_stopping:
+                raise UnavailableError("the gateway is stopping; repeat the request when its successor has started")
+            if slot.get_status(request.name) != earlier_status:  # A series has arrived during the check.
+                raise RunExistsError(f"a series has already taken the name {request.name}; choose another name")
+            slot.hold_settings(hand_over, now)
+        logger.info("the next series gets these settings", extra={"event": "next_run_set", "run": request.name})
+        return status
+
+    def _check_names(
+        self, hand_over: HandOver, earlier_status: next_run.NextRunStatus | None
+    ) -> next_run.NextRunStatus:
+        """Raise `RunExistsError` for a name that is taken. Return the status, with a warning if that is unknown."""
+        name, status = hand_over.next_run.name, hand_over.record.status
+        deadline = time.monotonic() + next_run.NAME_CHECK_TIMEOUT
+        try:
+            for run_name in [name, *(format_stage_run_name(name, stage.name) for stage in hand_over.settings.stages)]:
+                with contextlib.suppress(RunNotFoundError):
+                    self._gateway.get_client().get_run(run_name, max(deadline - time.monotonic(), 0.1))
+                    raise RunExistsError(f"run {run_name} already exists; choose another name")
+        except (UnavailableError, RegistryResetError) as error:
+            if earlier_status and earlier_status.state == "created":
+                raise RunExistsError(f"a series has already taken the name {name}; choose another name") from None
+            warning = f"the name {name} is not known to be unused: {error}"
+            return replace(status, warnings=[*status.warnings, warning])
+        return status
