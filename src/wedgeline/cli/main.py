@@ -21,6 +21,7 @@ COMMANDS = {
     "registry": ("registry:app", "Run or recover a registry node."),
     "receiver": ("receiver:app", "Run a receiver."),
     "worker": ("worker:run_worker", "Claim wedges and process them."),
+    "autoscale": ("autoscale:run_autoscaler", "Submit and end Slurm jobs of workers, following the backlog."),
     "simulate": ("simulate:simulate_detector", "Stream synthetic frames at a fixed rate."),
     "gateway": ("gateway:run_gateway", "Store a DECTRIS Stream V2 stream, one run per series."),
     "calibrate": ("calibrate:app", "Make a detector's calibration from stored dark runs."),

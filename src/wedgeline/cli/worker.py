@@ -25,6 +25,7 @@ from wedgeline.worker.settings import (
     DEFAULT_SHUTDOWN_TIMEOUT,
     WorkerSettings,
 )
+from wedgeline.worker.slurm_job import PROCESSOR_VARIABLE
 from wedgeline.worker.supervisor import supervise_worker
 from wedgeline.worker.trial import try_wedge
 
@@ -33,7 +34,7 @@ FUNCTION_PATTERN = re.compile(r"\w+(\.\w+)*:\w+")
 
 def run_worker(
     *,
-    processor: str,
+    processor: Annotated[str, Parameter(env_var=PROCESSOR_VARIABLE)],
     slots: int = 1,
     processor_version: str | None = None,
     hash_code: Annotated[bool, Parameter(negative="--no-hash-code")] = True,

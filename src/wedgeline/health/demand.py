@@ -27,6 +27,13 @@ class Load(NamedTuple):
     arrival_load: float  # The workers that the arriving wedges occupy.
     clearing_load: float  # The workers that would clear the queues in time.
 
+    def compute_worker_count(self, backlog_wedge_count: int) -> int:
+        """Return the workers that keep up with the arriving wedges, and clear the queues as well.
+
+        Without a measured cost this is 1, and the first worker's results will show how many more are needed.
+        """
+        return max(math.ceil(self.arrival_load * WORKER_HEADROOM + min(self.clearing_load, backlog_wedge_count)), 1)
+
 
 class SharedLoad:
     """The load of all runs that share their workers. It is summed once, however many of them a status describes."""
@@ -52,6 +59,23 @@ class SharedLoad:
         pairs = zip(self._measured_load, self._unmeasured_unit_load, strict=True)
         return Load(*(measured + unmeasured * default_cost for measured, unmeasured in pairs))
 
+    def estimate_worker_count(self, backlog_wedge_count: int) -> int:
+        """Return the workers that all the runs need together. `backlog_wedge_count` is their sum.
+
+        A run without a result has the mean cost of the others. Before any result, the ages of the leases give a lower
+        bound, so that slow wedges get further workers before the first one ends.
+        """
+        if not backlog_wedge_count and not any(other.latest_sample.wedge_rate for other in self._histories):
+            return 0
+        leased_histories = (other for other in self._histories if other.latest_sample.leased_wedge_count)
+        if any((other.compute_read_share() or 0.0) >= READ_BOUND_SHARE for other in leased_histories):
+            return self.processing_load.compute_worker_count(backlog_wedge_count)
+        if costs := [other.wedge_cost for other in self._histories if other.wedge_cost]:
+            default_cost = sum(costs) / len(costs)
+        else:
+            default_cost = max((other.min_wedge_cost for other in self._histories), default=0.0)
+        return self.estimate_load(default_cost).compute_worker_count(backlog_wedge_count)
+
 
 def estimate_demand(run: RunStatus, history: RunHistory, shared_load: SharedLoad) -> None:
     """Set the trend and the worker counts of `run`."""
@@ -71,10 +95,7 @@ def estimate_demand(run: RunStatus, history: RunHistory, shared_load: SharedLoad
         run.needed_worker_count = math.ceil(load)
     run.is_at_capacity = load * OVERLOAD_FACTOR > run.worker_count and history.has_recent_queue()
     if has_no_worker(run) and run.backlog_wedge_count > run.unreachable_wedge_count and not run.is_paused:
-        # Without a measured cost, the first worker's results will show how many more are needed.
-        run.additional_worker_count = max(
-            math.ceil(load * WORKER_HEADROOM + min(clearing_load, run.backlog_wedge_count)), 1
-        )
+        run.additional_worker_count = Load(load, clearing_load).compute_worker_count(run.backlog_wedge_count)
         return
     if run.backlog_trend != Trend.GROWING:
         return

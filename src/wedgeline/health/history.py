@@ -51,6 +51,7 @@ class RunHistory:
         self.trend = Trend.STEADY
         self.insufficient_worker_count = 0  # This many workers were busy when the queue last reached a peak.
         self.wedge_cost: float | None = None  # One wedge costs this many worker-seconds.
+        self.min_wedge_cost = 0.0  # This lower bound of the cost also counts the ages of the open leases.
         self.is_cost_measured = False
         self._is_overloaded = False
         self._trend_time = sample.sample_time
@@ -133,8 +134,8 @@ class RunHistory:
         first = self._samples[0]
         started_count = sample.completed_wedge_count - first.completed_wedge_count + sample.leased_wedge_count
         lease_seconds = sample.lease_seconds - first.lease_seconds + sample.open_lease_seconds
-        min_cost = lease_seconds / max(started_count, 1) * self._compute_slot_share()
-        load = sample.wedge_rate * max(self.wedge_cost or 0.0, min_cost)
+        self.min_wedge_cost = lease_seconds / max(started_count, 1) * self._compute_slot_share()
+        load = sample.wedge_rate * max(self.wedge_cost or 0.0, self.min_wedge_cost)
         recent_samples = list(self._samples)[-MIN_TREND_SAMPLE_COUNT:]
         holder_count = max(other.holder_count for other in recent_samples[-2:])
         is_rising = sample.ready_wedge_count - recent_samples[0].ready_wedge_count >= MIN_TREND_MARGIN

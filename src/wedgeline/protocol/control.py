@@ -19,6 +19,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.protocol.demand import GetWorkerDemand, WorkerDemand
 from wedgeline.protocol.groups import FrameGroup, GroupBy
 from wedgeline.protocol.limits import (
     ARCHIVE_LEASE_DURATION,
@@ -1361,6 +1362,7 @@ WorkerRequest = (
     | WithdrawResultExport
     | ReportFiles
     | GetClusterStatus
+    | GetWorkerDemand
 )
 AdminRequest = (
     ReserveRun
@@ -1439,6 +1441,7 @@ Reply = (
     | ExportOpened
     | ExportEnded
     | ClusterStatusReply
+    | WorkerDemand
     | RegistryIdentity
     | ReceiverDirective
 )

@@ -21,6 +21,7 @@ from wedgeline.migration import registry_state
 from wedgeline.migration.registry import CONVERSIONS, LAST_CONVERTED_VERSION
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message
+from wedgeline.protocol.demand import GetWorkerDemand
 from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE
 from wedgeline.protocol.messages import Failure, Position, format_call_key
 from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer, Series, decode_bitmap
@@ -65,6 +66,7 @@ from wedgeline.registry.status.observer import Observer
 from wedgeline.registry.status.overview import Overview
 from wedgeline.registry.status.queries import RunQueries
 from wedgeline.registry.status.run_status import RunReporter
+from wedgeline.registry.status.worker_demand import get_worker_demand
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +86,7 @@ Handler = Callable[[PendingCall, Any], control.Reply | Topic]
 # These change no durable state, so an exception in one fails only that call. Clients poll them.
 QueryRequest = (
     control.GetClusterStatus
+    | GetWorkerDemand
     | control.GetRunStatus
     | control.SearchRuns
     | control.ListRunRows
@@ -254,6 +257,7 @@ class StateMachine:
             control.ListRunRows: catalog.list_run_rows,
             control.ListRunStatuses: queries.list_run_statuses,
             control.GetClusterStatus: overview.get_cluster_status,
+            GetWorkerDemand: partial(get_worker_demand, state, self._observer),
             control.DrainReceiver: self._receivers.drain_receiver,
             control.AcceptDisks: self._receivers.accept_disks,
             control.SyncReceiver: self._receivers.sync_receiver,

@@ -38,6 +38,7 @@ from wedgeline.worker.attempt import Attempt, LeaseKeeper
 from wedgeline.worker.code_reporter import CodeReporter
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import COMMIT_DELAY, INITIAL_BACKOFF, MAX_BACKOFF, WorkerSettings
+from wedgeline.worker.slurm_job import get_job_suffix
 
 BATCH_SECONDS = 0.2  # This is about as long as a claim takes while frames saturate the registry's disk.
 GROWTH_FACTOR = 4
@@ -67,10 +68,16 @@ class WorkerContext:
     leases: LeaseKeeper
     fingerprint: str
     start_child: Callable[[], ChildProcess]
+    # Claim no further wedge, and finish those in progress without a timeout.
+    draining: threading.Event = field(default_factory=threading.Event)
     stopping: threading.Event = field(default_factory=threading.Event)  # Claim no further wedge.
     aborting: threading.Event = field(default_factory=threading.Event)  # Release the wedges in progress.
     # The list has every terminating signal, including those that stop nothing.
     received_signals: list[int] = field(default_factory=list)
+
+    @property
+    def accepts_wedges(self) -> bool:
+        return not (self.draining.is_set() or self.stopping.is_set())
 
 
 def choose_batch_size(previous_size: int, wedge_seconds: float) -> int:
@@ -85,7 +92,7 @@ class Slot:
         self._context = context
         self._settings = context.settings
         self._leases = context.leases
-        self._worker_id = f"{self._settings.name}/{index}"
+        self._worker_id = f"{self._settings.name}{get_job_suffix()}/{index}"
         self._child = child
         self._code_reporter = CodeReporter()  # Replaced together with the child.
         self.attempts: list[Attempt] = []  # The list is replaced on each change. Some attempts may have ended.
@@ -106,6 +113,8 @@ class Slot:
             # must not delay the other wedges, and the registry spaces their retries.
             stopping = self._context.stopping
             while not stopping.wait(compute_backoff(self._first_failure_count - 1, INITIAL_BACKOFF, MAX_BACKOFF)):
+                if self._context.draining.is_set():
+                    return
                 if self._ensure_child() and (leases := self._claim_wedges()):
                     earlier_commit_times = self._commit_times.copy()
                     self._process_batch(leases)
@@ -118,7 +127,7 @@ class Slot:
         return sum(not attempt.has_ended for attempt in self.attempts)
 
     def cancel_claim(self) -> None:
-        """Call only after `stopping` is set: the slot then releases a lease that was granted in the meantime."""
+        """Call only once `accepts_wedges` is false: the slot then releases a lease that was granted in the meantime."""
         if request_key := self._request_key:
             self._context.client.cancel_claim(request_key)
 
@@ -184,7 +193,7 @@ class Slot:
         batch = [Attempt(lease, self._worker_id) for lease in leases]
         self.attempts = [attempt for attempt in self.attempts if not attempt.has_ended] + batch
         self._leases.log_events("granted", batch, get_fields=_describe_grant)
-        if self._context.stopping.is_set() or not self._child.is_alive():
+        if not self._context.accepts_wedges or not self._child.is_alive():
             self._leases.release_leases(batch)
             return
         durations, failure = self._run_batch(batch)

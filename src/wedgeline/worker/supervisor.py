@@ -23,6 +23,7 @@ from wedgeline.worker.interruption import TERMINATING_SIGNALS
 from wedgeline.worker.process import ChildProcess
 from wedgeline.worker.settings import WorkerSettings
 from wedgeline.worker.slot import Slot, WorkerContext
+from wedgeline.worker.slurm_job import DRAIN_SIGNAL
 
 STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CHECK_INTERVAL = 0.25
@@ -38,7 +39,7 @@ logger = logging.getLogger(__name__)
 def supervise_worker(
     settings: WorkerSettings, cluster_file: Path | None, metrics_host: str, metrics_port: int | None
 ) -> None:
-    """Return after a stop signal or for lack of work. Must be called on the main thread.
+    """Return after a stop signal, after a drain or for lack of work. Must be called on the main thread.
 
     After a reset of the registry, the children are replaced too, because they cache runs by ids that are issued again.
     """
@@ -54,6 +55,7 @@ def supervise_worker(
         is_first = not supervisors
         with contextlib.ExitStack() as stack:
             children = [stack.enter_context(contextlib.closing(start_child())) for _ in range(settings.slot_count)]
+            signal.signal(DRAIN_SIGNAL, handlers[signal.SIGTERM])  # A forked child must not inherit this handler.
             if is_first:  # Logging is configured after the forks, because a processor configures its own.
                 configure_logging(settings.name, LOG_TIMEOUT)
             client = stack.enter_context(Client(config, settings.archive_directory))
@@ -109,11 +111,13 @@ class Supervisor:
         self._threads = [threading.Thread(target=self._serve_slot, args=(slot,), daemon=True) for slot in slots]
         self._logged_reason: str | None = None
         self._is_reset = False
+        self._is_drain_requested = False
 
     @property
     def needs_successor(self) -> bool:
-        """Whether a reset of the registry has ended the slots, and no stop signal has arrived since."""
-        return self._is_reset and not set(self._context.received_signals).intersection(STOP_SIGNALS)
+        """Whether a reset of the registry has ended the slots, and no signal has told the worker to end."""
+        has_stop_signal = not set(self._context.received_signals).isdisjoint(STOP_SIGNALS)
+        return self._is_reset and not has_stop_signal and not self._is_drain_requested
 
     def get_metrics(self) -> dict[str, float]:
         counts = self._context.leases.event_counts
@@ -128,6 +132,7 @@ class Supervisor:
             # An ignored signal, as under `nohup`, still stops nothing. It may reach a program too, so it is recorded.
             if signal_number in STOP_SIGNALS or signal.getsignal(signal_number) == signal.SIG_IGN:
                 signal.signal(signal_number, self._handle_signal)
+        signal.signal(DRAIN_SIGNAL, self._request_drain)
         self._log_event("started", fingerprint=self._context.fingerprint, slot_count=len(self._slots))
         have_slots_ended = threading.Event()
         threading.Thread(target=self._renew_leases, args=(have_slots_ended,), name="renewal", daemon=True).start()
@@ -157,6 +162,9 @@ class Supervisor:
         if signal_number in STOP_SIGNALS:
             self._request_stop(signal_number)
 
+    def _request_drain(self, *_: object) -> None:
+        self._is_drain_requested = True
+
     def _serve_slot(self, slot: Slot) -> None:
         try:
             slot.serve_wedges()
@@ -173,11 +181,24 @@ class Supervisor:
                 return self._stop_requests.pop(0)
             if (registry := self._context.client.registry).reset_event.is_set():
                 return RegistryResetError(describe_reset(registry.registry_id or ""))
+            if self._is_drain_requested:
+                if self._advance_drain():
+                    return DRAIN_SIGNAL
+                continue
             refusals = [refusal for slot in self._slots if (refusal := slot.refusal)]
             if len(refusals) == len(self._slots) and not self._count_leases():
                 self._log_refusal(refusals[0])
                 if self._is_idle(refusals):
                     return None
+
+    def _advance_drain(self) -> bool:
+        """Withdraw the claims, and return whether every attempt and commit has ended."""
+        if not self._context.draining.is_set():
+            self._context.draining.set()
+            self._log_event("draining", lease_count=self._count_leases())
+        for slot in self._slots:
+            slot.cancel_claim()  # Repeated, because a cancellation can overtake the claim.
+        return not any(thread.is_alive() for thread in self._threads) and not self._count_leases()
 
     def _log_refusal(self, refusal: control.NoWork) -> None:
         reason = describe_refusal(refusal, self._settings.processor_name)

@@ -1,0 +1,52 @@
+"""The demand that `wedgeline autoscale` reads, from a real coordinator on a virtual clock."""
+
+from wedgeline.protocol import control
+from wedgeline.protocol.demand import GetWorkerDemand, WorkerDemand
+
+
+def get_demand(beamline, processor="processor"):
+    return beamline.admin.call(GetWorkerDemand(processor))
+
+
+def test_first_frames_need_one_slot_of_their_processor(beamline):
+    assert get_demand(beamline) == WorkerDemand(0, 0, [], [])
+    beamline.start_run(wedge_rate=0.1)
+    beamline.advance_time(3)
+    assert get_demand(beamline) == WorkerDemand(1, 0, [], [])
+    assert get_demand(beamline, "other") == WorkerDemand(0, 0, [], [])
+
+
+def test_demand_is_the_number_that_status_asks_for(beamline):
+    beamline.get_duration = lambda grant: 4
+    beamline.add_workers(3)
+    beamline.start_run(wedge_rate=2)
+    beamline.advance_time(12)
+    demand = get_demand(beamline)
+    assert (len(demand.busy_worker_ids), demand.idle_worker_ids) == (3, [])
+    beamline.kill_workers(3)
+    status = beamline.advance_time(4)[-1]
+    assert get_demand(beamline).needed_slot_count == status.additional_worker_count > 8
+
+
+def test_runs_add_up_and_paused_or_drained_ones_need_nothing(beamline):
+    beamline.add_workers(12)
+    for name in ("first", "second"):
+        beamline.start_run(wedge_rate=4, name=name)
+    beamline.advance_time(12)
+    demand = get_demand(beamline)
+    assert 8 <= demand.needed_slot_count <= 11
+    assert len({*demand.busy_worker_ids, *demand.idle_worker_ids}) == 12
+    beamline.finish_run()
+    beamline.admin.call(control.SetPaused(beamline.senders[0].run.run_id, True))
+    beamline.advance_time(5)
+    demand = get_demand(beamline)
+    assert (demand.needed_slot_count, demand.queued_wedge_count, len(demand.idle_worker_ids)) == (0, 0, 12)
+
+
+def test_time_for_reads_is_no_demand(beamline):
+    beamline.get_duration = lambda grant: 5
+    beamline.get_read_seconds = lambda grant: 4
+    beamline.add_workers(4)
+    beamline.start_run(wedge_rate=2)
+    beamline.advance_time(15)
+    assert get_demand(beamline).needed_slot_count <= 4
