@@ -17,6 +17,7 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
+from wedgeline.gateway.sls.tracker import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
@@ -172,18 +173,59 @@ def test_export_of_a_short_run_has_its_calibration(start_gateway, client, shared
     assert exported_paths[0].read_bytes() == path.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece that the calibration does not fit is rejected")
 def test_frames_after_a_change_of_the_readout_mode_are_stored(start_gateway, client, tmp_path):
     write_calibration(path := tmp_path / "detector.calibration", 100)
-    with ScriptedPorts((1, 1), 512) as ports:
+    high_gain, other_cell = 1, 5 << 8
+    daq_infos = [(0, 0), (high_gain, high_gain), (0, 0), (0, other_cell), (0, 0), (other_cell, other_cell), (0, 0)]
+    with ScriptedPorts((1, 2), 256) as ports:
         gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
-        for number, daq_info in enumerate([0, 1, 5 << 8, 0], 1):  # Frame 2 has high gain, and frame 3 storage cell 5.
-            ports.send_image(0, number, origin=1, armed_count=4, detSpec3=daq_info)
+        for number, port_infos in enumerate(daq_infos, 1):
+            for index, daq_info in enumerate(port_infos):
+                ports.send_image(index, number, origin=1, armed_count=7, detSpec3=daq_info)
         ports.send_ends()
-        gateway.wait_for_events("run_finished")
-    images = [image for run in gateway.list_runs(client) for image in read_images(run).values()]
-    assert sorted(metadata["detector_frame_number"] for _, metadata in images) == [1, 2, 3, 4]
-    assert not any(metadata["missing_row_count"] for _, metadata in images)
+        runs = gateway.wait_for_finished_runs(client, 2)
+        gateway.stop()
+    run, raw_run = runs["1"], runs["1-unconverted"]
+    images, raw_images = read_images(run), read_images(raw_run)
+    assert (sorted(images), sorted(raw_images)) == ([0, 2, 3, 4, 6], [1, 3, 5])
+    for number, (pixels, _) in images.items():
+        counts = create_image(ports, number + 1).astype(int) - 100 - np.arange(512)[:, None]
+        if number == 3:
+            counts[0, 256:] = INVALID_COUNT
+        assert np.array_equal(pixels, counts)
+    for number, (pixels, metadata) in raw_images.items():
+        raw_pixels = create_image(ports, number + 1)
+        if number == 3:
+            raw_pixels[0, :256] = 0xFFFF
+        assert np.array_equal(pixels, raw_pixels) and metadata["daq_info"] == daq_infos[number][1]
+    status, raw_status = run.get_status(), raw_run.get_status()
+    assert (status.frame_count, raw_status.frame_count, raw_status.is_frame_count_provisional) == (7, 6, False)
+    assert (status.incomplete_frame_count, raw_status.incomplete_frame_count) == (1, 1)
+    assert {gap.reason for gap in status.gaps} == {UNCONVERTED_GAP_REASON} and status.health != "ok"
+    assert {gap.reason for gap in raw_status.gaps} == {CONVERTED_GAP_REASON}
+    assert raw_run.processor is None and has_raw_pixels(parse_start(raw_run.attachments[START_ATTACHMENT]))
+    assert raw_run.metadata["unconverted_part_of"] == run.metadata["series_unique_id"]
+    assert "the frame was taken with" in raw_run.metadata["conversion_error"]
+    assert not gateway.list_events("rejected_message") + gateway.list_events("late_pieces")
+
+
+def test_restart_resumes_the_converted_run_and_keeps_storing_unconverted_frames(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    options = (*LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *options)
+        ports.send_image(0, 500, origin=500)
+        ports.send_image(0, 501, origin=500, detSpec3=1)
+        wait_until(lambda: [run.get_status().saved_frame_count for run in gateway.list_runs(client)] == [1, 1])
+        gateway.stop()
+        successor = start_gateway(ports, *options, prefix=gateway.prefix)
+        ports.send_image(0, 502, origin=500)
+        ports.send_image(0, 503, origin=500, detSpec3=1)
+        ports.send_ends()
+        wait_until(lambda: sum(run.get_status().saved_frame_count for run in successor.list_runs(client)) == 4)
+        successor.stop()
+    saved_numbers = [sorted(read_images(run)) for run in successor.list_runs(client)]
+    assert sorted(saved_numbers) in ([[0, 2], [1], [3]], [[0], [1], [2], [3]])  # The lookup has a timeout.
 
 
 def test_invalid_messages_cost_no_other_frame(start_gateway, client):

@@ -19,7 +19,7 @@ from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, RunIndex
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.next_run_settings import apply_geometry
-from wedgeline.gateway.series import DetectorSeries, SeriesStart
+from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
 from wedgeline.protocol.control import format_numbered_name
@@ -60,6 +60,8 @@ class RunCreator:
         if start and series.hand_over:
             name = series.hand_over.next_run.name
         name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
+        if start and UNCONVERTED_PART_KEY in start.metadata:
+            name += "-unconverted"
         return self._create_run(client, name, start, flags, is_unordered)
 
     def create_refusal_run(self, client: Client, run: Run) -> GrantedRun:
@@ -93,7 +95,8 @@ class RunCreator:
     def _select_processor(self, metadata: dict[str, Any]) -> str | None:
         """Without the start message, the geometry, the mask and `store_only` are unknown, so nothing is processed."""
         is_described = metadata["start_message"] == START_ATTACHMENT and not metadata.get("is_ambiguous")
-        return self._settings.processor if is_described and not is_store_only(metadata) else None
+        is_processed = is_described and not is_store_only(metadata) and UNCONVERTED_PART_KEY not in metadata
+        return self._settings.processor if is_processed else None
 
     def _create_run(
         self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any], is_unordered: bool = False

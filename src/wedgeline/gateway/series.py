@@ -21,6 +21,9 @@ if TYPE_CHECKING:
 
 # The reason of a finish after silence begins with this text, if no end message has arrived.
 SILENCE_REASON_PREFIX = "no message"
+# The run with the raw pieces of a converted JUNGFRAU acquisition has the `series_unique_id` of the converted run under
+# this metadata key. It has no processor.
+UNCONVERTED_PART_KEY = "unconverted_part_of"
 
 
 class SeriesStart(NamedTuple):
@@ -146,6 +149,9 @@ class DetectorSeries:
     # This maps each connection to the id after that of its latest image.
     next_ids: dict[int, int] = field(default_factory=dict)
     skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in this set if its image arrives after all.
+    # The gaps of these members of `skipped_ids` have `redirection_reason`, because another series has their images.
+    redirected_ids: BitMap = field(default_factory=BitMap)
+    redirection_reason: str = ""
     skip_limit: int = 0  # This is the lowest id that any connection has awaited since `skip_limit_time`.
     skip_limit_time: float = 0.0
     is_ready: bool = False  # The series has a start message, or has stopped waiting for one.

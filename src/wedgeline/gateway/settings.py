@@ -40,7 +40,7 @@ RESERVED_METADATA_KEYS = {
     *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
     *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by", "detector_geometry"),
     *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
-    *("skipped_frame_numbers", "first_received_image_id", "geometry_error"),
+    *("skipped_frame_numbers", "first_received_image_id", "geometry_error", "unconverted_part_of"),
 }
 
 

@@ -333,7 +333,9 @@ class SeriesWriter:
             self._unreported_reset_ids = BitMap()
         if len(self.series.skipped_ids) > len(self._reported_skips):
             image_ids = self.series.skipped_ids - self._reported_skips
-            self._runs.report_skips(image_ids - self.series.received_ids - self.series.stored_ids, SKIP_REASON)
+            absent_ids = image_ids - self.series.received_ids - self.series.stored_ids
+            self._runs.report_skips(absent_ids - self.series.redirected_ids, SKIP_REASON)
+            self._runs.report_skips(absent_ids & self.series.redirected_ids, self.series.redirection_reason)
             self._reported_skips |= image_ids
 
     def _recover_from_error(self, error: Exception) -> None:

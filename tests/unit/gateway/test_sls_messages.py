@@ -14,7 +14,7 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
 from wedgeline.gateway.sls.detector_files import load_calibration
-from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode_frame
+from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode_frame, split_frames
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.messages import (
     AcquisitionInfo,
@@ -167,8 +167,16 @@ def test_reader_converts_no_piece_of_another_module():
 
     def encode_piece(module_id):
         header = parse_header(encode_header(LAYOUT, 1, 1, origin=1, modId=module_id))
-        return encoder.encode_piece(info, 0, header, bytes(1 << 20), memoryview(bytearray(MAX_BLOCKS_SIZE)))
+        pixels = np.full(1 << 19, 1001, np.uint16).tobytes()
+        return encoder.encode_piece(info, 0, header, pixels, memoryview(bytearray(MAX_BLOCKS_SIZE)))
 
-    assert encode_piece(8)[0].size
-    with pytest.raises(InvalidRequestError, match="has modId 9, but the calibration is for modId 8"):
-        encode_piece(9)
+    raw_piece, raw_blocks = encode_piece(9)
+    assert "has modId 9, but the calibration is for modId 8" in raw_piece.conversion_error
+    converted_piece, converted_blocks = encode_piece(8)
+    assert converted_piece.conversion_error is None
+    pieces = {0: (converted_piece, converted_blocks), 1: (raw_piece, raw_blocks)}
+    images = [parse_image(encode_frame(part, FramePool())[0]) for part in split_frames([Frame(info, 0, pieces)])]
+    assert [image.metadata["incomplete_ports"] for image in images] == [[1, 2], [0, 2]]
+    counts, raw_values = (image.get_channel().to_array() for image in images)
+    assert (counts.dtype, raw_values.dtype) == (np.int16, np.uint16)
+    assert (counts[0] == 100).all() and (raw_values[1] == 1001).all()

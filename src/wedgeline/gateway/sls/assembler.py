@@ -22,7 +22,7 @@ from wedgeline.gateway.processes import LeaderAddress, start_listener
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
-from wedgeline.gateway.sls.encoding import encode_frame, load_image_kernels
+from wedgeline.gateway.sls.encoding import encode_frame, get_conversion_error, load_image_kernels, split_frames
 from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
@@ -140,7 +140,7 @@ class Assembler:
                 self._now, floors = self._clock.advance(), reported_floors
                 if self._now >= expiry_time:
                     expiry_time, floors = self._now + EXPIRY_INTERVAL, collector.expire_frames(self._now)
-                frames, discarded_count = collector.take_frames(), collector.discarded_count
+                frames, discarded_count = split_frames(collector.take_frames()), collector.discarded_count
                 self._is_building, collector.discarded_count = True, 0
                 self._has_space.notify_all()
             if discarded_count:
@@ -151,9 +151,10 @@ class Assembler:
                 self._answers.get()
                 self._leader.send_message(messages.FramesAssembled(stripe, reported_floors))
 
-    def _build_image(self, frame: Frame) -> tuple[int, int, link.ImageReference, int]:
+    def _build_image(self, frame: Frame) -> tuple[int, int, link.ImageReference, int, str | None]:
         message, missing_row_count = encode_frame(frame, self._pool)
-        return frame.acquisition.number, frame.image_id, self._holder.hold_image(message), missing_row_count
+        image = self._holder.hold_image(message)
+        return frame.acquisition.number, frame.image_id, image, missing_row_count, get_conversion_error(frame)
 
 
 if __name__ == "__main__":

@@ -25,7 +25,7 @@ from wedgeline.gateway.earlier_runs import (
     wait_for_earlier_runs,
 )
 from wedgeline.gateway.runs import is_declared
-from wedgeline.gateway.series import SeriesStart
+from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name, split_calibration
 from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile, validate_geometry_shape
@@ -44,6 +44,7 @@ def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | 
     """Return the latest run of the previous gateway, if this gateway may resume it."""
     wait_for_earlier_runs(client)
     runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
+    runs = [run for run in runs if UNCONVERTED_PART_KEY not in run.metadata]
     if not runs or is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
         return None
     return describe_earlier_run(runs[-1], status)
@@ -62,6 +63,23 @@ def _validate_calibration(
 def _encode_format(shape: tuple[int, ...], calibration: Calibration | None, geometry: Geometry | None) -> bytes:
     dtype, pixel_mask = (COUNT_DTYPE, calibration.pixel_mask) if calibration else (RAW_DTYPE, None)
     return ImageFormat(shape, dtype, pixel_mask=pixel_mask, geometry=geometry).encode_start()
+
+
+def _describe_unconverted_part(
+    shape: tuple[int, ...], geometry: Geometry | None, start_fields: dict[str, Any], energy: float | None, error: str
+) -> SeriesStart:
+    """Describe the series for the raw pieces of the converted acquisition that has `start_fields`."""
+    unique_id = secrets.token_hex(8)
+    own_fields = {"series_unique_id": unique_id, "number_of_images": None, ENCODING_FIELD: RAW_JUNGFRAU_ENCODING}
+    payload = replace_map_entries(memoryview(_encode_format(shape, None, geometry)), start_fields | own_fields)
+    metadata = {
+        UNCONVERTED_PART_KEY: start_fields["series_unique_id"],
+        "conversion_error": error,
+        PHOTON_ENERGY_KEY: energy,
+    }
+    fields = {"event": "not_converted", "series_id": start_fields["series_id"], "error": error}
+    logger.error("pieces that the calibration does not fit are stored raw, in a run of their own", extra=fields)
+    return SeriesStart(parse_start(payload), payload, unique_id, metadata)
 
 
 class AcquisitionDescriber:
@@ -123,11 +141,11 @@ class AcquisitionDescriber:
         identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
         fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
         first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number
+        key, is_resumed = SeriesKey(secrets.token_hex(8), first_frame_number), False
         if not acquisition.number and first_image_id > 0:
-            if (run := self.earlier_run) and run.is_continued_by(fingerprint, first_image_id):
-                return Description(info, run.key, None, armed_count, calibration)
             metadata[FIRST_RECEIVED_ID_KEY] = first_image_id
-        key = SeriesKey(secrets.token_hex(8), first_frame_number)
+            if (run := self.earlier_run) and run.is_continued_by(fingerprint, first_image_id):
+                key, is_resumed = run.key, True
         start_fields = {
             **key._asdict(),
             "arm_date": datetime.now(UTC),
@@ -138,6 +156,9 @@ class AcquisitionDescriber:
             "user_data": parameters or None,
             ENCODING_FIELD: None if calibration else RAW_JUNGFRAU_ENCODING,
         }
+        describe_raw = functools.partial(_describe_unconverted_part, layout.image_shape, geometry, start_fields, energy)
+        if is_resumed:
+            return Description(info, key, None, armed_count, calibration, describe_raw)
         format_payload = _encode_format(layout.image_shape, calibration and calibration.calibration, geometry)
         payload = replace_map_entries(memoryview(format_payload), start_fields)
         attachments: dict[str, Payload] = {}
@@ -146,7 +167,7 @@ class AcquisitionDescriber:
         elif calibration:
             metadata["calibration_run"] = get_run_name(calibration)
         start = SeriesStart(parse_start(payload), payload, fingerprint, metadata, attachments)
-        return Description(info, key, start, armed_count, calibration)
+        return Description(info, key, start, armed_count, calibration, describe_raw)
 
     def _select_energy(
         self, parameters: dict[str, Any], geometry: Geometry | None

@@ -2,14 +2,20 @@
 
 A piece starts at a multiple of the codec's block size, because the image is a stack of whole rows of modules. So the
 blocks of the pieces, in the order of their ports, are the bslz4 chunk of the image.
+
+A piece to which the calibration of its acquisition does not apply stays raw, and has the cause as `conversion_error`.
+An image has one pixel type, so the raw pieces of such a frame form an image of their own.
 """
 
 import functools
 import threading
+from collections import deque
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
+from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.compression import compress_blocks, get_max_blocks_size
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.gateway.sls.assembly import Frame
@@ -55,23 +61,33 @@ class PieceEncoder:
     def encode_piece(
         self, info: AcquisitionInfo, image_id: int, header: Header, pixels: Payload, scratch: memoryview
     ) -> tuple[Piece, bytes]:
-        """`scratch` has `MAX_BLOCKS_SIZE` bytes. Raise `InvalidRequestError` if the calibration does not apply."""
+        """`scratch` has `MAX_BLOCKS_SIZE` bytes."""
         raw, port_index = np.frombuffer(pixels, RAW_DTYPE), header.port_index
+        try:
+            converter, conversion_error = self._select_converter(info, header), None
+        except InvalidRequestError as error:
+            converter, conversion_error = None, f"frameNumber {header.frame_number} on port {port_index}: {error}"
         if (missing_row_count := count_missing_rows(header, raw)) == info.layout.piece_row_count:
             size = 0
-        elif info.calibration_id is None:
+        elif converter is None:
             size = compress_blocks(raw, scratch)
         else:
-            with self._lock:
-                calibration, converter = self._create_converter(
-                    info.calibration_id, info.photon_energy, info.layout, port_index
-                )
-            calibration.validate_detector(calibration.shape, [header.mod_id])  # The leader has not seen a late port's.
-            calibration.validate_readout_mode(header.daq_info)
             size = converter.compress_blocks(raw, scratch)
         blocks = bytes(scratch[:size])
-        facts = missing_row_count, header.bunch_id, header.timestamp, header.daq_info
+        facts = missing_row_count, header.bunch_id, header.timestamp, header.daq_info, conversion_error
         return Piece(info, port_index, image_id, size, compute_checksum(blocks), *facts), blocks
+
+    def _select_converter(self, info: AcquisitionInfo, header: Header) -> Converter | None:
+        """Return None for a raw acquisition. Raise `InvalidRequestError` if the calibration does not apply."""
+        if info.calibration_id is None:
+            return None
+        with self._lock:
+            calibration, converter = self._create_converter(
+                info.calibration_id, info.photon_energy, info.layout, header.port_index
+            )
+        calibration.validate_detector(calibration.shape, [header.mod_id])  # The leader has not seen a late port's.
+        calibration.validate_readout_mode(header.daq_info)
+        return converter
 
     def _load_converter(
         self, calibration_id: int, photon_energy: float, layout: Layout, port_index: int
@@ -95,10 +111,28 @@ def load_image_kernels() -> None:
     _create_image_encoder(Layout(1, 1, MODULE_ROW_COUNT), False)
 
 
+def split_frames(frames: Iterable[Frame]) -> deque[Frame]:
+    """Return `frames`, with two in place of each that has pieces both with and without a `conversion_error`."""
+    parts: deque[Frame] = deque()
+    for frame in frames:
+        if raw_pieces := {index: entry for index, entry in frame.pieces.items() if entry[0].conversion_error}:
+            converted_pieces = {index: entry for index, entry in frame.pieces.items() if index not in raw_pieces}
+            parts.extend(frame._replace(pieces=pieces) for pieces in (converted_pieces, raw_pieces) if pieces)
+        else:
+            parts.append(frame)
+    return parts
+
+
+def get_conversion_error(frame: Frame) -> str | None:
+    """Return why the pieces of `frame`, which `split_frames` has returned, are raw in a converted acquisition."""
+    return frame.pieces[min(frame.pieces)][0].conversion_error
+
+
 def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
     """Return the image message of `frame`, in which the absent pieces are masked, and its number of missing rows."""
     info, layout = frame.acquisition, frame.acquisition.layout
-    encoder, masked_blocks = _create_image_encoder(layout, info.calibration_id is not None)
+    is_converted = info.calibration_id is not None and get_conversion_error(frame) is None
+    encoder, masked_blocks = _create_image_encoder(layout, is_converted)
     parts: list[Payload] = [masked_blocks] * layout.port_count
     missing_row_counts = [layout.piece_row_count] * layout.port_count
     for port_index, (piece, blocks) in frame.pieces.items():

@@ -90,8 +90,9 @@ class JoinAsAssembler(Message, frozen=True):
 class FramesAssembled(Message, frozen=True):
     """At most one is unanswered. Reply: `OfferAnswered`."""
 
-    # Each frame has its acquisition number, its image id, its image, and the number of its missing rows.
-    frames: list[tuple[int, int, link.ImageReference, int]]
+    # Each frame has its acquisition number, its image id, its image, the number of its missing rows, and the
+    # `conversion_error` of its pieces.
+    frames: list[tuple[int, int, link.ImageReference, int, str | None]]
     # This maps each acquisition number to an image id, below which the assembler awaits no piece.
     floors: dict[int, int]
 
@@ -178,6 +179,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     bunch_id: int
     timestamp: int
     daq_info: int
+    conversion_error: str | None = None  # The piece is raw for this cause, although its acquisition is converted.
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True):

@@ -13,7 +13,6 @@ from collections import deque
 from typing import NamedTuple
 
 from wedgeline.config import Credential
-from wedgeline.errors import InvalidRequestError
 from wedgeline.gateway import link, zmtp
 from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
 from wedgeline.gateway.messages import MessageRejected
@@ -179,18 +178,12 @@ class Reader:
             outgoing = self._encode_image(image, scratch)
             del image  # The next image then gets this buffer, which is in the cache.
             with self._lock:
-                while outgoing and not self._queue_piece(outgoing, may_exceed_limit=False):
+                while not self._queue_piece(outgoing, may_exceed_limit=False):
                     self._has_piece_space.wait()
 
-    def _encode_image(self, image: AssignedImage, scratch: memoryview) -> _OutgoingPiece | None:
+    def _encode_image(self, image: AssignedImage, scratch: memoryview) -> _OutgoingPiece:
         segment, info, image_id, header, pixels = image
-        try:
-            return _OutgoingPiece(segment, *self._encoder.encode_piece(info, image_id, header, pixels, scratch))
-        except InvalidRequestError as error:
-            self._leader.send_message(MessageRejected(len(pixels), f"frameNumber {header.frame_number}: {error}"))
-            with self._lock:
-                self._port.release_image(segment, image_id)
-            return None
+        return _OutgoingPiece(segment, *self._encoder.encode_piece(info, image_id, header, pixels, scratch))
 
     def _queue_piece(self, outgoing: _OutgoingPiece, may_exceed_limit: bool) -> bool:
         """Return False if the piece must wait for space, or for an assembler."""

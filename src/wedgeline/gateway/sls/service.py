@@ -236,8 +236,12 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
 
     def _add_frames(self, process: LinkedProcess, message: messages.FramesAssembled) -> None:
         frames: dict[int, list[tuple[int, ImagePayload, int]]] = defaultdict(list)
-        for number, image_id, image, missing_row_count in message.frames:
-            frames[number].append((image_id, process.create_held_image(image), missing_row_count))
+        for number, image_id, image, missing_row_count, conversion_error in message.frames:
+            frame = image_id, process.create_held_image(image), missing_row_count
+            if conversion_error is None:
+                frames[number].append(frame)
+            else:
+                self._tracker.add_unconverted_frame(number, *frame, conversion_error)
         for number, acquisition_frames in frames.items():
             self._tracker.add_frames(number, acquisition_frames)
         self._wake_writers()

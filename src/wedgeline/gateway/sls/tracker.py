@@ -13,6 +13,8 @@ Rules:
   alone ends nothing, because a detector can be started several times within one acquisition of its receivers.
 - The highest frame is the last one only if an end message has directly followed a port's images, the armed number has
   arrived, or the next acquisition starts with the next number. Otherwise the rest of the armed number is a gap.
+- The pieces that the calibration of a converted acquisition does not fit go to a second, *unconverted* series. It opens
+  with the first of them, has the same image ids, ends at its own highest one, and is finished with the first series.
 """
 
 import itertools
@@ -45,6 +47,8 @@ ROUTE_LEAD = 1000  # This is 0.45 s at 2,200 frames/s. Readers report every 0.05
 SHED_LEAD = 200  # Frames are shed from this many after the highest one that a reader has reported.
 MAX_SHED_SIZE = 200
 NO_ASSEMBLER = ""
+UNCONVERTED_GAP_REASON = "the calibration does not fit the frame, so it is stored raw in the run with -unconverted"
+CONVERTED_GAP_REASON = "the frame has no unconverted piece; see the run without -unconverted"
 
 
 def is_shedding_needed(overload_flags: list[bool]) -> bool:
@@ -58,6 +62,8 @@ class Description(NamedTuple):
     start: SeriesStart | None  # It is None if the series resumes the run with `key`.
     armed_count: int | None
     calibration: LoadedCalibration | None = None
+    # This returns the start of the unconverted series, given the first `conversion_error`.
+    describe_unconverted_part: Callable[[str], SeriesStart] | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -68,7 +74,10 @@ class TrackedAcquisition:
     series: DetectorSeries
     route: messages.Route
     floors: dict[str, int]  # The keys are the live assemblers that have had a stripe.
+    describe_unconverted_part: Callable[[str], SeriesStart] | None
+    unconverted_series: DetectorSeries | None = None
     skip_limit: int = 0
+    unconverted_skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
     shed_ids: BitMap = field(default_factory=BitMap)
     missing_row_count: int = 0
@@ -77,7 +86,14 @@ class TrackedAcquisition:
     def extent(self) -> int:
         """A reader that is killed may have sent pieces that it has not reported."""
         reported_extent = self.acquisition.last_frame_number + 1 - self.info.first_frame_number
-        return max(min(reported_extent, MAX_FRAME_COUNT), self.series.extent)
+        return max(min(reported_extent, MAX_FRAME_COUNT), *(series.extent for series in self.list_series()))
+
+    def list_series(self) -> list[DetectorSeries]:
+        return [self.series, self.unconverted_series] if self.unconverted_series else [self.series]
+
+    def set_finish(self, finish: Finish | None) -> None:
+        for series in self.list_series():
+            series.finish = finish
 
     @property
     def kept_incomplete_ids(self) -> BitMap:
@@ -106,7 +122,7 @@ class AcquisitionTracker:
         self.endpoints = list(settings.endpoints)
         self.matcher = SequenceMatcher(settings.reorder_timeout, self._open_series, self._send_assignment)
         self.open_acquisitions: dict[int, TrackedAcquisition] = {}  # The keys are acquisition numbers.
-        self._stop_number = 0
+        self._stop_number, self._series_numbers = 0, itertools.count()
         self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
         self._has_new_series = False
         # These incomplete frames have not been logged yet. The caller clears the map.
@@ -116,7 +132,7 @@ class AcquisitionTracker:
         self.incomplete_frame_count = self.missing_row_count = self.discarded_piece_count = 0
 
     def list_open_series(self) -> list[DetectorSeries]:
-        return [tracked.series for tracked in self.open_acquisitions.values()]
+        return [series for tracked in self.open_acquisitions.values() for series in tracked.list_series()]
 
     def has_passed_earlier_series(self) -> bool:
         return self._has_new_series
@@ -167,7 +183,7 @@ class AcquisitionTracker:
             batch.numbers.append(image_id)
             batch.payloads.append(image)
         if tracked and batch.numbers:
-            tracked.series.finish = None
+            tracked.set_finish(None)
             self.received_frame_count += len(batch.numbers)
             self.received_bytes += batch.size
             self._buffer.add_images(tracked.series.queue, batch)
@@ -179,6 +195,23 @@ class AcquisitionTracker:
                     tracked.missing_row_count += row_count
                     self.incomplete_frame_count += 1
                     self.missing_row_count += row_count
+
+    def add_unconverted_frame(
+        self, number: int, image_id: int, image: ImagePayload, missing_row_count: int, conversion_error: str
+    ) -> None:
+        """Add the raw pieces of a frame of a converted acquisition."""
+        if tracked := self.open_acquisitions.get(number):
+            series = tracked.unconverted_series or self._open_unconverted_series(tracked, conversion_error)
+        if tracked is None or image_id in series.received_ids:
+            self.discarded_piece_count += 1
+            return
+        tracked.set_finish(None)
+        series.received_ids.add(image_id)
+        series.incomplete_frame_count += bool(missing_row_count)
+        batch = ImageBatch([image_id], [image])
+        self.received_frame_count += 1
+        self.received_bytes += batch.size
+        self._buffer.add_images(series.queue, batch)
 
     def set_floors(self, assembler: str, floors: dict[int, int]) -> None:
         for number, floor in floors.items():
@@ -195,7 +228,7 @@ class AcquisitionTracker:
             if finish.frame_count is not FrameCount.UNDECLARED:
                 self._close_series(tracked, finish)
             elif tracked.series.finish is None:
-                tracked.series.finish = finish
+                tracked.set_finish(finish)
         undeclared = [tracked for tracked in self.open_acquisitions.values() if tracked.series.finish]
         for tracked in undeclared[:-MAX_UNDECLARED_SERIES_COUNT]:
             self._close_series(tracked, tracked.series.finish)
@@ -217,10 +250,9 @@ class AcquisitionTracker:
         indexes = [each.start.port_index for each in acquisition.members.values() if each.activity_time > deadline]
         return indexes + self.matcher.list_awaited_ports(acquisition)
 
-    def _open_series(self, acquisition: Acquisition) -> None:
-        info, key, start, armed_count, calibration = self._describe(acquisition)
+    def _create_series(self, key: SeriesKey, start: SeriesStart | None, armed_count: int | None) -> DetectorSeries:
         series = DetectorSeries(
-            acquisition.number,
+            next(self._series_numbers),
             key,
             create_image_queue(self._settings.wedge_size),
             first_message_time=0.0,
@@ -234,12 +266,29 @@ class AcquisitionTracker:
         )
         if start:
             self._buffer.reserve_start(start.payload, is_required=True)
-            series.start, series.start_fingerprint, self._has_new_series = start, start.fingerprint, True
+            series.start, series.start_fingerprint = start, start.fingerprint
+        self.series_count += 1
+        return series
+
+    def _open_unconverted_series(self, tracked: TrackedAcquisition, conversion_error: str) -> DetectorSeries:
+        assert tracked.describe_unconverted_part is not None
+        start = tracked.describe_unconverted_part(conversion_error)
+        tracked.unconverted_series = series = self._create_series(start.message.series, start, None)
+        series.arrival_time = tracked.series.arrival_time  # The names of the two runs then differ only in the suffix.
+        tracked.series.redirection_reason, series.redirection_reason = UNCONVERTED_GAP_REASON, CONVERTED_GAP_REASON
+        self._on_ready(series)
+        return series
+
+    def _open_series(self, acquisition: Acquisition) -> None:
+        info, key, start, armed_count, calibration, describe_unconverted_part = self._describe(acquisition)
+        series = self._create_series(key, start, armed_count)
+        self._has_new_series |= start is not None
         names = self._list_assemblers(acquisition.number) or [NO_ASSEMBLER]
         floors = {name: 0 for name in names if name != NO_ASSEMBLER}
-        tracked = TrackedAcquisition(acquisition, info, calibration, series, [(0, names)], floors)
+        tracked = TrackedAcquisition(
+            acquisition, info, calibration, series, [(0, names)], floors, describe_unconverted_part
+        )
         self.open_acquisitions[acquisition.number], self._stop_number = tracked, acquisition.number + 1
-        self.series_count += 1
         self._on_ready(series)
         self._send_routes()
 
@@ -304,9 +353,17 @@ class AcquisitionTracker:
         return _create_finish(tracked, FrameCount.ARMED, reason + suffix)
 
     def _record_gaps(self, tracked: TrackedAcquisition, stop_id: int) -> None:
-        """An absent frame below `stop_id` is dropped if a reader had a piece of it, and is skipped otherwise."""
+        """An absent frame below `stop_id` is redirected if the other series has it, dropped if a reader had a piece of
+        it, and skipped otherwise."""
         first_id, tracked.skip_limit = tracked.skip_limit, max(tracked.skip_limit, stop_id)
-        if absent_ids := BitMap(range(first_id, stop_id)) - tracked.series.received_ids:
+        absent_ids = BitMap(range(first_id, stop_id)) - tracked.series.received_ids
+        if raw_series := tracked.unconverted_series:
+            _record_redirections(tracked.series, absent_ids & raw_series.received_ids)
+            absent_ids -= raw_series.received_ids
+            raw_ids = range(tracked.unconverted_skip_limit, min(stop_id, raw_series.extent))
+            tracked.unconverted_skip_limit += len(raw_ids)
+            _record_redirections(raw_series, BitMap(raw_ids) - raw_series.received_ids)
+        if absent_ids:
             lost_ids = BitMap()
             for member in tracked.acquisition.members.values():
                 lost_ids |= absent_ids & member.frame_indexes.shift(
@@ -321,9 +378,15 @@ class AcquisitionTracker:
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
         tracked.series.incomplete_frame_count = len(tracked.kept_incomplete_ids)
-        tracked.series.finish = finish
-        tracked.series.is_closed = True
+        tracked.set_finish(finish)
+        for series in tracked.list_series():
+            series.is_closed = True
         self._send_routes()
+
+
+def _record_redirections(series: DetectorSeries, image_ids: BitMap) -> None:
+    series.redirected_ids |= image_ids  # This comes first, because the writer reports each skipped id only once.
+    series.skipped_ids |= image_ids
 
 
 def _create_finish(tracked: TrackedAcquisition, frame_count: FrameCount, reason: str) -> Finish:
