@@ -256,6 +256,22 @@ def test_invalid_messages_cost_no_other_frame(start_gateway, client):
     assert rejections[-1]["error"] == "detType is 1 (EIGER), expected 3 (JUNGFRAU)"
 
 
+def test_header_with_an_outlying_number_costs_only_its_piece(start_gateway, client):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        for number in range(1, 9):
+            ports.send_image(0, number, origin=1)
+            ports.send_image(1, 9000 if number == 4 else number, origin=1)
+        ports.send_ends()
+        (run,) = gateway.wait_for_finished_runs(client, 1).values()
+        gateway.stop()
+    images = read_images(run)
+    assert [metadata["missing_row_count"] for _, metadata in images.values()] == [0, 0, 0, 256, 0, 0, 0, 0]
+    assert run.get_status().frame_count == 8 and np.array_equal(images[4][0], create_image(ports, 5))
+    (rejection,) = gateway.list_events("rejected_message")
+    assert "frameNumber 9000" in rejection["error"] and rejection["endpoint"] == ports.endpoints[1]
+
+
 def test_dead_port_is_masked_and_its_run_is_declared(start_gateway, client):
     with ScriptedPorts((1, 2), 512) as ports:
         gateway = start_gateway(ports)

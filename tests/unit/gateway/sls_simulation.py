@@ -38,6 +38,7 @@ class TrueAcquisition:
     # These are pairs of a port and a frame index. slsReceiver never had the first, and has dropped the second.
     omitted: set = field(default_factory=set)
     dropped: set = field(default_factory=set)
+    header_changes: dict = field(default_factory=dict)  # By port and frame index: the fields that are wrong.
     end_counts: dict = field(default_factory=dict)  # By port. The default is 1.
 
 
@@ -61,12 +62,19 @@ class Simulation:
         settings = GatewaySettings(endpoints=["tcp://a:1"], processor="p", silence_timeout=SILENCE_TIMEOUT)
         self._buffer = ImageBuffer(1 << 40, lambda _: False)
         self.tracker = AcquisitionTracker(
-            settings, self._buffer, self._describe, self._add_run, self._send_routes, self._assign_segment
+            settings,
+            self._buffer,
+            self._describe,
+            self._add_run,
+            self._send_routes,
+            self._assign_segment,
+            self._reject_segment,
         )
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
         self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
         self.stall = 0.0, 0.0  # The link from the first reader to the first assembler stalls between these times.
         self.skipped_numbers = {}  # By the first frame number of each acquisition.
+        self.rejections = []  # Each is a port and the error.
         self.assembler_names = {}  # By image id.
         self._readers, self._routes, self._collectors, self._latest_headers = {}, {}, {}, {}
         for port in range(port_count):
@@ -95,13 +103,14 @@ class Simulation:
             self.now = tick_time
             self._tick()
             is_idle = not (self.tracker.open_acquisitions or self.tracker.matcher.pending or self._queue)
+            is_idle = is_idle and not self.tracker.outlier_filter.list_held_ports()
             if is_idle and self.now > self.end_time:
                 break
         return self.runs
 
     def kill_reader(self, port):
         if self._readers.pop(port, None):
-            self._send(("reader", port), self.tracker.matcher.remove_reader, str(port), has_time=True)
+            self._send(("reader", port), self.tracker.remove_reader, str(port), has_time=True)
             self.schedule(self.now + RESTART_DELAY, self._start_reader, port)
 
     def kill_assembler(self, index=None):
@@ -143,7 +152,7 @@ class Simulation:
     def _publish(self, port, index, acquisition):
         origin, link = None, ("port", port)
 
-        def schedule_message(frame_index, header):
+        def schedule_message(frame_index, header, index=index):
             time = self.end_time + frame_index * acquisition.period + self.lags[port]
             self._link_times[link] = time = max(
                 self._link_times[link], time + self._random.uniform(0, self._max_lag) / 4
@@ -174,7 +183,8 @@ class Simulation:
                 progress=100 * (number - origin + 1) / armed_count if armed_count else 0,
             )
             if (port, frame_index) not in acquisition.dropped:
-                schedule_message(frame_index, header)
+                changes = acquisition.header_changes.get((port, frame_index), {})
+                schedule_message(frame_index, replace(header, **changes), "changed" if changes else index)
         for _ in range(acquisition.end_counts.get(port, 1)):
             schedule_message(acquisition.frame_count, None)
 
@@ -183,7 +193,7 @@ class Simulation:
             if isinstance(event, messages.PiecesDiscarded):
                 self.discarded_count += event.count
             else:
-                self.tracker.matcher.add_event(str(port), event, now)
+                self.tracker.outlier_filter.add_event(str(port), event, now)
 
         self._readers[port] = PortState(lambda event: self._send(("reader", port), handle_event, event, has_time=True))
         self._routes[port] = self.tracker.list_routes()
@@ -239,6 +249,11 @@ class Simulation:
 
         if port in self._readers:
             self._send(("leader", port), apply_assignment, self._readers[port])
+
+    def _reject_segment(self, endpoint, rejection):
+        self.rejections.append((port := int(endpoint), rejection.error))
+        if port in self._readers:
+            self._send(("leader", port), self._readers[port].remove_segment, rejection.index)
 
     def _tick(self):
         for port, reader in self._readers.items():

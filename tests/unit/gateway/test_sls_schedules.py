@@ -1,5 +1,6 @@
 """The assembly of a JUNGFRAU's frames and acquisitions, under named and under seeded random schedules."""
 
+import itertools
 import os
 import random
 
@@ -313,12 +314,75 @@ def test_long_scan_with_restarted_numbers_and_a_lagging_port_is_not_split():
     assert_one_run_for_each_acquisition(simulation)
 
 
-@pytest.mark.xfail(strict=True, reason="an image that matches nothing is stored, as a run of its own")
 def test_header_with_an_outlying_number_creates_no_run():
     simulation = Simulation(3)
     simulation.add_acquisitions([TrueAcquisition(1, 400, period=0.01, armed_count=400)])
     simulation.schedule(1.0, simulation.insert_image, 1, {"frame_number": 9000, "frame_index": 8999})
     assert len(simulation.run()) == 1
+    ((port, error),) = simulation.rejections
+    assert port == 1 and "frameNumber 9000, frameIndex 8999" in error
+
+
+def list_header_changes(frame_number, frame_index):
+    """Return wrong fields for the header that should have `frame_number` and `frame_index`."""
+    offsets = [offset for offset in (-3, -1, 1, 2, 5, 9000, 10**8) if frame_index + offset >= 0]
+    return [
+        *({"frame_number": frame_number + offset, "frame_index": frame_index + offset} for offset in offsets),
+        *({"frame_number": frame_number + offset} for offset in offsets),
+        *({"frame_index": index} for index in {0, frame_index + 1} - {frame_index} if index <= frame_number),
+        {"file_index": 7},
+        {"detshape": (1, 60), "row": 59},
+    ]
+
+
+@pytest.mark.parametrize("port_count", [1, 3])
+@pytest.mark.parametrize("first_numbers", [(101, 113, 125), (1, 1, 1)])
+@pytest.mark.parametrize(("period", "frame_indexes"), [(0.002, (0, 1, 6, 10)), (2.5, (1, 6, 10))])
+def test_wrong_header_costs_only_its_own_piece(port_count, first_numbers, period, frame_indexes):
+    for frame_index, index in itertools.product(frame_indexes, (0, 1)):
+        for seed, changes in enumerate(list_header_changes(first_numbers[index] + frame_index, frame_index)):
+            if period > TIMEOUT and "frame_number" not in changes:  # The other ports confirm the number.
+                continue
+            print(frame_index, index, changes)
+            armed_count = [None, 12][(seed + index) % 2]
+            acquisitions = [TrueAcquisition(each, 12, period=period, armed_count=armed_count) for each in first_numbers]
+            acquisitions[index].header_changes[0, frame_index] = changes
+            simulation = Simulation(port_count, seed=seed, max_lag=0.01)
+            simulation.add_acquisitions(acquisitions)
+            runs = simulation.run()
+            assert_nothing_is_mixed(simulation)
+            assert_every_frame_is_accounted_for(simulation)
+            assert [run.acquisition_indexes for run in runs] == [{0}, {1}, {2}]
+            assert (len(list_stored_pieces(runs)), len(simulation.rejections)) == (36 * port_count - 1, 1)
+            assert [(run.series.received_ids | run.series.skipped_ids).max() for run in runs] == [11] * 3
+
+
+@pytest.mark.parametrize("port_count", [1, 3])
+@pytest.mark.parametrize("first_numbers", [(101, 401, 701), (1, 1, 1)])
+@pytest.mark.parametrize("frame_indexes", [[299], [100, 101]])
+def test_wrong_headers_that_nothing_contradicts_lose_no_piece(port_count, first_numbers, frame_indexes):
+    """The last header before an end message, and two consecutive ones, look like the images after a loss."""
+    for armed_count, index_offset in itertools.product([None, 300], [0, 9000]):
+        acquisitions = [TrueAcquisition(number, 300, period=0.01, armed_count=armed_count) for number in first_numbers]
+        for index in frame_indexes:
+            changes = {"frame_number": first_numbers[0] + index + 9000, "frame_index": index + index_offset}
+            acquisitions[0].header_changes[0, index] = changes
+        simulation = Simulation(port_count)
+        simulation.add_acquisitions(acquisitions)
+        runs = simulation.run()
+        assert all(len(run.acquisition_indexes - {"changed"}) <= 1 for run in runs)
+        assert sorted(list_stored_pieces(runs), key=str) == sorted(simulation.delivered, key=str)
+        if first_numbers[0] != first_numbers[1]:  # With restarted numbers, the header may count as an acquisition.
+            later_runs = [run for run in runs if run.acquisition_indexes & {1, 2}]
+            assert [len(list_stored_pieces([run])) for run in later_runs] == [300 * port_count] * 2
+
+
+def test_image_after_a_loss_is_stored_with_its_frame_before_the_next_trigger():
+    simulation = Simulation(3)
+    simulation.add_acquisitions([TrueAcquisition(1, 4, 0, period=5, dropped={(0, 1)})])
+    simulation.end_time = 0
+    (run,) = simulation.run(duration=10 + 2 * TIMEOUT)
+    assert [len(run.frames[image_id]) for image_id in range(3)] == [3, 2, 3]
 
 
 QUEUED_PIECES_XFAIL = pytest.mark.xfail(

@@ -39,6 +39,7 @@ from wedgeline.gateway.sls.messages import (
     SegmentAdvanced,
     SegmentStarted,
 )
+from wedgeline.gateway.sls.outliers import have_same_source
 
 LEAD_FRAME_COUNT = 64
 MAX_CLOSED_COUNT = 64  # A late sequence of one of this many closed acquisitions is recognized, and discarded.
@@ -50,6 +51,13 @@ class Port:
     endpoint: str
     sequences: deque["Sequence"] = field(default_factory=lambda: deque(maxlen=2))  # The latest sequence is last.
     sequence_count: int = 0  # Neither this count nor that of a burst includes doubtful sequences.
+    # If the port's latest image has skipped numbers, the image before it had this number.
+    number_before_skip: int | None = None
+
+    def has_restarted_at(self, origin: int) -> bool:
+        """A wrong header before an end message does not make the numbers that continue after it a restart."""
+        is_continued = self.number_before_skip is not None and 1 <= origin - self.number_before_skip <= 2
+        return bool(self.sequences) and origin <= self.sequences[-1].last_frame_number and not is_continued
 
 
 @dataclass(slots=True, eq=False)
@@ -131,10 +139,7 @@ class Sequence:
         has_other_count = len({own.armed_count, start.armed_count} - {None}) > 1
         if self.may_repeat_numbers and (has_other_count or start.parameters != own.parameters):
             return False
-        return start.first_frame_number > self.last_frame_number and (
-            (start.origin, start.layout, start.port_index, start.file_index)
-            == (own.origin, own.layout, own.port_index, own.file_index)
-        )
+        return start.first_frame_number > self.last_frame_number and have_same_source(start, own)
 
 
 @dataclass(slots=True, eq=False)
@@ -177,7 +182,9 @@ class SequenceMatcher:
     def add_event(self, endpoint: str, event: PortEvent, now: float) -> None:
         port = self._ports.setdefault(endpoint, Port(endpoint))
         if isinstance(event, SegmentStarted):
+            last_number = port.sequences[-1].last_frame_number if port.sequences else event.first_frame_number
             self._add_segment(port, event, now)
+            port.number_before_skip = last_number if event.first_frame_number > last_number + 2 else None
         elif port.sequences and not (latest := port.sequences[-1]).has_ended:
             match event:
                 case SegmentAdvanced():
@@ -186,15 +193,14 @@ class SequenceMatcher:
                         latest.last_frame_number - origin, event.last_frame_number - origin + 1
                     )
                     latest.last_frame_number = max(latest.last_frame_number, event.last_frame_number)
-                    latest.activity_time = now
+                    latest.activity_time, port.number_before_skip = now, None
                 case PortEnded():
                     latest.has_ended, latest.is_tail_known, latest.activity_time = True, event.follows_image, now
                 case ConnectionEnded():
                     latest.is_interrupted = True
 
-    def remove_reader(self, endpoint: str, now: float) -> None:
+    def remove_reader(self, endpoint: str) -> None:
         """The images of the reader are lost, but its sequences still show which frames existed."""
-        self.add_event(endpoint, ConnectionEnded(), now)
         for sequence in self.pending:
             if sequence.port.endpoint == endpoint:
                 sequence.unassigned_indexes.clear()
@@ -229,7 +235,7 @@ class SequenceMatcher:
                 self._extend_sequence(sequence, start, now)
                 return
             is_doubtful = sequence is latest and not sequence.is_interrupted
-        has_restarted = latest is not None and start.origin <= latest.last_frame_number
+        has_restarted = port.has_restarted_at(start.origin)
         if not is_doubtful:
             if now - self._burst.last_start_time >= self._timeout:
                 self._burst = Burst(now)
@@ -375,8 +381,10 @@ class SequenceMatcher:
         if not (is_final and others and not sequence.later_count and all(other.is_running for other in others)):
             return False
         has_run_since = any(other.activity_time > sequence.arrival_time + self._timeout / 2 for other in others)
-        if is_member:  # The port has repeated a frame number, as it does for a packet that arrives out of order.
-            return has_run_since
+        if own := acquisition.members.get(sequence.port):
+            # The port has repeated a frame number, as it does for a packet that arrives out of order. Joining discards
+            # the pieces up to the member's last number, so a sequence that starts at a skipped number stays separate.
+            return has_run_since and sequence.start.first_frame_number - own.start.origin in own.frame_indexes
         # A sequence with the first frame is the backlog of a port that lags, and may be of an earlier acquisition.
         previous = sequence.port.sequences[0].acquisition
         is_next = acquisition.number == (previous.number + 1 if previous else 0)

@@ -125,6 +125,13 @@ class AssignSegment(Message, frozen=True):
     min_frame_number: int  # The acquisition takes no piece of the segment with a lower frame number.
 
 
+class RejectSegment(Message, frozen=True):
+    """The only header of the segment is wrong, so its image belongs to no acquisition."""
+
+    index: int
+    error: str
+
+
 class ShedFrames(Message, frozen=True):
     """Discard the pieces of these frames as they arrive."""
 
@@ -153,6 +160,7 @@ LinkMessage = (
     | SetCalibration
     | SetRoutes
     | AssignSegment
+    | RejectSegment
     | SetAcquisitions
     | link.Join
     | link.Outcomes

@@ -84,6 +84,8 @@ class PortState:
             self._reported_frame_number = header.frame_number
             self._send_event(_describe_segment(index, header))
         segment.last_frame_number = header.frame_number
+        if header.frame_number == segment.first_header.frame_number + 1:  # The leader may be holding the first image.
+            self.report_progress()
         self.waiting_bytes += len(image.pixels)
         segment.waiting_images.append(image)
         self._queue_images(segment)
@@ -113,6 +115,12 @@ class PortState:
     def assign_segment(self, assignment: messages.AssignSegment) -> None:
         (segment := self._segments[assignment.index]).assignment = assignment
         self._queue_images(segment)
+
+    def remove_segment(self, index: int) -> int:
+        """Discard a segment that is not the latest one, and has no assignment. Return the size of its images."""
+        size = sum(len(image.pixels) for image in self._segments.pop(index).waiting_images)
+        self.waiting_bytes -= size
+        return size
 
     def take_image(self) -> AssignedImage | None:
         """Call `release_image` once its piece has been sent or lost."""

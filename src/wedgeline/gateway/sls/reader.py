@@ -137,6 +137,9 @@ class Reader:
                     self._port.assign_segment(message)
                     self._has_image.notify_all()
                     self._has_image_space.notify()
+                case messages.RejectSegment():
+                    self._leader.send_message(MessageRejected(self._port.remove_segment(message.index), message.error))
+                    self._has_image_space.notify()
                 case messages.ShedFrames():
                     self._port.shed_frames(message)
                 case link.StopReading():

@@ -122,6 +122,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             self._start_writer,
             self._send_routes,
             self._assign_segment,
+            lambda endpoint, rejection: self._readers[endpoint].send_message(rejection),
         )
         self._readers: dict[str, LinkedProcess] = {}  # The keys are endpoints.
         self._assemblers: dict[str, LinkedProcess] = {}  # The keys are names.
@@ -165,7 +166,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 case link.Join():
                     raise ProtocolError("the leading gateway has --protocol sls, so a joined one needs it too")
                 case _ if process.endpoint and isinstance(message, messages.PortEvent):
-                    self._tracker.matcher.add_event(process.endpoint, message, now)
+                    self._tracker.outlier_filter.add_event(process.endpoint, message, now)
                 case _:
                     raise ProtocolError(f"a process sent {type(message).__name__} out of order")
 
@@ -177,7 +178,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 self._update_assemblers(self._advance_clock())
             elif self._readers.get(process.endpoint) is process:
                 del self._readers[process.endpoint]
-                self._tracker.matcher.remove_reader(process.endpoint, self._advance_clock())
+                self._tracker.remove_reader(process.endpoint, self._advance_clock())
 
     def _open_link(self) -> socket.socket:
         leader_socket, process_socket = socket.socketpair()
@@ -316,6 +317,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
     def _drain_sources(self, deadline: float) -> None:
         for supervisor in (*self._reader_supervisors, *self._assembler_supervisors):
             supervisor.prevent_restart()
+        self._tracker.outlier_filter.stop_holding()
         for process in self._list_processes():
             process.send_message(link.StopReading())
         self._tick_while(self._has_unassembled_frames, deadline)

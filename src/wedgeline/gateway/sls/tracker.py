@@ -31,6 +31,7 @@ from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.detector_files import LoadedCalibration
 from wedgeline.gateway.sls.matching import Acquisition, Sequence, SequenceMatcher
+from wedgeline.gateway.sls.outliers import OutlierFilter
 from wedgeline.gateway.tracker import (
     END_REASON,
     MAX_UNDECLARED_SERIES_COUNT,
@@ -116,11 +117,15 @@ class AcquisitionTracker:
         on_ready: Callable[[DetectorSeries], None],
         send_routes: Callable[[], None],
         assign_segment: Callable[[str, int, messages.AssignSegment], None],
+        reject_segment: Callable[[str, messages.RejectSegment], None],
     ) -> None:
         self._settings, self._buffer, self._describe, self._on_ready = settings, buffer, describe, on_ready
         self._send_routes, self._assign_segment = send_routes, assign_segment
         self.endpoints = list(settings.endpoints)
         self.matcher = SequenceMatcher(settings.reorder_timeout, self._open_series, self._send_assignment)
+        self.outlier_filter = OutlierFilter(
+            settings.reorder_timeout, settings.silence_timeout, self.matcher.add_event, reject_segment
+        )
         self.open_acquisitions: dict[int, TrackedAcquisition] = {}  # The keys are acquisition numbers.
         self._stop_number, self._series_numbers = 0, itertools.count()
         self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
@@ -149,6 +154,10 @@ class AcquisitionTracker:
 
     def has_unassembled_frames(self) -> bool:
         return bool(self.matcher.pending) or not all(each.is_assembled for each in self.open_acquisitions.values())
+
+    def remove_reader(self, endpoint: str, now: float) -> None:
+        self.outlier_filter.remove_reader(endpoint, now)
+        self.matcher.remove_reader(endpoint)
 
     def set_assemblers(self, assemblers: dict[str, bool]) -> None:
         """`assemblers` maps the name of each live assembler to whether it can take new frames."""
@@ -219,6 +228,7 @@ class AcquisitionTracker:
                 tracked.floors[assembler] = floor
 
     def expire_timers(self, now: float) -> None:
+        self.outlier_filter.expire_timers(now)
         if self.series_count < MAX_UNSAVED_SERIES_COUNT:
             self.matcher.match_sequences(now)
         for tracked in list(self.open_acquisitions.values()):
@@ -248,6 +258,7 @@ class AcquisitionTracker:
         """A port that delivers to its reader is not silent, even if the connection to one assembler has stalled."""
         deadline = now - self._settings.reorder_timeout / 4
         indexes = [each.start.port_index for each in acquisition.members.values() if each.activity_time > deadline]
+        indexes += [index for index in self.outlier_filter.list_held_ports() if index < acquisition.layout.port_count]
         return indexes + self.matcher.list_awaited_ports(acquisition)
 
     def _create_series(self, key: SeriesKey, start: SeriesStart | None, armed_count: int | None) -> DetectorSeries:
@@ -324,6 +335,8 @@ class AcquisitionTracker:
         members = tracked.acquisition.members.values()
         silent_seconds = now - max(member.activity_time for member in members)
         carriers = [member for member in members if not member.is_over]
+        if any(self.outlier_filter.is_holding(member.port.endpoint) for member in carriers):
+            return None
         if not carriers and tracked.is_assembled:
             return self._create_declaration(tracked)
         timeout = self._settings.silence_timeout
