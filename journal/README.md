@@ -369,8 +369,10 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [late-run-hides-next-series](bugs/gateway/late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bugs/gateway/late-start-message.md): A late start message split its series
 - [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [outlying-frame-number](bugs/gateway/outlying-frame-number.md): One wrong JUNGFRAU header created a run, or cost its port's later pieces
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
+- [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
