@@ -11,7 +11,7 @@ Rules:
   port has, for `timeout`, had the same number, been past the image that could contradict it, or ended. Without that it
   is released after `silence_timeout`.
 - The first image of an acquisition may have any number, and its run should not wait for the second trigger. So it is
-  held for at most `FIRST_IMAGE_TIMEOUT`. If the second image contradicts it, either may be wrong, and the third decides.
+  held for at most `FIRST_IMAGE_TIMEOUT`. If the second image contradicts it, the third decides which is wrong.
 """
 
 from collections.abc import Callable
