@@ -81,3 +81,10 @@ within that many batches of being taken is covered by those positions. So are tw
 that long without meeting a witness, which is about 8 minutes when it is idle. The coordinator still halts at the first witness, and the manual says to keep the originals of the newest disks.
 
 **A coordinator that has read the rolled-back history, but not its halt,** halts the newest disks when they return. The manual has every node stopped first.
+
+## A learner without a log hid the halt
+
+The same test failed again at a load average of 200, and this time the logs were kept. One node had read the head just before the halt, and joined the others as a learner just before they stopped.
+Its new log had no entry, so it was neither halted nor in conflict, and became the most advanced usable log. Every guard then reported "no registry node has a log" instead of the rollback.
+Nothing started, so only the diagnosis was wrong. That the learner's log was empty is inferred from that message, because the test had deleted the data directories; a unit test with such a log gives the same message.
+A log without a history now counts as no log when the reason is chosen.

@@ -204,7 +204,8 @@ def decide_launch(
     rollback_reason = find_rollback_reason(states)
     lost_urls = set(lost_urls) - states.keys()
     states = {url: MemberState() for url in lost_urls} | dict(states)
-    if newest_log is None and rollback_reason:
+    # A learner whose leader stopped before it had sent the log has no history either.
+    if rollback_reason and (newest_log is None or newest_log.position[0] <= _BOOTSTRAP_TERM):
         return Decision(Action.WAIT_FOR_OPERATOR, rollback_reason)
     if newest_log is None and any(state.generation for state in states.values()):
         return Decision(Action.WAIT_FOR_OPERATOR, INCOMPLETE_RESET_REASON)

@@ -165,6 +165,13 @@ def test_halted_log_yields_to_a_majority_of_other_logs_although_its_term_is_high
     assert set(decide_actions(states).values()) == {Action.WAIT_FOR_ELECTION}
 
 
+@pytest.mark.parametrize("position", [(0, 0), (1, 3)])
+def test_halt_stays_the_reason_beside_a_learner_that_has_received_no_transaction(position):
+    states = {url: add_head(create_state(url, (9, 9)), halt_reason="a rollback") for url in "bc"}
+    states["a"] = MemberState(LogSummary(1000, position, []))
+    assert {decide_launch(url, NAMES, states).reason for url in "abc"} == {"a rollback"}
+
+
 def create_branch_state(url, position, *epochs, halt_reason=None):
     """Each of `epochs` is the first and the last batch of an epoch, from epoch 1 on."""
     heads = [
