@@ -247,6 +247,9 @@ def test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_
     start_archiver("--release")
     wait_until(lambda: "lacks the file .wedgeline-archive" in find_warning(client))
     assert (os.listdir(archive), run.get_status().lost_frame_count) == ([], 0)
+    # The archiver writes as soon as it sees the marker, and `cp` fails if a file appears while it creates that file.
+    marker = (hidden / ".wedgeline-archive").rename(hidden.with_name("marker"))
     subprocess.run(["cp", "-a", f"{hidden}/.", archive], check=True)
+    marker.rename(archive / ".wedgeline-archive")
     wait_until(lambda: run.get_status().is_archived)
     assert [frame.payload for frame in run.iter_frames(range(60))] == list(map(create_frame, range(60)))
