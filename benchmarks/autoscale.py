@@ -72,8 +72,8 @@ def inject_faults(site, autoscalers):
 
     def pause_registry():
         for signal_number, seconds in ((signal.SIGSTOP, 20), (signal.SIGCONT, 0)):
-            for node in site.pool.cluster.config.registry_nodes:
-                site.pool.cluster.signal_node(node.name, signal_number)
+            for index in range(len(site.pool.cluster.config.registry_nodes)):
+                site.pool.cluster.signal_node(f"coordinator-{index}", signal_number)
             time.sleep(seconds)
 
     def restart_autoscaler():

@@ -7,6 +7,7 @@
 #SBATCH --time=4:00:00
 #SBATCH --output=wedgeline-%j.log
 # Five minutes before the time limit, the worker stops claiming, finishes its wedges and exits.
+# With a short --time, lower the 300 seconds.
 #SBATCH --signal=B:URG@300
 
 # `autoscale` sets WEDGELINE_CLUSTER and WEDGELINE_PROCESSOR. For CrystFEL, run indexamajig/worker.sh with this option.

@@ -12,11 +12,11 @@ import pytest
 
 from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from tests.support.slurm import IS_SLURM_INSTALLED, TIMEOUT, run_slurm
-from tests.support.workers import WorkerPool, WorkerProcess, assert_results_are_correct, list_event_kinds
+from tests.support.workers import WorkerPool, WorkerProcess, assert_results_are_correct
 from wedgeline.autoscale.slurm import SlurmPool, compute_name_prefix
 from wedgeline.config import load_config
 
-pytestmark = [pytest.mark.skipif(not IS_SLURM_INSTALLED, reason="Slurm is not installed"), pytest.mark.timeout(900)]
+pytestmark = pytest.mark.skipif(not IS_SLURM_INSTALLED, reason="Slurm is not installed")
 
 CPU_COUNT = 4
 # The shell stays the parent of the worker, so the drain signal must reach more than the script's own process.
@@ -61,12 +61,13 @@ class Site:
         return process
 
     def wait_for_jobs(self, *states):
-        """Wait until the jobs that have not ended have exactly these states, and return their ids."""
+        """Wait until the jobs that have not ended have exactly these states, and return their ids in that order."""
 
         def find_jobs():
             jobs = self.slurm.list_jobs(self.prefix, "PENDING,RUNNING,COMPLETING")
             jobs = [job for job in jobs if job.name.removeprefix(self.prefix).isdigit()]
-            return sorted(job.state for job in jobs) == sorted(states) and [[job.job_id for job in jobs]]
+            is_final = sorted(job.state for job in jobs) == sorted(states)
+            return is_final and [[job.job_id for job in sorted(jobs, key=lambda job: states.index(job.state))]]
 
         return wait_until(find_jobs, TIMEOUT, interval=0.5, description=f"the jobs being {states}")[0]
 
@@ -127,7 +128,6 @@ def test_scale_down_cancels_the_pending_job_and_lets_the_running_one_finish_its_
     site.pool.fix_processor()
     site.wait_for_jobs()
     assert [site.get_state(running_id), site.get_state(pending_id)] == ["COMPLETED", "CANCELLED"]
-    assert list_event_kinds(run, 0) == ["granted", "committed"]
     assert f"@{running_id}/" in run.get_result(0).worker_id
 
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import logging
+import signal
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -30,8 +32,17 @@ class Autoscaler:
         self._logged_counts: dict[str, int] = {}
         self._is_idle = False  # The last step found no demand.
 
-    def run_forever(self, poll_interval: float) -> None:
-        while True:
+    def run_until_signal(self, poll_interval: float) -> None:
+        """SIGTERM and SIGINT raise `SystemExit` at once, because a step may end at any point."""
+        stop_signals: list[int] = []
+
+        def handle_signal(signal_number: int, _: object) -> None:
+            stop_signals.append(signal_number)  # Python discards an exception that interrupts a destructor.
+            sys.exit(0)
+
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(signal_number, handle_signal)
+        while not stop_signals:
             self.run_step()
             self._wait_for_step(time.monotonic() + poll_interval)
 

@@ -3,8 +3,6 @@
 import fcntl
 import logging
 import shutil
-import signal
-import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -79,12 +77,10 @@ def run_autoscaler(
             raise PreconditionError(
                 f"another autoscaler of this cluster and of processor {processor!r} holds {lock_path}; stop it first"
             ) from None
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            signal.signal(signal_number, lambda *_: sys.exit(0))
         configure_logging("autoscale")
         logger.info("started", extra={"event": "started", "processor": processor, "job_name_prefix": pool.name_prefix})
         policy = ScalingPolicy(Limits(min_job_count, max_job_count, scale_down_delay, idle_timeout))
         try:
-            Autoscaler(config, processor, pool, policy).run_forever(poll_interval)
+            Autoscaler(config, processor, pool, policy).run_until_signal(poll_interval)
         finally:
             logger.info("stopped; the jobs continue, and --max 0 ends them", extra={"event": "stopped"})

@@ -1,5 +1,6 @@
 """The demand that `wedgeline autoscale` reads, from a real coordinator on a virtual clock."""
 
+from tests.unit.registry.test_stages import commit_hits
 from wedgeline.protocol import control
 from wedgeline.protocol.demand import GetWorkerDemand, WorkerDemand
 
@@ -50,3 +51,25 @@ def test_time_for_reads_is_no_demand(beamline):
     beamline.start_run(wedge_rate=2)
     beamline.advance_time(15)
     assert get_demand(beamline).needed_slot_count <= 4
+
+
+def test_stage_needs_a_slot_once_its_parent_has_a_hit(beamline):
+    admin = beamline.admin
+    admin.save_frames(admin.call(admin.format_staged_run()), range(20))
+    commit_hits(admin, [])
+    beamline.harness.advance_time(2)
+    assert get_demand(beamline, "index") == WorkerDemand(0, 0, [], [])
+    commit_hits(admin, [12])
+    assert get_demand(beamline, "index") == WorkerDemand(1, 1, [], [])
+
+
+def test_wedges_whose_frames_are_unreachable_need_no_slot(beamline):
+    beamline.start_run()
+    beamline.advance_time(3)
+    beamline.finish_run()
+    beamline.advance_time(15)
+    assert get_demand(beamline).needed_slot_count == 1
+    for receiver in beamline.harness.receivers[:2]:
+        receiver.stop()
+    beamline.advance_time(1)
+    assert get_demand(beamline) == WorkerDemand(0, 0, [], [])

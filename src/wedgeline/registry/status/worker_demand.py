@@ -10,7 +10,8 @@ from wedgeline.registry.status.observer import Observer, list_busy_worker_ids
 def get_worker_demand(state: State, observer: Observer, _: PendingCall, request: GetWorkerDemand) -> WorkerDemand:
     processor = request.processor
     backlog_count = queued_count = 0
-    for run in state.run_index.list_undrained_runs(processor):
+    queued_runs = (run for queue in state.run_index.get_queues(processor).values() for run in queue.values())
+    for run in {*queued_runs, *state.run_index.list_busy_runs(processor)}:
         if not run.record.is_paused:
             unreachable_wedges = find_unreachable_wedges(state, run)
             backlog_count += run.backlog_wedge_count - unreachable_wedges.difference_cardinality(run.awaiting_parent)
