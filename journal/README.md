@@ -129,9 +129,11 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md): What the checks of 0.3.0 cost on the data path
 - [cost-of-recorded-facts](measurements/cost-of-recorded-facts.md): What the redesign of 0.4.0 costs the main job
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
+- [high-frame-rate-hosts](measurements/high-frame-rate-hosts.md): A high frame rate on separate hosts
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
 - [jungfrau-hosts](measurements/jungfrau-hosts.md): A JUNGFRAU on separate hosts
 - [jungfrau-rate](measurements/jungfrau-rate.md): A JUNGFRAU 4M from its streams to hits, on one VM
+- [main-job-repeated](measurements/main-job-repeated.md): The main job, repeated
 - [main-job](measurements/main-job.md): Where the time goes in the main job
 - [merge-validation](measurements/merge-validation.md): Checking the merge against known intensities, CrystFEL and DIALS
 - [promise-check-0.2](measurements/promise-check-0.2.md): Independent check of the promises, for 0.2.0

@@ -6,6 +6,7 @@ The lightweight slots make every registry call of real ones, but read no frames,
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -52,42 +53,77 @@ def check_results(run, expected_count):
         assert result.payload == compute_wedge_result([pack_rows(rows)])
 
 
-def measure_commit_rate(
-    settings, slot_count=10_000, slots_per_worker=20, wedge_seconds=0.85, seconds=10, process_count=10
-):
-    """A tenth of the lightweight slots joins the others within one second, at the start of the measured `seconds`."""
-    wedge_count = round(min(slot_count / wedge_seconds, MAX_RATE) * (RAMP_SECONDS + 1 + seconds), -2)
-    with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
-        run = client.create_run("run", PROCESSOR, wedge_size=10)
-        send_frames(run, int(wedge_count) * run.wedge_size)
-        leader_pids = get_leader_pids(cluster)
-        start_time = time.monotonic() + SPAWN_SECONDS
-        join_time = start_time + RAMP_SECONDS + 1
-        end_time, joining_count = join_time + seconds, slot_count // slots_per_worker // 10
+def check_trial(run, commit_count):
+    check_results(run, commit_count)
+    assert run.get_status(gap_limit=0).backlog_wedge_count, "the slots ran out of wedges"
+
+
+@dataclass(frozen=True)
+class SlotLoad:
+    slot_count: int = 10_000
+    slots_per_worker: int = 20
+    wedge_seconds: float = 0.85
+    measured_seconds: float = 10
+
+    def create_run(self, client, name):
+        """Return a finished run that has more wedges than the slots can commit."""
+        commit_rate = min(self.slot_count / self.wedge_seconds, MAX_RATE)
+        wedge_count = commit_rate * (RAMP_SECONDS + 1 + self.measured_seconds) + self.slot_count
+        run = client.create_run(name, PROCESSOR, wedge_size=10)
+        send_frames(run, int(round(wedge_count, -2)) * run.wedge_size)
+        return run
+
+
+class SlotSchedule:
+    """A tenth of the slots joins the others within the first of the measured seconds. Times are `time.monotonic`."""
+
+    def __init__(self, load, start_time):
+        self._load, self.start_time = load, start_time
+        self.join_time = start_time + RAMP_SECONDS + 1
+        self.end_time = self.join_time + load.measured_seconds
+
+    def list_calls(self):
+        """Return the argument of `run_clients`: one call for each worker, in the order of their start."""
+        load = self._load
+        joining_count = load.slot_count // load.slots_per_worker // 10
         first_times = [
-            *np.linspace(start_time, start_time + RAMP_SECONDS, 9 * joining_count),
-            *np.linspace(join_time, join_time + 1, joining_count),
+            *np.linspace(self.start_time, self.start_time + RAMP_SECONDS, 9 * joining_count),
+            *np.linspace(self.join_time, self.join_time + 1, joining_count),
         ]
-        calls = [
-            (LightweightClient.run_worker, each, end_time, wedge_seconds, slots_per_worker) for each in first_times
-        ]
-        with run_clients(Target.create(client, run, reads_frames=False), calls, end_time + 1, process_count) as samples:
-            time.sleep(join_time - time.monotonic())
-            resources = measure_resources(cluster, client, seconds, leader_pids)
-        check_results(run, len(samples["commit"]))
+        arguments = self.end_time, load.wedge_seconds, load.slots_per_worker
+        return [(LightweightClient.run_worker, first_time, *arguments) for first_time in first_times]
+
+    def select_samples(self, rows):
+        """Return the rows (end time, seconds) of the calls that began and ended within the measured seconds."""
+        end_times, durations = rows.T
+        return rows[(end_times - durations >= self.join_time) & (end_times <= self.end_time)]
+
+    def compute_commit_rate(self, samples):
+        commit_times = samples["commit"][:, 0]
+        commit_count = np.count_nonzero((commit_times > self.join_time) & (commit_times <= self.end_time))
+        return int(commit_count) / self._load.measured_seconds
+
+
+def measure_commit_rate(settings, process_count=10, **load_options):
+    load = SlotLoad(**load_options)
+    with settings.start_cluster(receiver_settings=SMALL_POOLS) as (cluster, client):
+        run = load.create_run(client, "run")
+        leader_pids = get_leader_pids(cluster)
+        schedule = SlotSchedule(load, time.monotonic() + SPAWN_SECONDS)
+        target = Target.create(client, run, reads_frames=False)
+        with run_clients(target, schedule.list_calls(), schedule.end_time + 1, process_count) as samples:
+            time.sleep(schedule.join_time - time.monotonic())
+            resources = measure_resources(cluster, client, load.measured_seconds, leader_pids)
+        check_trial(run, len(samples["commit"]))
         assert client.get_status().epoch == 1, "the load caused a takeover"
-        assert run.get_status(gap_limit=0).backlog_wedge_count, "the slots ran out of wedges"
-
-    def select_samples(kind):
-        end_times, durations = samples[kind].T
-        return samples[kind][(end_times - durations >= join_time) & (end_times <= end_time)]
-
-    commit_times = samples["commit"][:, 0]
+    labels = {"connect and claim": "joining: connect and claim", "claim": "claim", "commit": "commit"}
     return {
-        "commits/s": np.count_nonzero((commit_times > join_time) & (commit_times <= end_time)) / seconds,
+        "commits/s": schedule.compute_commit_rate(samples),
         "lost leases": len(samples.get("refused commit", ())),
-        "joining: connect and claim p99 ms": get_p99_milliseconds(select_samples("connect and claim")),
-        **{f"{kind} p99 ms": get_p99_milliseconds(select_samples(kind)) for kind in ("claim", "commit")},
+        **{
+            f"{label} p99 ms": get_p99_milliseconds(schedule.select_samples(samples[kind]))
+            for kind, label in labels.items()
+        },
         **{name: value for name, value in resources.items() if name.endswith("cores")},
     }
 

@@ -89,25 +89,35 @@ def print_disk_rate(directory: Path, byte_count: float = 1e9):
     print(round(measure_disk(directory, byte_count, writer_count=2) / 1e6))
 
 
-def create_transport(cluster):
-    return BlockTransport([(receiver.host, RAW_PORT) for receiver in load_config(cluster).receivers])
+def create_transport(cluster, reader_hosts):
+    hosts = [*(receiver.host for receiver in load_config(cluster).receivers), *reader_hosts]
+    return BlockTransport([(host, RAW_PORT) for host in hosts])
 
 
 @app.command(name="relay")
-def relay_blocks(cluster: Path, listen_host: str):
-    """Receive and forward the blocks of `tcp`, on each receiver host."""
-    create_transport(cluster).serve_forever((listen_host, RAW_PORT))
+def relay_blocks(cluster: Path, listen_host: str, *reader_hosts: str):
+    """Receive and forward the blocks of `tcp`, on each receiver host and on each of READER_HOSTS."""
+    create_transport(cluster, reader_hosts).serve_forever((listen_host, RAW_PORT))
 
 
 @app.command(name="tcp")
-def print_tcp_rate(cluster: Path, start_time: float, *, seconds: float = 15, size: int = 1_555_000, window: int = 32):
-    """Print the MB/s that this sender host delivers to random pairs of relays. Give each host the same Unix time."""
-    transport, host_indexes = create_transport(cluster), range(len(load_config(cluster).receivers))
+def print_tcp_rate(
+    cluster: Path, start_time: float, *reader_hosts: str, seconds: float = 15, size: int = 1_555_000, window: int = 32
+):
+    """Print the MB/s that this sender host delivers to random pairs of receivers, and on to one of READER_HOSTS.
+
+    Give each sender host the same Unix time, and the same READER_HOSTS as the relays.
+    """
+    transport, receiver_count = create_transport(cluster, reader_hosts), len(load_config(cluster).receivers)
+
+    def choose_route():
+        reader_indexes = [receiver_count + random.randrange(len(reader_hosts))] if reader_hosts else []
+        return [*random.sample(range(receiver_count), 2), *reader_indexes]
 
     def count_blocks(_):
         block_count = 0
         while (elapsed_seconds := time.time() - start_time) < WARM_UP_SECONDS + seconds:
-            transport.send_block(size, *random.sample(host_indexes, 2))
+            transport.send_block(size, *choose_route())
             block_count += elapsed_seconds >= WARM_UP_SECONDS
         return block_count
 

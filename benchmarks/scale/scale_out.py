@@ -18,6 +18,7 @@ import cyclopts
 import numpy as np
 
 import wedgeline
+from benchmarks.scale.host_group import HostGroup, wait_for_run
 from benchmarks.scale.raw_tcp import BlockTransport
 from wedgeline.cli.partition import parse_partition
 from wedgeline.client.verification import verify_run
@@ -31,14 +32,6 @@ FAILOVER_SECONDS = 5  # How long the stream continues after the kill.
 RAW_PORT_OFFSET = 100
 
 app = cyclopts.App()
-
-
-def wait_for_run(client, name, poll_seconds=0.2):
-    while True:
-        try:
-            return client.get_run(name)
-        except wedgeline.RunNotFoundError:
-            time.sleep(poll_seconds)
 
 
 def create_transport(config):
@@ -65,21 +58,13 @@ def serve_receiver(cluster: Path, name: str):
             process.wait()
 
 
-class SenderHost:
+class SenderHost(HostGroup):
     def __init__(self, client, partition, window):
-        self._client, self._partition, self._window = client, partition, window
+        super().__init__(client, partition)
+        self._window = window
         self._source = FrameSource(FrameSettings(frame_size=FRAME_SIZE))
         self._transport = create_transport(client.config)
         self._is_leader = partition.index == 0
-
-    def exchange_values(self, step, **values):
-        """A barrier. Return, for each keyword, the values of all senders."""
-        self._client.create_run(f"{step}.{self._partition.index}", "none", metadata=values)
-        reports = [wait_for_run(self._client, f"{step}.{index}").metadata for index in range(self._partition.count)]
-        return {key: [report[key] for report in reports] for key in values}
-
-    def agree_on_start_time(self, step):
-        return max(self.exchange_values(f"{step}.start", time=time.time())["time"]) + 1.5
 
     def stream_frames(self, send_frame, start_time, seconds):
         """Keep `window` frames in flight. Return a row (number, send time, acknowledgment time) for each frame."""

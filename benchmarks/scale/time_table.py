@@ -11,6 +11,7 @@ import cyclopts
 import numpy as np
 
 from wedgeline.qualification import history
+from wedgeline.qualification.capacity.verdict import compute_lag_growth
 from wedgeline.qualification.evidence import load_evidence
 from wedgeline.qualification.scenario import load_scenario
 from wedgeline.synthetic.detector import Schedule
@@ -126,6 +127,19 @@ class Trial:
         return [end_time - self.origin_time for end_time in end_times.values()]
 
 
+def compute_backlog_trends(trial):
+    """Return the growth of the lag of the acknowledgments and of the results, as `qualify capacity` defines it."""
+    emission_times = np.array([trial.get_emission_time(index) for index in range(len(trial.saved_times))])
+    result_times = np.full(len(emission_times), np.inf)
+    for commit in trial.run.list_events(history.CommitCompleted):
+        if commit.outcome == history.Outcome.OK:
+            result_times[commit.wedge_index] = commit.time - trial.origin_time
+    return [
+        compute_lag_growth(emission_times, done_times, emission_times[-1])
+        for done_times in (trial.saved_times, result_times)
+    ]
+
+
 def print_duration(trial):
     least_time = max(
         trial.get_emission_time(attempt.wedge_index) + attempt.end_time - attempt.read_end_time
@@ -139,6 +153,7 @@ def print_duration(trial):
         ],
         ["GB of one copy", float(trial.acknowledgments["size"].sum(dtype=np.float64) / 1e9), ""],
         ["Last result; its least time, with the same processing times", trial.end_time, least_time],
+        ["Backlog trend of ingest; of the workers", *compute_backlog_trends(trial)],
     ]
     print_table("Duration", ["Figure", "Value", ""], rows)
 
