@@ -25,10 +25,13 @@ from wedgeline.errors import (
 
 # Imported on first use. They take 0.1 s, and the command cannot handle Ctrl-C until this module has run.
 _LAZY_NAMES = {
+    "client.archive": ("Archive", "open_archive"),
+    "client.archived_run": ("ArchivedRun",),
     "client.client": ("Client", "connect"),
+    "client.frame_table": ("FrameTable",),
     "client.lease": ("Frame", "Lease"),
+    "client.readable_run": ("ReadableRun", "Result"),
     "client.run": ("Run",),
-    "client.run_reader": ("Result",),
     "client.stage": ("Stage",),
     "sender.api": ("Sender",),
     "formats.geometry": ("Geometry", "Module"),
@@ -42,7 +45,10 @@ if TYPE_CHECKING:
     from wedgeline.client.client import Client, connect
     from wedgeline.client.lease import Frame, Lease
     from wedgeline.client.run import Run
-    from wedgeline.client.run_reader import Result
+    from wedgeline.client.readable_run import ReadableRun, Result
+    from wedgeline.client.archive import Archive, open_archive
+    from wedgeline.client.archived_run import ArchivedRun
+    from wedgeline.client.frame_table import FrameTable
     from wedgeline.client.stage import Stage
     from wedgeline.formats.geometry import Geometry, Module
     from wedgeline.formats.image_format import ImageFormat
@@ -80,6 +86,8 @@ def __dir__() -> list[str]:
 
 
 __all__ = [
+    "Archive",
+    "ArchivedRun",
     "AuthenticationError",
     "Client",
     "ClusterStatus",
@@ -87,6 +95,7 @@ __all__ = [
     "Frame",
     "FrameConflictError",
     "FrameRefusedError",
+    "FrameTable",
     "Gap",
     "Geometry",
     "GroupStatus",
@@ -98,6 +107,7 @@ __all__ = [
     "Partition",
     "PartitionHeldError",
     "PreconditionError",
+    "ReadableRun",
     "RegistryMismatchError",
     "RegistryResetError",
     "Result",
@@ -112,4 +122,5 @@ __all__ = [
     "UnsavedFramesError",
     "WedgelineError",
     "connect",
+    "open_archive",
 ]

@@ -11,11 +11,12 @@ from pyroaring import BitMap
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.manifest import Manifest
-from wedgeline.formats.result_batch import ResultBatches
+from wedgeline.formats.result_batch import ResultBatches, add_later_exclusions
 from wedgeline.formats.result_file import (
     SUPERSEDED_INFIX,
     ExportedResult,
     ResultIndex,
+    find_expected_wedges,
     format_checksum,
     get_index_path,
     read_index,
@@ -29,35 +30,17 @@ from wedgeline.storage.fenced_file import Staging, update_file
 logger = logging.getLogger(__name__)
 
 
-def _add_later_exclusions(manifest: Manifest, entries: list[ExportedResult]) -> Iterator[ExportedResult]:
-    """Yield `entries` with the exclusions that `manifest` has for their wedges.
-
-    A batch is written once, but a result's exclusions can grow: if a run resumes after its short last wedge has a
-    result, the rest of that wedge is excluded. Only the exclusions of `accepted_wedges` are permanent. Those of any
-    other wedge can be optional gaps, which may have been filled before its result.
-    """
-    excluded_frames, wedge_size = get_gap_frames(manifest.excluded_frames), manifest.descriptor.wedge_size
-    wedge_indexes = find_wedges(excluded_frames, wedge_size) & get_interval_numbers(manifest.accepted_wedges)
-    for entry in entries:
-        if entry.wedge_index in wedge_indexes:
-            start = entry.wedge_index * wedge_size
-            frames = excluded_frames & BitMap(range(start, min(start + wedge_size, MAX_FRAME_COUNT)))
-            yield msgspec.structs.replace(entry, excluded_frames=list(frames | BitMap(entry.excluded_frames)))
-        else:
-            yield entry
-
-
 def _create_index(manifest: Manifest, entries: list[ExportedResult]) -> ResultIndex:
     descriptor, results, size = manifest.descriptor, [], 0
-    for entry in _add_later_exclusions(manifest, entries):
+    for entry in add_later_exclusions(manifest, entries):
         results.append(msgspec.structs.replace(entry, offset=size))
         size += entry.size
     present_wedges = BitMap(entry.wedge_index for entry in entries)
     accepted_wedges = get_interval_numbers(manifest.accepted_wedges) | present_wedges
     earlier_wedges = get_interval_numbers(manifest.earlier_wedges) - present_wedges
-    # A run without a processor gets no result, and nor does a wedge whose frames are all excluded.
-    frames = BitMap(range(manifest.frame_count if descriptor.processor else 0))
-    expected_wedges = find_wedges(frames - get_gap_frames(manifest.excluded_frames), descriptor.wedge_size)
+    expected_wedges = find_expected_wedges(
+        descriptor.processor, manifest.frame_count, get_gap_frames(manifest.excluded_frames), descriptor.wedge_size
+    )
     return ResultIndex(
         run_name=descriptor.name,
         creation_time=descriptor.creation_time,

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.client import Client
+from wedgeline.client.sources import RunSource
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
@@ -22,10 +23,12 @@ _Value = TypeVar("_Value")
 
 
 class LostRecords:
-    """The frames and objects of a run that no read can return."""
+    """The frames and objects of a run that no read can return. In an opened archive, only a read finds them."""
 
-    def __init__(self, client: Client, run_id: int) -> None:
-        reply = client.registry.call(control.GetLostRecords(run_id), control.LostRecordList, DEFAULT_TIMEOUT)
+    def __init__(self, client: RunSource, run_id: int) -> None:
+        reply = control.LostRecordList(control.EMPTY_BITMAP, [], is_final=True)
+        if isinstance(client, Client):
+            reply = client.registry.call(control.GetLostRecords(run_id), control.LostRecordList, DEFAULT_TIMEOUT)
         self._numbers = {records.series: records.decode_numbers() for records in reply.objects}
         self.frames = decode_bitmap(reply.frames)
         self.is_final = reply.is_final
@@ -35,7 +38,7 @@ class LostRecords:
 
 
 def iter_readable(
-    client: Client,
+    client: RunSource,
     run_id: int,
     keys: Sequence[_Key],
     read_values: Callable[[list[_Key], float], Iterable[_Value]],

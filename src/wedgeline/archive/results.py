@@ -20,20 +20,22 @@ import operator
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import BinaryIO
+from typing import TYPE_CHECKING, BinaryIO
 
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive import group_selection
+from wedgeline.archive.group_selection import GroupSelection, detect_format
 from wedgeline.archive.losses import OUTAGE_MESSAGE, LostRecords, iter_readable
 from wedgeline.archive.result_versions import restore_result_file, save_result_version
+from wedgeline.client.archive_reader import NoResultsError
 from wedgeline.client.client import Client
 from wedgeline.client.export_audit import create_host_path
-from wedgeline.client.run import Run
+from wedgeline.client.readable_run import ReadableRun
+from wedgeline.client.sources import RunSource
 from wedgeline.errors import (
     IncompleteRunError,
     InvalidRequestError,
@@ -51,6 +53,7 @@ from wedgeline.formats.result_file import (
     ResultFile,
     ResultFormat,
     ResultIndex,
+    find_expected_wedges,
     format_checksum,
     get_backup_path,
     get_index_path,
@@ -65,6 +68,9 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.storage.disk_reader import evict_file, limit_page_cache
 from wedgeline.storage.fenced_file import Staging, update_file
 from wedgeline.storage.files import sync_file
+
+if TYPE_CHECKING:
+    from wedgeline.client.archived_status import ArchivedRunStatus
 
 logger = logging.getLogger(__name__)
 
@@ -91,13 +97,6 @@ def _require_complete(index: ResultIndex) -> None:
         raise IncompleteRunError(
             f"run {index.run_name} is incomplete: {'; '.join(missing)}. Pass --allow-incomplete to export what exists"
         )
-
-
-def _find_expected_wedges(status: RunStatus) -> BitMap:
-    """A run without a processor gets no result, and nor does a wedge whose frames are all excluded."""
-    frame_count = status.wedge_count * status.wedge_size if status.frame_count is None else status.frame_count
-    frames = BitMap(range(frame_count if status.processor else 0)) - get_gap_frames(status.excluded_frames)
-    return find_wedges(frames, status.wedge_size)
 
 
 def _resolve_output_path(path: Path) -> Path:
@@ -138,15 +137,18 @@ def _is_prefix(path: Path, other_path: Path) -> bool:
 class ResultExporter:
     def __init__(
         self,
-        client: Client,
-        run: Run,
+        client: RunSource,
+        run: ReadableRun,
         output_path: Path,
         output_format: ResultFormat = "raw",
         report_progress: Callable[[int, int], None] = lambda completed_count, total_count: None,
         group: str | None = None,
+        group_by: Sequence[str] | None = None,
     ) -> None:
-        if group is not None:
-            group_selection.validate_group(run.info, group)
+        """`client` is the cluster or the archive that has `run`. `group_by` replaces the run's own for `group`."""
+        if group_by and group is None:
+            raise InvalidRequestError("--group-by names the keys of a group, so it needs --group")
+        self._selection = None if group is None else GroupSelection(run, group, group_by)
         self._group = group
         self._client = client
         self._run = run
@@ -156,7 +158,7 @@ class ResultExporter:
         self._report_progress = report_progress
         self._joiner = StreamJoiner()
         # These are the index and the inode number of the file that this exporter wrote last. They start empty.
-        self._index = ResultIndex(run_name=run.name, creation_time=0.0)
+        self._index = ResultIndex(run_name=run.info.name, creation_time=0.0)
         self._inode = 0
         self._entries: list[AcceptedResult] = []  # The entries are in commit order.
         self._unlisted_wedges = BitMap()
@@ -164,9 +166,9 @@ class ResultExporter:
 
     def replace_file(self, allow_incomplete: bool = True) -> ResultIndex:
         """Replace the file with the results in wedge order, and record its location."""
-        if self._group is not None:
+        if self._selection:
             self._refresh_entries()
-            group_selection.require_group(self._run.info, self._entries, self._group)
+            self._selection.require_group()
         restore_result_file(self._path)
         update_file(self._path, partial(self._replace_file, allow_incomplete))
         save_result_version(self._path)
@@ -194,13 +196,13 @@ class ResultExporter:
                 continue
             time.sleep(max(MIN_POLL_INTERVAL, min(time.monotonic() - start_time, MAX_POLL_INTERVAL)))
         save_result_version(self._path)
-        if self._group is not None:
-            group_selection.require_group(self._run.info, self._entries, self._group)
+        if self._selection:
+            self._selection.require_group()
         if not allow_incomplete:
             _require_complete(self._index)
         return self._index
 
-    def _finish_file(self, status: RunStatus) -> None:
+    def _finish_file(self, status: "RunStatus | ArchivedRunStatus") -> None:
         """Give the file exactly the accepted results, in wedge order. Raise if a receiver can return with one."""
         is_loss_final = LostRecords(self._client, self._run.info.run_id).is_final
         self._entries, self._awaits_receivers = [], True
@@ -218,12 +220,15 @@ class ResultExporter:
     def _record_location(self) -> None:
         """Tell the registry where the file is, and the readers of `_requested_path` where its index is."""
         _link_index(self._requested_path, self._path)
-        if self._group is not None:
-            return
-        request = control.RecordResultExport(self._run.info.run_id, create_host_path(self._path))
-        self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
+        if self._group is None:
+            self._notify_registry(control.RecordResultExport(self._run.info.run_id, create_host_path(self._path)))
 
-    def _refresh_entries(self) -> RunStatus:
+    def _notify_registry(self, request: control.RecordResultExport | control.WithdrawResultExport) -> None:
+        """An opened archive has no registry, and deletes nothing on the evidence of an export."""
+        if isinstance(self._client, Client):
+            self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
+
+    def _refresh_entries(self) -> "RunStatus | ArchivedRunStatus":
         status = self._run.get_status()
         if self._unlisted_wedges:  # Their table may be readable again, and its cursors precede the last one.
             self._entries = []
@@ -233,6 +238,8 @@ class ResultExporter:
             self._unlisted_wedges = BitMap(self._run.get_status().lost_result_wedges) - listed_wedges
         else:
             self._unlisted_wedges = BitMap()
+        if self._selection:
+            self._selection.update_groups(self._entries)
         return status
 
     def _replace_file(self, allow_incomplete: bool, staging: Staging) -> None:
@@ -245,7 +252,9 @@ class ResultExporter:
         entries = sorted(self._entries, key=lambda entry: entry.wedge_index)
         kept_wedges = BitMap(entry.wedge_index for entry in entries if read_old_result(entry) is not None)
         self._joiner = StreamJoiner()
-        self._index = ResultIndex(run_name=self._run.name, creation_time=status.creation_time, group=self._group)
+        self._index = ResultIndex(run_name=self._run.info.name, creation_time=status.creation_time, group=self._group)
+        if self._selection:
+            self._index.group_by, self._selection.has_moved_frames = self._selection.keys, False
         readable_wedges = BitMap(entry.wedge_index for entry in entries if not lost_records.has_object(entry.pointer))
         self._describe_run(status, kept_wedges | readable_wedges, allow_incomplete)
         results = heapq.merge(
@@ -269,7 +278,7 @@ class ResultExporter:
         self._verify_file(temporary_path, status, written_wedges)
         self._publish_files(old_file, staging)
 
-    def _verify_file(self, path: Path, status: RunStatus, wedge_indexes: BitMap) -> None:
+    def _verify_file(self, path: Path, status: "RunStatus | ArchivedRunStatus", wedge_indexes: BitMap) -> None:
         evict_file(path)
         file = ResultFile(path, status.creation_time, self._group)
         if any(file.read_part(entry) is None for entry in self._entries if entry.wedge_index in wedge_indexes):
@@ -305,8 +314,7 @@ class ResultExporter:
 
     def _withdraw_export(self, run: control.RunInfo, kept_path: Path) -> None:
         try:
-            request = control.WithdrawResultExport(run.run_id)
-            self._client.registry.call(request, control.Done, DEFAULT_TIMEOUT)
+            self._notify_registry(control.WithdrawResultExport(run.run_id))
         except (RunNotFoundError, PreconditionError):
             logger.warning("run %s was deleted meanwhile, so its results are kept as %s", run.name, kept_path)
         else:
@@ -314,12 +322,12 @@ class ResultExporter:
             kept_path.unlink()
 
     def _append_results(self, staging: Staging) -> None:
-        """Replace the file instead unless it is exactly as this exporter left it."""
-        if read_index(self._path) == self._index:
+        """Replace the file instead unless it is exactly as this exporter left it, and its parts are still right."""
+        status = self._refresh_entries()
+        if read_index(self._path) == self._index and not (self._selection and self._selection.has_moved_frames):
             with self._path.open("ab") as output_file:
                 file_status = os.fstat(output_file.fileno())
                 if (file_status.st_ino, file_status.st_size) == (self._inode, self._index.size):
-                    status = self._refresh_entries()
                     written_wedges = {part.wedge_index for part in self._index.results}
                     entries = [entry for entry in self._entries if entry.wedge_index not in written_wedges]
                     entries.sort(key=lambda entry: entry.wedge_index)
@@ -345,7 +353,7 @@ class ResultExporter:
             self._client,
             self._run.info.run_id,
             entries,
-            lambda entries, timeout: (result.payload for result in self._run.read_results(entries, timeout)),
+            self._run.read_payloads,
             lambda lost_records, entry: lost_records.has_object(entry.pointer),
             self._awaits_receivers,
         )
@@ -354,10 +362,10 @@ class ResultExporter:
         index = self._index
         for entry, payload in limit_page_cache(results, output_file.fileno()):  # The disk then works during the fetch.
             try:
-                if self._group is not None:
+                if self._selection:
                     if self._format == "raw":
-                        self._format = group_selection.detect_format(payload)
-                    payload = group_selection.select_group(self._run.info, entry, payload, self._group, self._format)
+                        self._format = detect_format(payload)
+                    payload = self._selection.select_frames(entry, payload, self._format)
                 elif self._format == "dials":
                     validate_archive(payload)
                 data = self._joiner.add_stream(payload) if self._format == "crystfel" else payload
@@ -378,19 +386,22 @@ class ResultExporter:
         output_file.flush()
         sync_file(output_file.fileno())
 
-    def _describe_run(self, status: RunStatus, exported_wedges: BitMap, allow_incomplete: bool) -> None:
+    def _describe_run(self, status: "RunStatus | ArchivedRunStatus", exported_wedges: BitMap, allow_incomplete: bool) -> None:
         index = self._index
         accepted_wedges = BitMap(entry.wedge_index for entry in self._entries) | self._unlisted_wedges
         index.is_finished = status.is_finished
         index.wedge_count = status.wedge_count
-        index.missing_wedges = list_intervals(_find_expected_wedges(status) - accepted_wedges)
+        frame_count = status.wedge_count * status.wedge_size if status.frame_count is None else status.frame_count
+        excluded_frames = get_gap_frames(status.excluded_frames)
+        expected_wedges = find_expected_wedges(status.processor, frame_count, excluded_frames, status.wedge_size)
+        index.missing_wedges = list_intervals(expected_wedges - accepted_wedges)
         index.lost_wedges = list_intervals(accepted_wedges - exported_wedges)
         index.gaps = status.gaps
         index.excluded_frames = status.excluded_frames
         if not allow_incomplete:
             _require_complete(index)
 
-    def _write_index(self, status: RunStatus, allow_incomplete: bool, staging: Staging) -> BitMap:
+    def _write_index(self, status: "RunStatus | ArchivedRunStatus", allow_incomplete: bool, staging: Staging) -> BitMap:
         """Write the temporary file of the index, and return the wedges that it lists."""
         written_wedges = BitMap(part.wedge_index for part in self._index.results)
         self._describe_run(status, written_wedges, allow_incomplete)
@@ -406,7 +417,7 @@ class ResultExporter:
                 return f"has no valid index, and may hold the lost results of wedges {wedges}", None
             return None, None
         results, supplying_run = _list_tokens(old_index), None
-        is_same_run = (old_index.run_name, old_index.creation_time) == (self._run.name, self._index.creation_time)
+        is_same_run = (old_index.run_name, old_index.creation_time) == (self._index.run_name, self._index.creation_time)
         if is_same_run and self._group in (None, old_index.group):
             results -= _list_tokens(self._index)
         elif results:
@@ -415,7 +426,8 @@ class ResultExporter:
         if not results:
             return None, supplying_run
         wedges = format_numbers(wedge_index for wedge_index, _ in results)
-        return f"holds results of run {old_index.run_name} (wedges {wedges}) that the cluster cannot supply again", None
+        source = "cluster" if isinstance(self._client, Client) else "archive"
+        return f"holds results of run {old_index.run_name} (wedges {wedges}) that the {source} cannot supply again", None
 
     def _list_readable_results(self, index: ResultIndex) -> tuple[set[tuple[int, int]], control.RunInfo | None]:
         """Return the wedge index and token of each readable result of the run of `index`, and that run."""
@@ -425,6 +437,9 @@ class ResultExporter:
                 return set(), None
             lost_records = LostRecords(self._client, run.info.run_id)
             entries = [entry for entry in run.list_accepted_results() if not lost_records.has_object(entry.pointer)]
-        except (RunNotFoundError, InvalidRequestError):
+            if not isinstance(self._client, Client):  # Only a read finds the losses of an archive.
+                pairs = iter_readable(self._client, run.info.run_id, entries, run.read_payloads, lambda *_: False)
+                entries = [entry for entry, _ in pairs]
+        except (RunNotFoundError, InvalidRequestError, NoResultsError):
             return set(), None
         return {(entry.wedge_index, entry.pointer.object_id) for entry in entries}, run.info

@@ -22,6 +22,7 @@ from wedgeline.cli.common import (
 )
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
+from wedgeline.cli.source import ArchiveDirectory, GroupKeys, open_source
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.cluster_export.knowledge import group_gaps
 from wedgeline.cluster_export.report import ClusterExport
@@ -46,8 +47,10 @@ def write_results(
     *,
     format: ResultFormat = "raw",
     group: str | None = None,
+    group_by: GroupKeys = None,
     follow: bool = False,
     allow_incomplete: bool = False,
+    archive: ArchiveDirectory = None,
     cluster: ClusterFile = None,
     connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
     json: JsonFlag = False,
@@ -62,14 +65,15 @@ def write_results(
         raw: the results one after another, unchanged. crystfel: one stream with one header and each chunk once.
         dials: the results of `worker --format dials` as one tar archive.
     group
-        Only the frames with this value of the run's group_by, as status shows it. For CrystFEL and DIALS results.
+        Only the frames with this value of the run's group_by or of --group-by, as status shows it. For CrystFEL and
+        DIALS results.
     follow
         Append each result as it arrives. Once the run is drained, sort the file by wedge and exit.
     allow_incomplete
         Export a run that is unfinished, lacks results or has gaps. The exit status is 3 for gaps and lost results.
     """
-    with wedgeline.connect(cluster, connect_timeout) as client, show_progress("wedges") as report_progress:
-        exporter = ResultExporter(client, client.get_run(run), file, format, report_progress, group)
+    with open_source(archive, cluster, connect_timeout) as source, show_progress("wedges") as report_progress:
+        exporter = ResultExporter(source, source.get_run(run), file, format, report_progress, group, group_by)
         export = exporter.follow_run(allow_incomplete) if follow else exporter.replace_file(allow_incomplete)
     if json:
         print_json(msgspec.Raw(encode_with_checksum(export).rstrip()))

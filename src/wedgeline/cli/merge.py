@@ -4,25 +4,32 @@ import ctypes
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import wedgeline
 from wedgeline.archive.pool import disable_blas_threads
 from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_GAPS, ClusterFile, ConnectTimeout, JsonFlag, print_json
+from wedgeline.cli.source import ArchiveDirectory, GroupKeys, open_source
 from wedgeline.cli.terminal import escape_text, print_table
 from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol.labels import parse_labels
+from wedgeline.units import format_count
 
 if TYPE_CHECKING:
     from wedgeline.merging.statistics import Figures, GroupStatistics, MergeStatistics
 
 FIGURE_NAMES = ("observations", "unique", "completeness", "multiplicity", "CC1/2")
+MAX_LISTED_RUN_COUNT = 20
 M_ARENA_MAX = -8  # The `mallopt` parameter in glibc's malloc.h.
 
 
 def merge_runs(
     *runs: str,
     space_group: str,
+    where: list[str] | None = None,
+    exclude: list[str] | None = None,
+    group_by: GroupKeys = None,
     follow: bool = False,
     output: Path | None = None,
     d_min: float | None = None,
+    archive: ArchiveDirectory = None,
     cluster: ClusterFile = None,
     connect_timeout: ConnectTimeout = DEFAULT_TIMEOUT,
     json: JsonFlag = False,
@@ -37,8 +44,13 @@ def merge_runs(
         The runs or stages whose results have integrated crystals.
     space_group
         A symbol such as P43212, or a number.
+    where
+        KEY=VALUE: merge the runs with this label, or their stages, instead of named runs. Repeat it to require more.
+    exclude
+        A run that --where must not select, or a shell pattern of such names. The option can be repeated.
     follow
-        Report again whenever results arrive, until every run is drained. With --json, each report is one line.
+        Report again whenever results arrive, until every run is drained, or with --where until Ctrl-C. With --json,
+        each report is one line.
     output
         An MTZ file for the merged intensities. It is replaced atomically at each report.
     d_min
@@ -51,18 +63,22 @@ def merge_runs(
 
     merger = Merger(space_group, d_min)
     output_path = output and _resolve_output_path(output)
-    previous = None
-    with wedgeline.connect(cluster, connect_timeout) as client:
-        for statistics in follow_runs(client, runs, merger, follow):
+    labels, previous = parse_labels("--where", where or ()), None
+    with open_source(archive, cluster, connect_timeout) as source:
+        reports = follow_runs(source, runs, merger, follow, where=labels, exclude=exclude or (), group_by=group_by)
+        for statistics in reports:
             if statistics == previous:
                 continue
-            is_final = not follow or all(progress.is_drained for progress in statistics.runs.values())
+            is_drained = all(progress.is_drained for progress in statistics.runs.values())
+            is_final = not follow or (is_drained and not labels)
             if output_path and (is_final or statistics.total.observation_count):
                 merger.write_mtz(output_path, is_final)
+            elif output_path and previous and previous.total.observation_count:
+                output_path.unlink(missing_ok=True)  # It has the crystals of runs that no longer match.
             if json:
                 print_json(statistics)
             else:
-                _print_statistics(statistics, shows_shells=is_final)
+                _print_statistics(statistics, shows_shells=is_final or is_drained, shows_runs=bool(labels))
             previous = statistics
     return EXIT_GAPS if any(progress.lost_wedges for progress in statistics.runs.values()) else 0
 
@@ -84,7 +100,7 @@ def _resolve_output_path(path: Path) -> Path:
     return path.resolve()
 
 
-def _print_statistics(statistics: "MergeStatistics", shows_shells: bool) -> None:
+def _print_statistics(statistics: "MergeStatistics", shows_shells: bool, shows_runs: bool) -> None:
     groups = {"total": statistics.total} | {f"group {value}": group for value, group in statistics.groups.items()}
     for name, group in groups.items():
         if shows_shells and group.shells:
@@ -96,6 +112,8 @@ def _print_statistics(statistics: "MergeStatistics", shows_shells: bool) -> None
     resolution = f", {shells[0].d_max:.2f}-{shells[-1].d_min:.2f} A" if shells else ""
     result_count = sum(progress.result_count for progress in statistics.runs.values())
     print(f"{result_count} results in {statistics.space_group}{resolution}")
+    if shows_runs and statistics.runs:
+        print(f"from {format_count(len(statistics.runs), 'run')}: {_format_names(list(statistics.runs))}")
     print_table(
         ("", "crystals", *FIGURE_NAMES, "cell (standard deviation)"),
         [
@@ -104,11 +122,15 @@ def _print_statistics(statistics: "MergeStatistics", shows_shells: bool) -> None
         ],
     )
     if incomplete_names := [name for name, progress in statistics.runs.items() if not progress.is_drained]:
-        print(f"more results are expected from {', '.join(incomplete_names)}")
+        print(f"more results are expected from {_format_names(incomplete_names)}")
     for warning in statistics.warnings:
         print(f"warning: {escape_text(warning)}")
     if not shows_shells:
         print()
+
+
+def _format_names(names: list[str]) -> str:
+    return escape_text(", ".join(names[:MAX_LISTED_RUN_COUNT]) + (", ..." if names[MAX_LISTED_RUN_COUNT:] else ""))
 
 
 def _format_figures(figures: "Figures") -> tuple[str, ...]:

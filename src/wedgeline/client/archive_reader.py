@@ -33,12 +33,29 @@ class ArchiveReadError(UnavailableError):
         self.frame_numbers = set(frame_numbers)
         self.directory_ids = set(directory_ids)
 
+    @property
+    def is_loss(self) -> bool:
+        """Whether the records are known to be lost. If not, the archive may only be unmounted on this host."""
+        return bool(self.directory_ids)
+
     def create_reports(self, run_id: int) -> list[control.ReportFiles]:
         frames = BitMap(self.frame_numbers)
         return [
             control.ReportFiles(run_id, directory_id, control.EMPTY_BITMAP, frames.serialize(), not frames)
             for directory_id in sorted(self.directory_ids)
         ]
+
+
+class DamagedDirectoryError(ArchiveReadError):
+    """A directory that `open_archive` reads lacks a record that it should have."""
+
+    @property
+    def is_loss(self) -> bool:
+        return True
+
+
+class NoResultsError(UnavailableError):
+    """No result has been written to a directory that `open_archive` reads, so it does not show which ones exist."""
 
 
 def send_reports(registry: RegistryClient, reports: Iterable[control.ReportFiles]) -> None:

@@ -1,10 +1,10 @@
-"""Reads one run: its status, results and frames. `Run` adds the calls that change it."""
+"""Reads one run from a cluster: its status, results and frames. `Run` adds the calls that change it."""
 
 import contextlib
 import functools
 import time
-from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING, Any, TypeVar
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Self, TypeVar
 
 import msgspec
 from pyroaring import BitMap
@@ -12,6 +12,10 @@ from pyroaring import BitMap
 from wedgeline.client.archive_reader import ArchiveReadError, report_losses
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
+from wedgeline.client.added_metadata import AddedMetadataReader
+from wedgeline.client.readable_run import LOSS_QUERY_TIMEOUT, ReadableRun
+from wedgeline.protocol.added_metadata import AddedMetadata
+from wedgeline.rpc.frame_headers import iter_frame_headers
 from wedgeline.errors import (
     IncompleteRunError,
     InvalidRequestError,
@@ -34,57 +38,30 @@ from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
 
 if TYPE_CHECKING:
-    from wedgeline.formats.image_format import ImageFormat
+    from wedgeline.client.image_metadata import ImageMetadata
 
 PAGE_SIZE = 50_000
 DAMAGED_PAGE_SIZE = 1000  # After a lost archive file, because each further one costs another page.
 LOSS_POLL_INTERVAL = 0.5
-LOSS_QUERY_TIMEOUT = 10.0
 CURSOR_MODULUS = 1 << 32  # A cursor that a program has saved from version 0.3.3 or earlier can have higher bits.
 
 _Reply = TypeVar("_Reply")
-
-
-def _select_frames(frame_numbers: Iterable[int]) -> BitMap:
-    """Return `frame_numbers` as a bitmap. A range may end past the highest frame number, like a slice."""
-    if isinstance(frame_numbers, range) and frame_numbers.step > 0:
-        validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
-        frame_numbers = range(frame_numbers.start, min(frame_numbers.stop, limits.MAX_FRAME_COUNT), frame_numbers.step)
-    return convert_frame_numbers("frame_numbers", frame_numbers)
 
 
 class _OutdatedTableError(Exception):
     """Frames were released after a reader got their table."""
 
 
-class Result(msgspec.Struct, frozen=True):
-    wedge_index: int
-    token: int
-    worker_id: str
-    payload: bytes
-    cursor: int  # The cursor numbers the results of a run in commit order, from 1.
-    counters: dict[str, int]
-    # The hit frames are sorted. The value is None if the processor marked no frames.
-    hit_frames: list[int] | None = None
-    excluded_frames: list[int] = []  # The processor did not get these frames of the wedge. They are sorted.
-    is_complete: bool = False  # It accounts for every other frame. If not, no frame counts as a non-hit.
-    # This maps a group name to its sorted frame numbers. It is empty unless the run has `group_by`.
-    groups: dict[str, list[int]] = {}
-
-
-class RunReader:
+class RunReader(ReadableRun):
     def __init__(self, registry: RegistryClient, records: RecordClient, info: control.RunInfo) -> None:
+        super().__init__(info)
         self.registry = registry
         self._records = records
-        self.info = info
-        self.name = info.name
-        self.processor = info.processor
-        self.wedge_size = info.wedge_size
         request = control.GetArchivedObjects(info.run_id)
         locate_objects = functools.partial(registry.call, request, control.ArchivedObjects)
         self.objects = ObjectReader(records, info, locate_objects, lambda: report_losses(registry, info.run_id))
         self.attachments = Attachments(self.objects)
-        self._image_format: ImageFormat | None = None
+        self._added_metadata_reader = AddedMetadataReader(registry, records, info)
 
     def __repr__(self) -> str:
         return f"Run(name={self.name!r})"
@@ -92,30 +69,18 @@ class RunReader:
     def _call(self, request: control.Request, reply_type: type[_Reply], timeout: float | None) -> _Reply:
         return self.registry.call(request, reply_type, timeout)
 
-    @functools.cached_property
-    def metadata(self) -> dict[str, Any]:
-        """Decoded on first use, so that a run that 0.2.0 stored with deeper nesting can be listed and deleted."""
-        try:
-            return msgspec.json.decode(self.info.metadata_json, type=dict[str, Any])
-        except RecursionError:
-            raise InvalidRequestError(f"the metadata of run {self.name} is nested too deeply to decode") from None
-
     @property
-    def image_format(self) -> "ImageFormat | None":
-        """The format that `create_run` was given, or that a detector's messages describe. Fetched on first use."""
-        from wedgeline.formats.run_image_format import find_image_format
+    def registry_id(self) -> str:
+        return self.registry.registry_id or ""
 
-        self._image_format = self._image_format or find_image_format(self.attachments, self._read_any_frame)
-        return self._image_format
+    def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
+        """Return the current labels. A stage inherits those of its parent, and a reprocessed run its source's."""
+        return self._call(control.GetLabels(self.info.run_id), control.RunLabels, timeout).labels
 
-    @image_format.setter
-    def image_format(self, image_format: "ImageFormat") -> None:
-        self._image_format = image_format
-
-    def _read_any_frame(self) -> bytes | None:
-        status = self.get_status(0)
-        frame = next(self.iter_frames(range(status.saved_frame_count + status.missing_frame_count)), None)
-        return None if frame is None else bytes(frame.payload)
+    def list_stages(self, timeout: float = DEFAULT_TIMEOUT) -> list[Self]:
+        names = self.get_status(0, timeout).stages if self.info.stage_names else []
+        infos = [self._call(control.GetRun(name), control.RunInfo, timeout) for name in names]
+        return [type(self)(self.registry, self._records, info) for info in infos]
 
     def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
         """Return the status with every gap, lost frame and excluded frame, or `gap_limit` ranges of each."""
@@ -181,55 +146,8 @@ class RunReader:
             raise IncompleteRunError(f"run {self.name} is not complete: {status.summary}")
         return self.get_status() if status.gap_count > len(status.gaps) else status
 
-    def get_result(self, wedge_index: int, timeout: float = DEFAULT_TIMEOUT) -> Result | None:
-        validate_range("wedge_index", wedge_index, 0, limits.MAX_FRAME_COUNT)
-        entries = self._list_wedge_results(wedge_index, timeout)
-        if any(entry.is_lost for entry in entries):
-            raise UnavailableError(self._describe_lost_results([wedge_index]))
-        return next(self.read_results(entries, timeout), None)
-
     def _list_wedge_results(self, wedge_index: int, timeout: float) -> list[control.AcceptedResult]:
         return self._call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout).results
-
-    def iter_results(
-        self, after: int | None = None, follow: bool = False, timeout: float = DEFAULT_TIMEOUT
-    ) -> Iterator[Result]:
-        """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained.
-
-        Results that are lost for good raise `UnavailableError` only after all the others. One that a receiver may
-        still bring back raises at once, because a caller that resumed at a later cursor would miss it.
-        """
-        lost_count, archive_error = 0, None
-        after = convert_to_integer("after", 0 if after is None else after)
-        for page in self._iter_result_pages(after, follow, timeout):
-            readable_entries = [entry for entry in page.results if not entry.is_lost]
-            lost_count += page.lost_count + len(page.results) - len(readable_entries)
-            while readable_entries:
-                read_count = 0
-                try:
-                    for result in self.read_results(readable_entries, timeout):
-                        read_count += 1
-                        yield result
-                except ArchiveReadError as error:
-                    if not error.directory_ids:  # The archive is not mounted here, so nothing is known to be lost.
-                        raise
-                    archive_error, read_count = archive_error or error, read_count + 1
-                except UnavailableError:
-                    if not self._is_result_lost(readable_entries[read_count].wedge_index, timeout):
-                        raise
-                    lost_count, read_count = lost_count + 1, read_count + 1
-                del readable_entries[:read_count]
-        if archive_error:
-            raise archive_error
-        if lost_count:
-            raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
-
-    def _is_result_lost(self, wedge_index: int, timeout: float) -> bool:
-        """The read that has just failed may have been the first to find the loss."""
-        with contextlib.suppress(UnavailableError):
-            entries = self._list_wedge_results(wedge_index, min(convert_timeout(timeout), LOSS_QUERY_TIMEOUT))
-            return any(entry.is_lost for entry in entries)
-        return False
 
     def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
         return (
@@ -237,43 +155,37 @@ class RunReader:
             f"run {self.name}; `wedgeline run reprocess` computes them again"
         )
 
-    def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
-        """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""
-        pages = self._iter_result_pages(after, False, timeout)
-        return [entry for page in pages for entry in page.results]
+    def read_payloads(self, entries: Sequence[control.AcceptedResult], timeout: float) -> Iterator[bytes]:
+        return self.objects.iter_results(entries, timeout)
 
-    def read_results(self, entries: list[control.AcceptedResult], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Result]:
-        payloads = self.objects.iter_results(entries, timeout)
-        for entry, payload in zip(entries, payloads, strict=True):
-            token, cursor = entry.pointer.object_id, entry.cursor
-            hit_frames = None if entry.hit_frames is None else list(decode_bitmap(entry.hit_frames))
-            excluded_frames = decode_frame_numbers(entry.excluded_frames)
-            yield Result(
-                entry.wedge_index,
-                token,
-                entry.worker_id,
-                payload,
-                cursor,
-                entry.counters,
-                hit_frames,
-                excluded_frames,
-                entry.is_complete,
-                {name: decode_frame_numbers(frames) for name, frames in (entry.groups or {}).items()},
-            )
+    def read_added_metadata(self, timeout: float = DEFAULT_TIMEOUT) -> AddedMetadata:
+        return self._added_metadata_reader.read_metadata(timeout=timeout)
 
-    def read_frame(self, frame_number: int, timeout: float = DEFAULT_TIMEOUT) -> bytes | None:
-        """Return None if the frame is not saved. A saved frame without a readable copy is an `UnavailableError`."""
-        frame_number = convert_to_integer("frame_number", frame_number)
-        numbers = _select_frames(range(frame_number, frame_number + 1))
-        frame = next(self._iter_frames(numbers, timeout, skips_discarded=False), None)
-        return frame.payload if frame else None
+    def iter_frame_rows(self, numbers: BitMap, timeout: float, awaits_reports: bool = True) -> Iterator[Row]:
+        first_frame = 0
+        while numbers and first_frame <= numbers.max():
+            first_frame = numbers.next_set_bit(first_frame)
+            stop = min(numbers.max() + 1, first_frame + PAGE_SIZE)
+            request = control.GetFrameTable(self.info.run_id, first_frame, stop - first_frame, awaits_reports)
+            page = self._call(request, control.FrameTable, timeout)
+            awaits_reports &= not page.has_all_reports
+            yield from (row for row in unpack_rows(page.table) if row[0] in numbers)
+            first_frame = page.next_frame or stop
 
-    def iter_frames(self, frame_numbers: Iterable[int], timeout: float = DEFAULT_TIMEOUT) -> Iterator[Frame]:
-        """Yield each saved frame among `frame_numbers` once, in ascending order, except those discarded for good.
+    def read_image_metadata(self, numbers: BitMap, timeout: float) -> "ImageMetadata":
+        from wedgeline.client.cluster_metadata import collect_image_metadata  # Imports NumPy and h5py.
 
-        Frames that are lost for good raise `UnavailableError` only after all the others.
-        """
-        return self._iter_frames(_select_frames(frame_numbers), timeout, skips_discarded=True)
+        def iter_headers(rows: list[Row]) -> Iterator[tuple[int, bytes]]:
+            connections, membership = self._records.connections, self.registry.get_membership()
+            return iter_frame_headers(connections, membership, self.info.frame_set_id, rows, convert_timeout(timeout))
+
+        return collect_image_metadata(
+            self.iter_frame_rows(numbers, timeout),
+            self._call(control.GetExports(self.info.run_id), control.ExportList, timeout).frame_locations,
+            self.info.file_wedge_size,
+            iter_headers,
+            lambda frames: self._iter_frames(frames, timeout, skips_discarded=False),
+        )
 
     def _iter_frames(self, numbers: BitMap, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
         def check_missing(rows: list[Row]) -> None:
@@ -303,9 +215,9 @@ class RunReader:
                     for frame in frames:
                         first_frame = frame.number + 1
                         yield frame
-                    first_frame = stop
+                    first_frame = page.next_frame or stop
             except ArchiveReadError as error:
-                if not error.directory_ids:  # The archive is not mounted here, so nothing is known to be lost.
+                if not error.is_loss:  # The archive is not mounted here, so nothing is known to be lost.
                     raise
                 archive_error, first_frame = archive_error or error, min(error.frame_numbers)
                 unreadable_frames.update(error.frame_numbers)

@@ -4,7 +4,7 @@ CBOR libraries copy byte strings, which here are the pixels of every image. Tags
 """
 
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import cbor2
@@ -13,6 +13,10 @@ from wedgeline.errors import ProtocolError
 
 MAX_DEPTH = 64
 MAX_ITEM_COUNT = 1 << 18
+HEADER_READ_SIZE = 2048  # `read_without_long_strings` reads this many bytes at a time.
+MAX_HEADER_SIZE = 256 << 10
+MAX_KEPT_STRING_SIZE = 1024  # No column of `formats/frame_metadata.py` holds a byte string of this size.
+MAX_HEAD_SIZE = 9
 UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE = range(8)
 _BREAK = 0xFF
 _FLOAT_FORMATS = {3: ">e", 5: ">f", 9: ">d"}  # The formats are keyed by the encoded size of the float.
@@ -169,6 +173,42 @@ def decode_cbor(view: memoryview, user_key: str | None = None) -> Any:
     if reader.offset != len(view):
         raise ProtocolError(f"invalid CBOR: the first item has {reader.offset} bytes, the message has {len(view)}")
     return item
+
+
+def read_without_long_strings(read_part: Callable[[int, int], bytes], size: int) -> bytes | None:
+    """Return a message of `size` bytes with `MAX_KEPT_STRING_SIZE` zeros in place of each longer byte string.
+
+    `read_part(offset, size)` is not called for the content of those strings. The result is empty if the message is no
+    CBOR map, because of its first byte or of an invalid item. It is None if it would exceed `MAX_HEADER_SIZE`.
+    """
+    placeholder = cbor2.dumps(bytes(MAX_KEPT_STRING_SIZE))
+    header, skipped_size, offset = b"", 0, 0  # `offset` is that of the next item in `header`.
+    while offset + skipped_size < size:
+        while len(header) < min(offset + MAX_HEAD_SIZE, size - skipped_size):
+            if len(header) > MAX_HEADER_SIZE:
+                return None
+            header += read_part(start := len(header) + skipped_size, min(HEADER_READ_SIZE, size - start))
+        if header[0] >> 5 not in (MAP, TAG):
+            return b""
+        if header[offset] == _BREAK:
+            offset += 1
+            continue
+        try:
+            major_type, argument, end = read_head(memoryview(header), offset)
+        except ProtocolError:
+            return b""
+        if argument and major_type in (BYTES, TEXT):
+            end += argument
+            if major_type == BYTES and argument > MAX_KEPT_STRING_SIZE:
+                header = header[:offset] + placeholder + header[end:]
+                skipped_size, end = skipped_size + end - offset - len(placeholder), offset + len(placeholder)
+        if (offset := end) + skipped_size > size:
+            return b""
+    while len(header) < offset:  # The last item is a string that the reads have not reached the end of.
+        if offset > MAX_HEADER_SIZE:
+            return None
+        header += read_part(start := len(header) + skipped_size, min(HEADER_READ_SIZE, size - start))
+    return header
 
 
 def replace_map_entries(view: memoryview, values: Mapping[str, Any]) -> bytes:

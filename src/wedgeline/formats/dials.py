@@ -86,6 +86,10 @@ def create_archive(files: Mapping[str, bytes]) -> bytes:
         return buffer.getvalue()
 
 
+def is_archive(payload: bytes) -> bool:
+    return payload[257:262] == b"ustar"
+
+
 def validate_archive(data: bytes) -> None:
     """Check that a reader would continue with an archive that is appended to `data`."""
     try:

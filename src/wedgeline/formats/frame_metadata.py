@@ -114,6 +114,13 @@ def read_metadata(file: h5py.File) -> MetadataTable:
     return MetadataTable(columns, frozenset(presence_group.attrs["omitted_keys"].split()))
 
 
+def create_value_array(values: Sequence[Any]) -> "NDArray[Any]":
+    """Return `values`, of which none is None, with the type of a column. Booleans get the type `bool`."""
+    if (dtype := _choose_dtype(values)) == "O":
+        return np.array(list(map(_format_value, values)), object)
+    return np.array(values, np.bool_ if dtype == "u1" else dtype)
+
+
 def _flatten_map(entries: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     for key, value in entries.items():
         if isinstance(value, dict):

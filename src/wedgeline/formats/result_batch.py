@@ -8,13 +8,18 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec import UNSET
+from pyroaring import BitMap
 
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.formats.part_reader import PartReader
 from wedgeline.formats.result_file import ExportedResult, format_checksum
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.formats.manifest import Manifest
+from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.protocol.records import decode_bitmap, find_wedges
 
 MAGIC = b"WDGLRES1"
 FOOTER = struct.Struct("<Q8s")  # The size of the index in bytes, and `MAGIC`.
@@ -51,7 +56,27 @@ def create_entry(result: AcceptedResult) -> ExportedResult:
         None if result.hit_frames is None else list(decode_bitmap(result.hit_frames)),
         list(decode_bitmap(result.excluded_frames)) if result.excluded_frames else [],
         result.is_complete,
+        result.cursor,
+        UNSET if result.groups is None else {name: list(decode_bitmap(each)) for name, each in result.groups.items()},
     )
+
+
+def add_later_exclusions(manifest: Manifest, entries: list[ExportedResult]) -> Iterator[ExportedResult]:
+    """Yield `entries` with the exclusions that `manifest` has for their wedges.
+
+    A batch is written once, but a result's exclusions can grow: if a run resumes after its short last wedge has a
+    result, the rest of that wedge is excluded. Only the exclusions of `accepted_wedges` are permanent. Those of any
+    other wedge can be optional gaps, which may have been filled before its result.
+    """
+    excluded_frames, wedge_size = get_gap_frames(manifest.excluded_frames), manifest.descriptor.wedge_size
+    wedge_indexes = find_wedges(excluded_frames, wedge_size) & get_interval_numbers(manifest.accepted_wedges)
+    for entry in entries:
+        if entry.wedge_index in wedge_indexes:
+            start = entry.wedge_index * wedge_size
+            frames = excluded_frames & BitMap(range(start, min(start + wedge_size, MAX_FRAME_COUNT)))
+            yield msgspec.structs.replace(entry, excluded_frames=list(frames | BitMap(entry.excluded_frames)))
+        else:
+            yield entry
 
 
 def _read_entries(path: Path, creation_time: float) -> list[ExportedResult]:

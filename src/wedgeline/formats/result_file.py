@@ -11,7 +11,7 @@ from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.formats.part_reader import PartReader
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap
+from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap, find_wedges
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
@@ -32,6 +32,10 @@ class ExportedResult(msgspec.Struct, frozen=True):
     hit_frames: list[int] | None = None
     excluded_frames: list[int] = []
     is_complete: bool = False  # The result accounts for every frame, so the others are no hits.
+    # Files from before 0.4.1 lack the next two. The cursor numbers the results of the run in commit order.
+    cursor: int | msgspec.UnsetType = msgspec.UNSET
+    # This maps a group name to its frames, by the images' own metadata. It is set only if the run has `group_by`.
+    groups: dict[str, list[int]] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ResultIndex(msgspec.Struct, kw_only=True):
@@ -51,11 +55,17 @@ class ResultIndex(msgspec.Struct, kw_only=True):
     size: int = 0
     chunk_count: int | None = None  # The chunk count is set only for a CrystFEL stream.
     group: str | None = None  # The group is set if the file has only that group's part of each result.
+    group_by: list[str] | msgspec.UnsetType = msgspec.UNSET  # `group` is one of the groups of these keys.
     results: list[ExportedResult] = []
 
     @property
     def format(self) -> ResultFormat:
         return "raw" if self.chunk_count is None else "crystfel"
+
+
+def find_expected_wedges(processor: str | None, frame_count: int, excluded_frames: BitMap, wedge_size: int) -> BitMap:
+    """A run without a processor gets no result, and nor does a wedge whose frames are all excluded."""
+    return find_wedges(BitMap(range(frame_count if processor else 0)) - excluded_frames, wedge_size)
 
 
 def format_checksum(data: Payload) -> str:

@@ -324,6 +324,17 @@ def read_stored_contents(path: Path) -> WedgeContents | None:
     return read_contents(path)
 
 
+def read_mapped_contents(path: Path) -> WedgeContents | None:
+    """Like `read_stored_contents`, but only the checksum of the `FrameMap` is verified, so nothing else is read.
+
+    That suits a reader of the frames' metadata, and never a verification of the file.
+    """
+    with contextlib.suppress(*CORRUPTION_ERRORS):
+        if (frame_map := read_frame_map(path, FrameMap[msgspec.Raw])) and frame_map.encoded_contents:
+            return _decode_contents(frame_map)
+    return read_contents(path)
+
+
 def _read_map_if_damaged(path: Path, state: ChecksumState) -> FrameMap[list[MappedFrame]] | None:
     return read_frame_map(path, FrameMap[list[MappedFrame]]) if state is ChecksumState.INVALID else None
 

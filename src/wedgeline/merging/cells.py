@@ -57,13 +57,14 @@ class CellSums:
         self._square_sums = [0] * 6
         self._histograms: list[Counter[int]] = [Counter() for _ in range(6)]
 
-    def add_cell(self, cell: Iterable[float]) -> None:
-        self.count += 1
+    def add_cell(self, cell: Iterable[float], weight: int = 1) -> None:
+        """A `weight` of -1 removes a cell that was added."""
+        self.count += weight
         for index, value in enumerate(cell):
             scaled_value = round(value * CELL_SCALE)
-            self._sums[index] += scaled_value
-            self._square_sums[index] += scaled_value * scaled_value
-            self._histograms[index][round(value / BIN_WIDTH)] += 1
+            self._sums[index] += weight * scaled_value
+            self._square_sums[index] += weight * scaled_value * scaled_value
+            self._histograms[index][round(value / BIN_WIDTH)] += weight
 
     def add_sums(self, other: "CellSums") -> None:
         self.count += other.count
@@ -84,7 +85,7 @@ class CellSums:
         if not self.count:
             return None
         histograms = [
-            [(round(index * BIN_WIDTH, 6), count) for index, count in sorted(histogram.items())]
+            [(round(index * BIN_WIDTH, 6), count) for index, count in sorted(histogram.items()) if count]
             for histogram in self._histograms
         ]
         return CellDistribution(self.get_mean().tolist(), self.get_standard_deviation().tolist(), histograms, BIN_WIDTH)

@@ -19,10 +19,6 @@ INTEGRATED_SUM_FLAG = 256
 COLUMN_DTYPES = {"id": "<i4", "flags": "<u8", "miller_index": "<i4", "intensity.sum.value": "<f8"}
 
 
-def is_archive(payload: bytes) -> bool:
-    return payload[257:262] == b"ustar"
-
-
 def read_archive(payload: bytes) -> tuple[list[Crystal], Observations]:
     try:
         with tarfile.open(fileobj=io.BytesIO(payload), mode="r:") as archive:

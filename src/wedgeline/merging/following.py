@@ -1,95 +1,51 @@
 """Feeds the accepted results of runs to a `Merger`. It holds no lease and writes nothing, so it can be killed."""
 
-import itertools
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.losses import LostRecords, iter_readable
 from wedgeline.client.archive_reader import ArchiveReadError
-from wedgeline.client.client import Client
-from wedgeline.client.run import Run
-from wedgeline.client.run_reader import Result
-from wedgeline.errors import (
-    InvalidRequestError,
-    RunNotFoundError,
-    StorageError,
-    UnavailableError,
-)
+from wedgeline.client.readable_run import ReadableRun, Result
+from wedgeline.client.result_groups import Groups, ResultGrouper
+from wedgeline.client.sources import RunSource
+from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError, UnavailableError
+from wedgeline.merging.duplicates import DuplicateDetector
 from wedgeline.merging.merger import Merger
+from wedgeline.merging.selection import RunSelection
 from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
-from wedgeline.protocol.control import AcceptedResult, FrameTable, GetFrameTable
-from wedgeline.protocol.limits import MAX_WEDGE_SIZE
-from wedgeline.protocol.records import format_numbers, unpack_rows
+from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.groups import normalize_group_by
+from wedgeline.protocol.records import format_numbers
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
 POLL_INTERVAL = 0.5
 BACKLOG_REPORT_INTERVAL = 2.0  # Seconds of merging between two reports while results are waiting.
 HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. A million crystals give under 100.
-COMPARISON_MARGIN = 100  # Frames on each side of a wedge that are compared too, because a wedge can have only one.
-
-
-class _DuplicateDetector:
-    """Refuses two runs with equal frames in different frame sets, such as a run and its import.
-
-    The saved frames decide, so this also covers two imports of one directory. An import can be incomplete or still
-    arriving, so a pair of runs is compared before each of their results until their common frames show a difference.
-    """
-
-    def __init__(self, runs: list[Run]) -> None:
-        self._undecided_runs = {run.name: {other.name: other for other in runs if other is not run} for run in runs}
-        # The checksums are keyed by a pair of run names.
-        self._common_checksums: dict[frozenset[str], set[tuple[int, int]]] = {}
-
-    def validate_wedge(self, run: Run, wedge_index: int) -> None:
-        first_frame = max(0, wedge_index * run.wedge_size - COMPARISON_MARGIN)
-        frame_count = min(run.wedge_size + 2 * COMPARISON_MARGIN, MAX_WEDGE_SIZE)
-        other_runs = self._undecided_runs[run.name]
-        checksums = _fetch_checksums(run, first_frame, frame_count) if other_runs else {}
-        for other in list(other_runs.values()):
-            try:
-                other_checksums = _fetch_checksums(other, first_frame, frame_count)
-            except RunNotFoundError:  # A drained run can be deleted during the merge.
-                del other_runs[other.name]
-                continue
-            pairs = {(checksums[number], other_checksums[number]) for number in checksums.keys() & other_checksums}
-            common_checksums = self._common_checksums.setdefault(frozenset((run.name, other.name)), set())
-            if any(first != second for first, second in pairs):
-                del other_runs[other.name], self._undecided_runs[other.name][run.name]
-                continue
-            common_checksums.update(first for first, _ in pairs)
-            if len(common_checksums) > 1:  # One repeated payload, such as a blank image, can be in unrelated runs.
-                raise _create_duplicate_error(other, run)
-
-
-def _fetch_checksums(run: Run, first_frame: int, frame_count: int) -> dict[int, tuple[int, int]]:
-    """Return the size and checksum of each saved frame by number, except where the registry has lost them."""
-    info = run.info
-    request = GetFrameTable(info.run_id, first_frame, frame_count, awaits_reports=False)
-    rows = unpack_rows(run.registry.call(request, FrameTable, DEFAULT_TIMEOUT).table)
-    return {number: (size, checksum) for number, size, checksum in rows if size}
-
-
-def _create_duplicate_error(first: Run, second: Run) -> InvalidRequestError:
-    return InvalidRequestError(
-        f"runs {first.name} and {second.name} have the same frames, so their crystals would be merged twice; "
-        "name only one of them"
-    )
 
 
 class _RunCursor:
-    """Yields each accepted result of a run once. A result that is unreadable is tried again at each poll."""
+    """Yields each accepted result of a run. A result that is unreadable is tried again at each poll.
 
-    def __init__(self, client: Client, run: Run, awaits_receivers: bool, detector: _DuplicateDetector) -> None:
+    Metadata can be added after a result. If that moves a frame to another group, the result is yielded again.
+    """
+
+    def __init__(
+        self, source: RunSource, run: ReadableRun, grouper: ResultGrouper, follows: bool, detector: DuplicateDetector
+    ) -> None:
         self.run = run
+        self._source = source
+        self._grouper = grouper
+        self._follows = follows
         self._detector = detector
-        self._awaits_receivers = awaits_receivers
-        self._client = client
         self._cursor = 0  # This is the cursor of the last result that was listed.
         self._pending_entries: dict[int, AcceptedResult] = {}  # The entries are keyed by wedge index.
         self._read_wedges = BitMap()
+        # While following a run with groups, this maps each merged wedge to its entry and the groups that it is in.
+        self._merged_groups: dict[int, tuple[AcceptedResult, Groups]] = {}
+        self._has_new_values = False  # Metadata was added, and `_merged_groups` has not been compared with it yet.
         self._is_drained = False
         self._completed_wedge_count = 0  # The run had this many completed wedges at the last complete poll.
         self._lost_wedges: list[int] = []
@@ -97,12 +53,16 @@ class _RunCursor:
     def get_progress(self) -> RunProgress:
         return RunProgress(len(self._read_wedges), self._is_drained, self._lost_wedges)
 
-    def iter_new_results(self) -> Iterator[Result]:
-        """A drained run gets further results if its gaps are filled or excluded."""
+    def iter_new_results(self) -> Iterator[tuple[Result, Groups | None]]:
+        """Yield each result with the groups that it had when it was last yielded, or with None the first time.
+
+        A drained run gets further results if its gaps are filled or excluded.
+        """
         try:
             # The status is read before the listing, which is therefore complete if the run is drained.
             status = self.run.get_status(0)
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
+            self._list_moved_entries()
             if not self._is_drained:
                 self._list_new_entries()
         except RunNotFoundError:
@@ -118,33 +78,32 @@ class _RunCursor:
                 unreachable_wedges.add(entry.wedge_index)
             return is_absent
 
-        for entry, result in iter_readable(
-            self._client,
-            self.run.info.run_id,
-            list(self._pending_entries.values()),
-            self._read_results,
-            is_lost,
-        ):
+        entries = list(self._pending_entries.values())
+        for entry, result in iter_readable(self._source, self.run.info.run_id, entries, self._read_results, is_lost):
             self._detector.validate_wedge(self.run, entry.wedge_index)
             del self._pending_entries[entry.wedge_index]
             self._read_wedges.add(entry.wedge_index)
-            yield result
-        if unreachable_wedges and self._awaits_receivers:
+            _, old_groups = self._merged_groups.get(entry.wedge_index, (None, None))
+            if self._follows and self._grouper.keys:
+                groups = {name: BitMap(frames) for name, frames in result.groups.items()}
+                self._merged_groups[entry.wedge_index] = entry, groups
+            yield result, old_groups
+        if unreachable_wedges and self._follows:
             raise UnavailableError(
                 f"the results of wedges {format_numbers(unreachable_wedges)} are on no reachable receiver; "
                 "start those that are down, or merge without --follow"
             )
         lost_wedges = BitMap(self._pending_entries)
-        if len(self._read_wedges) + len(lost_wedges) < status.completed_wedge_count:  # A packed table is lost.
-            lost_wedges.update(self.run.get_status().lost_result_wedges)
-        self._lost_wedges = list(lost_wedges - self._read_wedges)
+        if len(self._read_wedges | lost_wedges) < status.completed_wedge_count:  # A packed table or a batch is lost.
+            lost_wedges |= BitMap(self.run.get_status().lost_result_wedges) - self._read_wedges
+        self._lost_wedges = list(lost_wedges)
         self._is_drained, self._completed_wedge_count = status.is_drained, status.completed_wedge_count
 
     def _read_results(self, entries: list[AcceptedResult], timeout: float) -> Iterator[Result]:
         try:
-            yield from self.run.read_results(entries, timeout)
+            yield from self.run.read_results(entries, timeout, self._grouper)
         except ArchiveReadError as error:
-            if error.directory_ids:
+            if error.is_loss:
                 raise
             # The archive is not mounted here, so the results are not lost, and waiting does not help.
             raise StorageError(f"cannot merge run {self.run.name} on this host: {error}") from None
@@ -154,70 +113,150 @@ class _RunCursor:
         self._pending_entries.update((entry.wedge_index, entry) for entry in entries)
         self._cursor = entries[-1].cursor if entries else self._cursor
 
+    def _list_moved_entries(self) -> None:
+        """Make each merged result pending again whose frames have changed groups."""
+        self._has_new_values |= self._grouper.refresh_values(DEFAULT_TIMEOUT)
+        merged = list(self._merged_groups.values()) if self._has_new_values else []
+        all_groups = self._grouper.iter_groups([entry for entry, _ in merged], DEFAULT_TIMEOUT)
+        for (entry, old_groups), groups in zip(merged, all_groups, strict=True):
+            if groups != old_groups:
+                self._pending_entries[entry.wedge_index], self._is_drained = entry, False
+        self._has_new_values = False
+
+
+class _RestartError(Exception):
+    """The sums of the merger cannot be corrected, so every result must be added again."""
+
+
+class _Merge:
+    """The runs that `merger` has the results of, and how far each has been read."""
+
+    def __init__(
+        self, source: RunSource, selection: RunSelection, merger: Merger, group_by: Sequence[str] | None, follows: bool
+    ) -> None:
+        self._source = source
+        self._selection = selection
+        self._merger = merger
+        self._group_by = group_by
+        self._follows = follows
+        self._detector = DuplicateDetector(selection.duplicate_remedy)
+        self._cursors: dict[tuple[str, str, int], _RunCursor] = {}  # The keys are those of `_get_run_key`.
+        self._grouped_run: tuple[ReadableRun, list[str]] | None = None  # This is the first run with keys, and those.
+        self._reporter = _Reporter(merger, records_history=follows)
+
+    def _update_runs(self) -> None:
+        runs = self._selection.list_runs()
+        if self._cursors.keys() - set(map(_get_run_key, runs)):
+            raise _RestartError
+        for run in [run for run in runs if _get_run_key(run) not in self._cursors]:
+            self._detector.add_run(run)
+            grouper = ResultGrouper(run, self._group_by)
+            if grouper.keys:
+                first_run, keys = self._grouped_run = self._grouped_run or (run, grouper.keys)
+                if keys != grouper.keys:
+                    raise InvalidRequestError(
+                        f"run {first_run.name} is grouped by {first_run.info.group_by!r} and run {run.name} by "
+                        f"{run.info.group_by!r}, so their groups cannot be merged; choose the keys with --group-by"
+                    )
+            self._cursors[_get_run_key(run)] = _RunCursor(self._source, run, grouper, self._follows, self._detector)
+        if not (runs or self._follows):
+            raise RunNotFoundError("; ".join(self._selection.warnings))
+
+    def _get_progress(self) -> dict[str, RunProgress]:
+        return {cursor.run.name: cursor.get_progress() for cursor in self._cursors.values()}
+
+    def _create_report(self, is_final: bool, outage_warnings: list[str]) -> MergeStatistics:
+        return self._reporter.create_report(is_final, self._get_progress(), self._selection.warnings + outage_warnings)
+
+    def _iter_additions(self, cursor: _RunCursor) -> Iterator[None]:
+        """Add the new results of one run, and yield after each."""
+        try:
+            for result, old_groups in cursor.iter_new_results():
+                if old_groups is None:
+                    self._merger.add_result(cursor.run, result)
+                elif self._merger.can_move_crystals:
+                    self._merger.move_crystals(cursor.run, result, old_groups)
+                else:
+                    raise _RestartError
+                self._reporter.extend_history()
+                yield
+        except RunNotFoundError:
+            if self._selection.where:  # The run has been deleted, so it no longer matches.
+                raise _RestartError from None
+            raise
+
+    def iter_reports(self) -> Iterator[MergeStatistics]:
+        follows = self._follows
+        while True:
+            outage_warnings: list[str] = []
+            try:
+                self._update_runs()
+            except UnavailableError as error:
+                if not follows:
+                    raise
+                outage_warnings.append(f"the selection of runs waits for the cluster: {error}")
+            previous_progress, report_time = self._get_progress(), time.monotonic() + BACKLOG_REPORT_INTERVAL
+            for cursor in self._cursors.values():
+                if outage_warnings and cursor.get_progress().is_drained:
+                    continue  # Its timeout would delay the warning.
+                try:
+                    for _ in self._iter_additions(cursor):
+                        if follows and time.monotonic() >= report_time:
+                            yield self._create_report(False, outage_warnings)
+                            report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
+                except UnavailableError as error:
+                    if not follows:
+                        raise
+                    outage_warnings.append(f"the merge of run {cursor.run.name} waits for the cluster: {error}")
+            progress = self._get_progress()
+            is_drained = not outage_warnings and all(each.is_drained for each in progress.values())
+            is_final = not follows or (is_drained and not self._selection.where)
+            if is_final and follows and len(progress) > 1 and progress != previous_progress:
+                continue  # One run can have become undrained while the results of another were read.
+            yield self._create_report(is_final, outage_warnings)
+            if is_final:
+                return
+            time.sleep(POLL_INTERVAL)
+
+
+def _get_run_key(run: ReadableRun) -> tuple[str, str, int]:
+    return run.name, run.registry_id, run.info.run_id
+
 
 def follow_runs(
-    client: Client, run_names: Sequence[str], merger: Merger, follow: bool = True
+    client: RunSource,
+    run_names: Sequence[str],
+    merger: Merger,
+    follow: bool = True,
+    *,
+    where: Mapping[str, str] | None = None,
+    exclude: Sequence[str] = (),
+    group_by: str | Sequence[str] | None = None,
 ) -> Iterator[MergeStatistics]:
-    """Add the results of the runs to `merger`, and yield its statistics.
+    """Add the results of runs to `merger`, and yield its statistics. `client` is a cluster or an opened archive.
 
     With `follow`, yield after each poll, whether or not anything has changed, until every run is drained. An outage of
     the cluster is then a warning. Without it, yield once, with the results that are accepted now, and no history.
+
+    In place of `run_names`, `where` selects runs by their labels, except those whose names match a shell pattern in
+    `exclude`. With `follow`, each poll selects again, and the iteration never ends. If a run no longer matches, `merger`
+    is cleared and gets the results of the others again. `group_by` replaces the keys that the runs were created with.
     """
-    runs = [client.get_run(name) for name in run_names]
-    _validate_runs(runs)
-    detector = _DuplicateDetector(runs)
-    cursors = [_RunCursor(client, run, awaits_receivers=follow, detector=detector) for run in runs]
-    reporter = _Reporter(merger, cursors, records_history=follow)
+    keys = normalize_group_by(group_by)
+    selection = RunSelection(client, run_names, where, exclude)
     while True:
-        outage_warnings: list[str] = []
-        previous_progress = [cursor.get_progress() for cursor in cursors]
-        report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
-        for cursor in cursors:
-            if outage_warnings and cursor.get_progress().is_drained:
-                continue  # Its timeout would delay the warning.
-            try:
-                for result in cursor.iter_new_results():
-                    merger.add_result(cursor.run, result)
-                    reporter.extend_history()
-                    if follow and time.monotonic() >= report_time:
-                        yield reporter.create_report(False, outage_warnings)
-                        report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
-            except UnavailableError as error:
-                if not follow:
-                    raise
-                outage_warnings.append(f"the merge of run {cursor.run.name} waits for the cluster: {error}")
-        progress = [cursor.get_progress() for cursor in cursors]
-        is_final = not follow or (not outage_warnings and all(each.is_drained for each in progress))
-        if is_final and follow and len(cursors) > 1 and progress != previous_progress:
-            continue  # One run can have become undrained while the results of another were read.
-        yield reporter.create_report(is_final, outage_warnings)
-        if is_final:
+        try:
+            yield from _Merge(client, selection, merger, keys, follow).iter_reports()
             return
-        time.sleep(POLL_INTERVAL)
-
-
-def _validate_runs(runs: list[Run]) -> None:
-    if not runs:
-        raise InvalidRequestError("name at least one run to merge")
-    for run in runs:
-        if run.processor is None:
-            raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
-    for first, second in itertools.combinations(runs, 2):
-        if first.info.frame_set_id == second.info.frame_set_id:
-            raise _create_duplicate_error(first, second)
-        if len({first.info.group_by, second.info.group_by} - {None}) > 1:
-            raise InvalidRequestError(
-                f"run {first.name} is grouped by {first.info.group_by!r} and run {second.name} by "
-                f"{second.info.group_by!r}, so their groups cannot be merged"
-            )
+        except _RestartError:
+            merger.clear()
 
 
 class _Reporter:
     """Adds progress and history to the statistics of `merger`, which it computes only after a new result."""
 
-    def __init__(self, merger: Merger, cursors: list[_RunCursor], records_history: bool) -> None:
+    def __init__(self, merger: Merger, records_history: bool) -> None:
         self._merger = merger
-        self._cursors = cursors
         self._records_history = records_history
         self._history: list[HistoryPoint] = []
         self._statistics: MergeStatistics | None = None
@@ -230,18 +269,17 @@ class _Reporter:
             self._statistics = self._merger.get_statistics(is_final=False)
             self._history.append(create_history_point(self._statistics))
 
-    def create_report(self, is_final: bool, outage_warnings: list[str]) -> MergeStatistics:
+    def create_report(self, is_final: bool, runs: dict[str, RunProgress], warnings: list[str]) -> MergeStatistics:
         if self._statistics is None or is_final:
             self._statistics = self._merger.get_statistics(is_final)
         history, current_point = self._history.copy(), create_history_point(self._statistics)
         if history and history[-1] != current_point:
             history.append(current_point)
-        runs = {cursor.run.name: cursor.get_progress() for cursor in self._cursors}
         loss_warnings = [
             f"the results of wedges {format_numbers(progress.lost_wedges)} of run {name} are lost, and are not "
-            "merged; `wedgeline run reprocess` computes them again"
+            "merged; restore their files from a backup, or compute them again with `wedgeline run reprocess`"
             for name, progress in runs.items()
             if progress.lost_wedges
         ]
-        warnings = self._statistics.warnings + loss_warnings + outage_warnings
+        warnings = self._statistics.warnings + loss_warnings + warnings
         return msgspec.structs.replace(self._statistics, runs=runs, history=history, warnings=warnings)

@@ -1,4 +1,4 @@
-"""Merges results one at a time. It reads nothing from the cluster.
+"""Merges results one at a time. It reads nothing from a cluster or an archive.
 
 Rules:
 - The statistics are a function of the set of results, not of their order. Whether a crystal is merged, and into which
@@ -12,24 +12,26 @@ import hashlib
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import gemmi
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from wedgeline.client.run_reader import Result
+from wedgeline.client.readable_run import Result
 from wedgeline.errors import IncompleteRunError, InvalidRequestError
 from wedgeline.formats.crystfel import FORMAT_LINE, InvalidStreamError
-from wedgeline.formats.dials import InvalidDialsOutputError
+from wedgeline.formats.dials import InvalidDialsOutputError, is_archive
 from wedgeline.merging.cells import CellMismatchError, CellSums, compare_cells, format_cell
 from wedgeline.merging.crystals import Crystal, Floats, Integers, InvalidResultError, Observations
 from wedgeline.merging.crystfel_reader import read_stream
-from wedgeline.merging.dials_reader import is_archive, read_archive
+from wedgeline.merging.dials_reader import read_archive
 from wedgeline.merging.mtz import encode_mtz
 from wedgeline.merging.shells import LIMIT_MARGIN, Shells
 from wedgeline.merging.statistics import GroupStatistics, MergeStatistics
@@ -59,12 +61,24 @@ class _RunState:
     cells: CellSums = field(default_factory=CellSums)
     rejected_count: int = 0
     rejected_example: Crystal | None = None
+    validated_counts: tuple[int, int, int] | None = None  # The run has passed `_validate_cells` with these counts.
 
 
 @dataclass
 class _GroupSums:
     cells: CellSums = field(default_factory=CellSums)
     intensities: IntensitySums = field(default_factory=IntensitySums)
+
+
+class _IndexedResult(NamedTuple):
+    """The crystals of one result. The last four arrays have an item for each observation that is merged."""
+
+    crystals: list[Crystal]
+    is_fitting: NDArray[np.bool_]  # The crystal fits the space group, so it is merged.
+    crystal_indexes: Integers
+    rows: Integers
+    half_sets: Integers
+    intensities: Floats
 
 
 def get_half_set(run_name: str, wedge_index: int, crystal_index: int) -> int:
@@ -79,6 +93,10 @@ class Merger:
             raise InvalidRequestError(f"d_min is {d_min}, expected at least 0.1 angstroms")
         self._symmetry = Symmetry(space_group)
         self._d_min = d_min
+        self.clear()
+
+    def clear(self) -> None:
+        """Forget every result."""
         self._index = ReflectionIndex()
         self._runs: defaultdict[str, _RunState] = defaultdict(_RunState)
         self._total = _GroupSums()
@@ -89,43 +107,74 @@ class Merger:
     def crystal_count(self) -> int:
         return self._total.cells.count
 
+    @property
+    def can_move_crystals(self) -> bool:
+        """If groups overflow, a move can change which values have their own sums, so all results are needed again."""
+        return OVERFLOW_GROUP not in self._groups
+
     def add_result(self, run: RunIdentity, result: Result) -> None:
         """Add the crystals of `result`, unless its wedge has been added."""
         state = self._runs[run.name]
         if result.wedge_index in state.wedges:
             return
+        indexed, group_values = self._index_result(run, result)
+        state.wedges.add(result.wedge_index)
+        if indexed is None:
+            return
+        for crystal, is_merged in zip(indexed.crystals, indexed.is_fitting, strict=True):
+            if is_merged:
+                state.cells.add_cell(crystal.cell)
+                self._total.cells.add_cell(crystal.cell)
+            else:
+                state.rejected_count += 1
+                state.rejected_example = crystal
+        self._empty_crystal_count += int(
+            indexed.is_fitting.sum() - np.count_nonzero(np.bincount(indexed.crystal_indexes))
+        )
+        self._total.intensities.add_observations(indexed.rows, indexed.half_sets, indexed.intensities)
+        self._add_to_groups(indexed, group_values, 1)
+
+    def move_crystals(self, run: RunIdentity, result: Result, old_groups: Mapping[str, Iterable[int]]) -> None:
+        """Move the crystals of a result that was added with `old_groups` to `result.groups`."""
+        assert self.can_move_crystals and result.wedge_index in self._runs[run.name].wedges
+        indexed, group_values = self._index_result(run, result)
+        if indexed is not None:
+            self._add_to_groups(indexed, _find_groups(indexed.crystals, old_groups, result, run.wedge_size), -1)
+            self._add_to_groups(indexed, group_values, 1)
+
+    def _index_result(self, run: RunIdentity, result: Result) -> tuple[_IndexedResult | None, list[str | None]]:
+        """Return the crystals of `result`, or None if it has none, and the group of each."""
         try:
             crystals, observations = _read_crystals(result.payload)
-            group_values = _find_groups(crystals, result, run.wedge_size)
+            group_values = _find_groups(crystals, result.groups, result, run.wedge_size)
         except (InvalidResultError, InvalidStreamError, InvalidDialsOutputError) as error:
             raise InvalidResultError(
                 f"the result of wedge {result.wedge_index} of run {run.name} cannot be merged: {error}"
             ) from None
-        state.wedges.add(result.wedge_index)
         if not crystals:
-            return
+            return None, []
         is_fitting = self._symmetry.check_crystals(crystals)
-        overflow_values = self._limit_groups(set(itertools.compress(group_values, is_fitting)))
-        group_values = [OVERFLOW_GROUP if value in overflow_values else value for value in group_values]
-        for crystal, value, is_merged in zip(crystals, group_values, is_fitting, strict=True):
-            if not is_merged:
-                state.rejected_count += 1
-                state.rejected_example = crystal
-                continue
-            state.cells.add_cell(crystal.cell)
-            self._total.cells.add_cell(crystal.cell)
-            if value is not None:
-                self._groups[value].cells.add_cell(crystal.cell)
         is_valid = is_fitting[observations.crystal_indexes] & np.isfinite(observations.intensities)
         crystal_indexes, intensities = observations.crystal_indexes[is_valid], observations.intensities[is_valid]
-        self._empty_crystal_count += int(is_fitting.sum() - np.count_nonzero(np.bincount(crystal_indexes)))
         rows = self._index.assign_rows(self._symmetry.compute_keys(observations.miller_indexes)[is_valid])
         half_sets = np.array([get_half_set(run.name, result.wedge_index, index) for index in range(len(crystals))])
-        half_sets = half_sets[crystal_indexes]
-        self._total.intensities.add_observations(rows, half_sets, intensities)
+        indexed = _IndexedResult(crystals, is_fitting, crystal_indexes, rows, half_sets[crystal_indexes], intensities)
+        return indexed, group_values
+
+    def _add_to_groups(self, indexed: _IndexedResult, group_values: list[str | None], weight: int) -> None:
+        """A `weight` of -1 removes the crystals, and then each group that has none left."""
+        crystals, is_fitting, crystal_indexes, rows, half_sets, intensities = indexed
+        overflow_values = self._limit_groups(set(itertools.compress(group_values, is_fitting)))
+        group_values = [OVERFLOW_GROUP if value in overflow_values else value for value in group_values]
+        for crystal, value in itertools.compress(zip(crystals, group_values, strict=True), is_fitting):
+            if value is not None:
+                self._groups[value].cells.add_cell(crystal.cell, weight)
         for value in self._groups.keys() & group_values:
             members = np.flatnonzero(np.array([other == value for other in group_values])[crystal_indexes])
-            self._groups[value].intensities.add_observations(rows[members], half_sets[members], intensities[members])
+            sums = self._groups[value]
+            sums.intensities.add_observations(rows[members], half_sets[members], intensities[members], weight)
+            if not sums.cells.count:
+                del self._groups[value]
 
     def get_statistics(self, is_final: bool = True) -> MergeStatistics:
         """Raise `CellMismatchError` for runs that must not be merged. Unless `is_final`, only for large enough ones."""
@@ -191,6 +240,8 @@ class Merger:
     def _validate_cells(self, min_crystal_count: int) -> None:
         runs = sorted(self._runs.items())
         for name, state in runs:
+            if state.validated_counts == (counts := (state.cells.count, state.rejected_count, min_crystal_count)):
+                continue
             if (example := state.rejected_example) and state.rejected_count >= max(
                 state.cells.count, min_crystal_count
             ):
@@ -203,8 +254,12 @@ class Merger:
                 )
             if state.cells.count >= max(min_crystal_count, MIN_MEAN_CRYSTAL_COUNT):
                 self._validate_mean_cell(name, state.cells)
+            state.validated_counts = counts
         means = {name: state.cells.get_mean() for name, state in runs if state.cells.count >= min_crystal_count}
-        for first, second in itertools.combinations(means, 2):
+        # If any two runs disagree in a parameter, the runs with its lowest and its highest value do.
+        names, cells = list(means), np.array(list(means.values()))
+        for indexes in zip(cells.argmin(0), cells.argmax(0), strict=True) if means else ():
+            first, second = (names[index] for index in sorted(indexes))
             if not compare_cells(means[first], means[second], RUN_LENGTH_TOLERANCE, RUN_ANGLE_TOLERANCE):
                 raise CellMismatchError(
                     f"the mean cells of runs {first} ({format_cell(means[first])}) and {second} "
@@ -266,9 +321,9 @@ def _read_crystals(payload: bytes) -> tuple[list[Crystal], Observations]:
     return crystals, observations
 
 
-def _find_groups(crystals: list[Crystal], result: Result, wedge_size: int) -> list[str | None]:
+def _find_groups(crystals: list[Crystal], groups: Mapping[str, Iterable[int]], result: Result, wedge_size: int) -> list[str | None]:
     """Return the group of each crystal's frame."""
-    values: dict[int | None, str] = {number: value for value, numbers in result.groups.items() for number in numbers}
+    values: dict[int | None, str] = {number: value for value, numbers in groups.items() for number in numbers}
     for crystal in crystals if values else ():
         if crystal.frame_number is None or crystal.frame_number // wedge_size != result.wedge_index:
             raise InvalidResultError(

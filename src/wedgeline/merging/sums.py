@@ -54,12 +54,13 @@ class IntensitySums:
     def __init__(self) -> None:
         self._values = np.zeros((3, 0))  # The fields of `MergedReflections`, at column 2 * row + half-set.
 
-    def add_observations(self, rows: Integers, half_sets: Integers, intensities: Floats) -> None:
+    def add_observations(self, rows: Integers, half_sets: Integers, intensities: Floats, weight: int = 1) -> None:
+        """A `weight` of -1 removes observations that were added."""
         self._reserve_rows(int(rows.max(initial=0)) + 1)
         columns, scaled_intensities = 2 * rows + half_sets, np.rint(intensities * INTENSITY_SCALE)
-        np.add.at(self._values[0], columns, 1.0)
-        np.add.at(self._values[1], columns, scaled_intensities)
-        np.add.at(self._values[2], columns, scaled_intensities**2)
+        np.add.at(self._values[0], columns, float(weight))
+        np.add.at(self._values[1], columns, weight * scaled_intensities)
+        np.add.at(self._values[2], columns, weight * scaled_intensities**2)
 
     def add_sums(self, other: "IntensitySums") -> None:
         # The count excludes the spare capacity.

@@ -123,6 +123,19 @@ class Records(Message, frozen=True):
     table: bytes
 
 
+class ReadFrameHeaders(Message, frozen=True):
+    """Reply: `FrameHeaders`, for those frames of `table` that the receiver holds with the row's size and checksum."""
+
+    collection_id: Identifier
+    table: bytes
+
+
+class FrameHeaders(Message, frozen=True):
+    """A header is the output of `read_without_long_strings` in `formats/cbor.py`. No checksum has verified it."""
+
+    headers: dict[int, bytes]  # The headers are keyed by frame number.
+
+
 class DescribeRecords(Message, frozen=True):
     """Reply: `Records` without a payload, for the first of `records` that the receiver holds, up to one batch."""
 
@@ -247,6 +260,7 @@ DataRequest = (
     | OpenWriteStream
     | WriteObjects
     | ReadRecords
+    | ReadFrameHeaders
     | DescribeRecords
     | VerifyCollection
     | GetReceiverReport
@@ -259,6 +273,7 @@ DataReply = (
     | CopyOutcome
     | Queued
     | Records
+    | FrameHeaders
     | VerifyProgress
     | ReceiverReport
     | StoredRegistries

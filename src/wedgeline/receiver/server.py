@@ -26,6 +26,7 @@ from wedgeline.protocol.messages import Failure, describe_reset
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver import reads
 from wedgeline.receiver.context import ReceiverContext
+from wedgeline.receiver.headers import read_frame_headers
 from wedgeline.receiver.ingest import Ingest
 from wedgeline.receiver.interpreter import replace_interpreter, restart_process
 from wedgeline.receiver.objects import ObjectServer, can_write_without_waiting
@@ -163,6 +164,8 @@ class Receiver:
                 return self._frame_reads, partial(reads.schedule_read, context, connection, request)
             case data.ReadRecords():  # Results and attachments come before every frame read.
                 return self._object_reads, partial(self._objects.read_objects, connection, request)
+            case data.ReadFrameHeaders():
+                return self._frame_reads, partial(read_frame_headers, context, connection, request)
             case data.WriteObjects():
                 self._objects.validate_write(role, request)
                 return self._object_writes, partial(self._objects.write_objects, connection, request)

@@ -14,7 +14,7 @@ from functools import partial
 import numpy as np
 
 from wedgeline.client.client import Client
-from wedgeline.client.run_reader import Result
+from wedgeline.client.readable_run import Result
 from wedgeline.cluster import probes
 from wedgeline.errors import RunNotFoundError, WedgelineError
 from wedgeline.protocol import limits

@@ -1,0 +1,139 @@
+"""`open_archive`: finds the runs in an archive, in an export, or in the directory of one run."""
+
+import functools
+import os
+from collections import defaultdict
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Self
+
+from wedgeline.client.archived_run import ArchivedRun, load_manifest
+from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.formats.export_layout import DATA_DIRECTORY_NAME, MARKER_NAME, ExportLayout
+from wedgeline.formats.file_version import require_present_format
+from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.labels import match_labels, validate_labels
+from wedgeline.protocol.limits import validate_type
+from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.storage.fenced_file import name_path_in_errors
+
+_RUN_SUFFIXES = ("_manifests", "_run.json")  # A directory with a file of such a name has a run, or has had one.
+_OWN_SUBDIRECTORY_SUFFIXES = ("_manifests", "_attachments", "_results", "_frame_metadata", ".versions")
+
+
+def open_archive(directory: str | os.PathLike[str]) -> "Archive":
+    """Open an archive, an export, the directory of one run, or a directory with copies of those of several runs."""
+    if not isinstance(directory, str | os.PathLike):
+        raise InvalidRequestError(f"directory is {type(directory).__name__}, expected a path")
+    return Archive(Path(directory).expanduser().absolute())
+
+
+def _format_unique_name(name: str, descriptor: RunDescriptor) -> str:
+    return f"{name}@{descriptor.run_id}-{descriptor.creation_time:.0f}"
+
+
+def _list_run_names(path: Path) -> set[str]:
+    names = (name for name in os.listdir(path) if name.endswith(_RUN_SUFFIXES) and not name.startswith("."))
+    run_names = {name.rpartition("_")[0] for name in names}
+    # An archiver creates the directory of the manifests before it publishes the first one.
+    layouts = (ExportLayout(path, name) for name in run_names)
+    return {each.run_name for each in layouts if each.description_path.exists() or each.list_manifest_paths()}
+
+
+class Archive:
+    """The reading half of `Client`, over a directory. It holds no resource, and writes nothing. Thread-safe."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        if not path.is_dir():
+            problem = "is not a directory" if path.exists() else "does not exist"
+            raise InvalidRequestError(f"{path} {problem}; name an archive, an export or the directory of one run")
+        self._layouts = self._scan_directories()
+        if not (self._layouts or (path / MARKER_NAME).exists()):
+            for file_path in (*path.glob("*_master.h5"), *path.glob("*/*_master.h5")):
+                require_present_format(file_path)
+            raise InvalidRequestError(
+                f"{path} has no run, because neither it nor a subdirectory has RUN_manifests; name an archive, an "
+                "export or the directory of one run, which must be copied with its subdirectories"
+            )
+
+    def __repr__(self) -> str:
+        return f"Archive(path={os.fspath(self.path)!r})"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Do nothing. A program can thus treat an archive like a `Client`."""
+
+    def _scan_directories(self) -> dict[str, list[ExportLayout]]:
+        """Return the directories of each run name, without reading a file. Only their listing depends on the frames."""
+        layouts: defaultdict[str, list[ExportLayout]] = defaultdict(list)
+        with name_path_in_errors("read", self.path):
+            own_names = _list_run_names(self.path)
+            own_subdirectories = {name + suffix for name in own_names for suffix in _OWN_SUBDIRECTORY_SUFFIXES}
+            skipped_names = {"lost+found", *own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
+            entries = (each for each in os.scandir(self.path) if each.name not in skipped_names and each.is_dir())
+            subdirectories = sorted(entry.name for entry in entries if not entry.name.startswith("."))
+        for name in own_names:
+            layouts[name].append(ExportLayout(self.path, name))
+        for subdirectory in subdirectories:
+            path = self.path / subdirectory
+            try:
+                names = _list_run_names(path)
+            except FileNotFoundError:
+                continue
+            except PermissionError:  # Only a read of this run, or of all runs, fails.
+                names = {subdirectory.partition("@")[0]}
+            for name in names:
+                layouts[name].append(ExportLayout(path, name))
+        return dict(layouts)
+
+    def _load_runs(self, name: str) -> list[tuple[ArchivedRun, Manifest]]:
+        """Return each run that has had `name`. Of several copies of a run, that with the newest manifest counts."""
+        copies: dict[float, tuple[ExportLayout, Manifest]] = {}
+        pairs = [(layout, load_manifest(layout)) for layout in self._layouts.get(name, ())]
+        for layout, manifest in sorted(pairs, key=lambda pair: (bool(pair[1].accepted_wedges), pair[1].generation)):
+            copies[manifest.descriptor.creation_time] = layout, manifest
+        create_run = functools.partial(ArchivedRun, list_runs=self._list_named_runs)
+        return [
+            (create_run(layout, each, _format_unique_name(name, each.descriptor) if len(copies) > 1 else name), each)
+            for layout, each in copies.values()
+        ]
+
+    def _list_named_runs(self, name: str) -> list[ArchivedRun]:
+        if name not in self._layouts:  # An archiver may have added the run.
+            self._layouts = self._scan_directories()
+        return [run for run, _ in self._load_runs(name)]
+
+    def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> ArchivedRun:
+        """Return the run `name`. If several runs have had that name, each is `NAME@ID`, as `list_runs` shows."""
+        validate_type("run name", name, str)
+        plain_name = name.partition("@")[0]
+        runs = self._list_named_runs(plain_name)
+        if name != plain_name:
+            runs = [run for run in runs if _format_unique_name(plain_name, run.descriptor) == name]
+        if len(runs) > 1:
+            names = ", ".join(f"{run.name} (in {run.path.name})" for run in runs)
+            raise InvalidRequestError(f"{len(runs)} runs in {self.path} have had the name {name}; name one of {names}")
+        if not runs:
+            known_names = ", ".join(sorted(self._layouts)) or "none"
+            raise RunNotFoundError(f"{self.path} has no run {name!r:.200}; its runs are: {known_names:.300}")
+        return runs[0]
+
+    def list_runs(
+        self, timeout: float = DEFAULT_TIMEOUT, *, where: Mapping[str, str] | None = None
+    ) -> list[ArchivedRun]:
+        """Return the runs that have all the labels in `where`, by default every run, oldest first.
+
+        A directory without a readable manifest is an error, because its run may be one of them.
+        """
+        where = validate_labels(where, "where")
+        self._layouts = layouts = self._scan_directories()
+        pairs = (pair for name in layouts for pair in self._load_runs(name))
+        runs = [run for run, manifest in pairs if match_labels(manifest.get_labels(), where)]
+        return sorted(runs, key=lambda run: (run.descriptor.creation_time, run.info.run_id))

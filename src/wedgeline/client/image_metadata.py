@@ -1,0 +1,122 @@
+"""Collects the metadata of images as columns, from the indexes of wedge files and from single frames.
+
+Both go through the typing rules of `formats/frame_metadata.py`, so a column does not depend on where its frames are.
+"""
+
+import contextlib
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+from urllib.parse import unquote
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from wedgeline.client.archive_reader import get_layout
+from wedgeline.formats.frame_metadata import MetadataCollector, MetadataTable, create_value_array
+from wedgeline.formats.hdf5 import escape_name
+from wedgeline.formats.link_stamp import list_record_paths
+from wedgeline.formats.wedge_file import WedgeContents, read_mapped_contents
+from wedgeline.protocol.control import FrameLocation
+from wedgeline.protocol.groups import MISSING_GROUP, format_group_name, format_joint_name
+
+
+class SparseColumn(NamedTuple):
+    """The frames that have a value, and those values."""
+
+    numbers: NDArray[Any]
+    values: NDArray[Any]
+
+    @classmethod
+    def create(cls, numbers: Sequence[int] | NDArray[Any], values: Sequence[Any]) -> "SparseColumn":
+        """None among `values` means that the frame has no value."""
+        is_known = np.array([value is not None for value in values], np.bool_)
+        known_values = create_value_array(list(itertools.compress(values, is_known)))
+        return cls(np.asarray(numbers, np.int64)[is_known], known_values)
+
+    @classmethod
+    def join(cls, parts: Sequence["SparseColumn"]) -> "SparseColumn":
+        parts = [part for part in parts if len(part.numbers)] or parts[:1]
+        numbers = np.concatenate([part.numbers for part in parts])
+        if len({part.values.dtype for part in parts}) == 1:
+            return cls(numbers, np.concatenate([part.values for part in parts]))
+        return cls(numbers, create_value_array([value for part in parts for value in part.values.tolist()]))
+
+
+def convert_to_array(numbers: BitMap) -> NDArray[np.int64]:
+    return np.array(numbers.to_array(), np.int64)
+
+
+def iter_wedge_contents(location: FrameLocation, wedge_index: int) -> Iterator[WedgeContents]:
+    """Yield the index of each record file of a wedge that has an intact one, newest first. No pixel is read."""
+    layout, seen_paths = get_layout(location), set()
+    with contextlib.suppress(OSError):
+        # An archiver can replace a file by a successor between the listing and the read.
+        while paths := [path for path in list_record_paths(layout, wedge_index) if path not in seen_paths]:
+            seen_paths.update(paths)
+            all_contents = list(map(read_mapped_contents, paths))
+            yield from filter(None, all_contents)
+            if all(all_contents):
+                return
+
+
+class ImageMetadata:
+    def __init__(self) -> None:
+        self.frames = BitMap()  # The metadata of these frames is known. It may be empty.
+        self.unreadable_frames = BitMap()  # These frames were saved, but their metadata could not be read.
+        self.problem = ""  # The problem says why the first of `unreadable_frames` could not be read.
+        self.omitted_keys: set[str] = set()  # Some values of these keys exceed the limits of a column.
+        self._parts: defaultdict[str, list[SparseColumn]] = defaultdict(list)  # The keys are dataset names.
+
+    def add_table(self, first_frame: int, table: MetadataTable, frames: BitMap) -> None:
+        """Add the rows of `frames`. Row 0 of `table` is that of `first_frame`."""
+        self.frames |= frames
+        self.omitted_keys |= table.omitted_keys
+        row_indexes = convert_to_array(frames) - first_frame
+        for key, (values, is_present) in table.columns.items():
+            indexes = row_indexes[is_present[row_indexes] != 0]
+            values = values.view(np.bool_) if values.dtype == np.uint8 else values
+            self._parts[key].append(SparseColumn(indexes + first_frame, values[indexes]))
+
+    def add_frames(self, frames: Iterable[tuple[int, object]], wedge_size: int) -> None:
+        """Add the number and the metadata of each frame. They are ascending, and `wedge_size` is that of the files."""
+        for wedge_index, wedge_frames in itertools.groupby(frames, lambda frame: frame[0] // wedge_size):
+            collector, numbers, first_frame = MetadataCollector(wedge_size), BitMap(), wedge_index * wedge_size
+            for number, metadata in wedge_frames:
+                collector.add_row(number - first_frame, metadata)
+                numbers.add(number)
+            self.add_table(first_frame, collector.create_table(), numbers)
+
+    def add_unreadable_frames(self, frames: BitMap, problem: str) -> None:
+        self.unreadable_frames |= frames
+        self.problem = self.problem or problem
+
+    def create_columns(self) -> dict[str, SparseColumn]:
+        """Return a column for each key. Nested keys are dotted, and a name is percent-encoded only if it must be."""
+        columns = {}
+        for key in sorted(self._parts):
+            if len((column := SparseColumn.join(self._parts[key])).numbers):
+                is_ambiguous = unquote(key) != key and (unquote(key) in self._parts or unquote(key) in columns)
+                columns[key if is_ambiguous else unquote(key)] = column
+        return columns
+
+    def group_frames(self, keys: Sequence[str]) -> dict[str, BitMap]:
+        """Return `frames`, divided by the values of `keys`, under the names of `protocol/groups.py`."""
+        names = {number: [MISSING_GROUP] * len(keys) for number in self.frames}
+        for key_index, key in enumerate(keys):
+            dataset_name = ".".join(escape_name(unquote(part)) for part in key.split("."))
+            # A top-level key with a dot takes precedence over a nested one, so it comes last.
+            for name in dict.fromkeys((dataset_name, escape_name(key))):
+                for numbers, values in self._parts.get(name, ()):
+                    group_names = {value: format_group_name(value) for value in set(values.tolist()) if value == value}
+                    for number, value in zip(numbers.tolist(), values.tolist(), strict=True):
+                        names[number][key_index] = group_names.get(value) or format_group_name(value)
+        groups: defaultdict[tuple[str, ...], BitMap] = defaultdict(BitMap)
+        for number, frame_names in names.items():
+            groups[tuple(frame_names)].add(number)
+        joint_groups: defaultdict[str, BitMap] = defaultdict(BitMap)
+        for key_names, frames in groups.items():
+            joint_groups[format_joint_name(key_names)] |= frames
+        return dict(joint_groups)

@@ -1,0 +1,59 @@
+"""Decides which runs a merge covers: those that are named, or those whose labels match at the moment."""
+
+from collections.abc import Mapping, Sequence
+from fnmatch import fnmatchcase
+
+from wedgeline.client.readable_run import ReadableRun
+from wedgeline.client.sources import RunSource
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.peakfinder_parameters import PROCESSOR_NAME as PEAKFINDER_PROCESSOR
+from wedgeline.protocol.labels import validate_labels
+
+MAX_LISTED_NAME_COUNT = 10
+
+
+class RunSelection:
+    def __init__(
+        self, source: RunSource, run_names: Sequence[str], where: Mapping[str, str] | None, exclude: Sequence[str]
+    ) -> None:
+        self._source = source
+        self._exclude = [exclude] if isinstance(exclude, str) else exclude
+        self.where = validate_labels(where, "where")
+        self.warnings: list[str] = []  # The warnings describe the last result of `list_runs`.
+        if bool(run_names) == bool(self.where):
+            raise InvalidRequestError(
+                "name at least one run to merge, or select runs with --where KEY=VALUE, but do not do both"
+            )
+        if exclude and not self.where:
+            raise InvalidRequestError("--exclude omits runs that --where selects, so it needs --where")
+        self._named_runs = [source.get_run(name) for name in run_names]
+        for run in self._named_runs:
+            if run.processor is None:
+                raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
+
+    @property
+    def duplicate_remedy(self) -> str:
+        return "omit one of them with --exclude" if self.where else "name only one of them"
+
+    def list_runs(self) -> list[ReadableRun]:
+        """Return the runs to merge. A run with stages finds hits for them, so its stages are merged in its place."""
+        if not self.where:
+            return self._named_runs
+        matches = list(self._source.list_runs(where=self.where))
+        excluded_runs = {run for run in matches if any(fnmatchcase(run.name, pattern) for pattern in self._exclude)}
+        runs = [run for run in matches if run not in excluded_runs and _can_have_crystals(run)]
+        frame_sets = {(run.registry_id, run.info.frame_set_id) for run in (*runs, *excluded_runs)}
+        names = [run.name for run in matches if (run.registry_id, run.info.frame_set_id) not in frame_sets]
+        labels = " and ".join(f"{key}={value}" for key, value in self.where.items())
+        self.warnings = [] if runs else [f"no run that indexes has the labels {labels}"]
+        if names:
+            listing = ", ".join(names[:MAX_LISTED_NAME_COUNT]) + (", ..." if names[MAX_LISTED_NAME_COUNT:] else "")
+            self.warnings.append(
+                f"runs {listing} have the labels {labels}, but are not merged: they only store frames or find hits, "
+                "and no stage of theirs is present with those labels"
+            )
+        return runs
+
+
+def _can_have_crystals(run: ReadableRun) -> bool:
+    return run.processor not in (None, PEAKFINDER_PROCESSOR) and not run.info.stage_names
