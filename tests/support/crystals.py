@@ -53,7 +53,7 @@ def encode_stream(crystals):
     return (format_header() + "".join(chunks)).encode()
 
 
-def encode_dials_archive(crystals, hall_symbol=None):
+def encode_dials_archive(crystals, hall_symbol=None, file_name="run.h5"):
     """The cells must have right angles. Each crystal also gets a reflection whose integration has failed."""
     rows = [(index, 256, *row) for index, crystal in enumerate(crystals) for row in crystal.reflections]
     rows = np.array(rows + [(index, 0, 1, 1, 1, 1e6) for index in range(len(crystals))])
@@ -66,7 +66,7 @@ def encode_dials_archive(crystals, hall_symbol=None):
     data = {name: [type_name, [len(rows), values.tobytes()]] for name, (type_name, values) in columns.items()}
     experiments = {
         "experiment": [{"imageset": index, "crystal": index} for index in range(len(crystals))],
-        "imageset": [{"images": ["run.h5"], "single_file_indices": [crystal.frame_number]} for crystal in crystals],
+        "imageset": [{"images": [file_name], "single_file_indices": [crystal.frame_number]} for crystal in crystals],
         "crystal": [
             {f"real_space_{name}": axis for name, axis in zip("abc", np.diag(crystal.cell[:3]).tolist(), strict=True)}
             | {"space_group_hall_symbol": hall_symbol or f" {crystal.centering} 4 2"}

@@ -6,7 +6,7 @@ from fnmatch import fnmatchcase
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.client.sources import RunSource
 from wedgeline.errors import InvalidRequestError
-from wedgeline.formats.peakfinder_parameters import PROCESSOR_NAME as PEAKFINDER_PROCESSOR
+from wedgeline.formats.peakfinder_parameters import PEAKFINDER
 from wedgeline.protocol.labels import validate_labels
 
 MAX_LISTED_NAME_COUNT = 10
@@ -56,4 +56,4 @@ class RunSelection:
 
 
 def _can_have_crystals(run: ReadableRun) -> bool:
-    return run.processor not in (None, PEAKFINDER_PROCESSOR) and not run.info.stage_names
+    return run.processor not in (None, PEAKFINDER) and not run.info.stage_names

@@ -1,0 +1,169 @@
+"""A cluster, its archive and an export give the same answers."""
+
+import json
+import re
+import shutil
+import subprocess
+from pathlib import Path
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+import wedgeline
+from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from tests.support.crystals import create_random_crystals, encode_stream
+from tests.support.export_slots import export_frames
+from wedgeline.archive.results import ResultExporter
+from wedgeline.merging import Merger, follow_runs
+from wedgeline.rpc import frame_headers
+
+SHAPE = (160, 160)  # Such an image is large enough for the receivers to omit its pixels.
+WEDGE_SIZE = 4
+FRAME_COUNT = 11
+GAP = 6
+SAVED_FRAMES = [number for number in range(FRAME_COUNT) if number != GAP]
+HIT_FRAMES = [0, 1, 3, 4, 5, 10]
+LABELS = {"sample": "lysozyme"}
+STATUS_FIELDS = (
+    "name processor wedge_size creation_time is_finished is_drained is_complete frame_count saved_frame_count gaps "
+    "missing_frame_count excluded_frames lost_frames wedge_count completed_wedge_count lost_result_wedges counters "
+    "labels"
+).split()
+
+
+def create_image(number):
+    return np.random.default_rng(number).integers(0, 60_000, SHAPE, np.uint16)
+
+
+def create_run(client, name, labels=None):
+    """Return a run with the results of a hit finder, and a stage with crystals. `delay` is added for frames 0 to 4."""
+    image_format, stages = wedgeline.ImageFormat(SHAPE, "uint16"), [wedgeline.Stage("index", f"{name}-index")]
+    options = {"image_format": image_format, "group_by": "laser_on", "stages": stages, "labels": labels}
+    run = client.create_run(name, name, WEDGE_SIZE, {"operator": "Åsa"}, {"cell": b"cell"}, **options)
+    with run.open_sender() as sender:
+        for number in SAVED_FRAMES:
+            metadata = {"pulse_id": 9000 + number, "name": name} | ({"laser_on": number % 2 == 1} if number else {})
+            sender.send_image(number, create_image(number), metadata)
+    run.finish(FRAME_COUNT)
+    run.exclude_frames([GAP], "not sent")
+    run.add_frame_metadata(0, {"delay": [5, 5, 5, 10, 10]})
+    for lease in reversed([client.claim_wedge(name, timeout=60, lease_duration=600) for _ in range(3)]):
+        rows = ({"frame": number, "peak_count": 50 * (number in HIT_FRAMES)} for number in lease.frame_numbers)
+        hit_frames = [number for number in lease.frame_numbers if number in HIT_FRAMES]
+        lease.commit("\n".join(map(json.dumps, rows)).encode(), {"hits": len(hit_frames)}, hit_frames=hit_frames)
+    for _ in range(3):
+        lease = client.claim_wedge(f"{name}-index", timeout=60, lease_duration=600)
+        lease.commit(encode_stream(create_random_crystals(lease.frame_numbers, lease.wedge_index)))
+    for each in (run, *run.list_stages()):
+        each.wait_until_complete(120)
+    return run
+
+
+def read_run(run):
+    status = run.get_status()
+    return {
+        "attributes": (run.name, run.processor, run.wedge_size, run.metadata, dict(run.attachments), run.get_labels()),
+        "status": {name: getattr(status, name) for name in STATUS_FIELDS},
+        "stages": [stage.name for stage in run.list_stages()],
+        "results": list(run.iter_results()),
+        "frames": list(run.iter_frames(range(10**12))),
+        "images": run.read_images([10, 0, 10]).tobytes(),
+        "table": run.get_frame_table(),
+    }
+
+
+@pytest.fixture(scope="module")
+def archived_run(shared_cluster, tmp_path_factory):
+    """Return the cluster's answers from before the archiver started, and the archive."""
+    path = tmp_path_factory.mktemp("beamtime")
+    with wedgeline.connect(shared_cluster.config_path) as client:
+        run = create_run(client, "lyso-001", LABELS)
+        answers = [read_run(each) for each in (run, *run.list_stages())]
+        command = [*WEDGELINE_COMMAND, "archive", path, "--slots", "1", "--cluster", shared_cluster.config_path]
+        with subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: run.get_status().is_archived, 240)
+            finally:
+                process.terminate()
+    copy_path = tmp_path_factory.mktemp("laptop")
+    for name in ("lyso-001", "lyso-001.index"):
+        shutil.copytree(path / name, copy_path / name)
+    return answers, copy_path
+
+
+def test_archive_gives_the_answers_of_the_cluster(client, archived_run):
+    answers, path = archived_run
+    for source in (wedgeline.open_archive(path), client):  # The client now takes the metadata from the wedge files.
+        assert [read_run(run) for run in source.list_runs(where=LABELS)] == answers
+    table = answers[0]["table"]
+    assert table["laser_on"].tolist() == [None, True, False, True, False, True, None, True, False, True, False]
+    assert table["delay"].tolist() == [5, 5, 5, 10, 10] + [None] * 6
+    assert table.find_frames({"is_hit": True, "peak_count": 50, "index.crystal_count": 1}).tolist() == HIT_FRAMES
+    assert table.find_frames({"is_hit": None, "is_excluded": True, "frame_state": "missing"}).tolist() == [GAP]
+    assert [result.wedge_index for result in answers[0]["results"]] == [2, 1, 0]
+    assert answers[0]["images"] == np.array([create_image(number) for number in (10, 0, 10)]).tobytes()
+
+
+def test_commands_give_the_output_of_the_cluster(shared_cluster, archived_run, tmp_path):
+    outputs = []
+    for index, source in enumerate([("--archive", archived_run[1]), ("--cluster", shared_cluster.config_path)]):
+        keys, path = ("--group-by", "laser_on", "--group-by", "delay"), tmp_path / f"{index}.stream"
+        report = run_cli("merge", "--where", "sample=lysozyme", "--space-group", "P43212", "--json", *keys, *source)
+        export = run_cli("export", "results", "lyso-001.index", path, "--group", "True,10", "--json", *keys, *source)
+        assert "3 frames (0, 5, 10) of run lyso-001.index have no value" in export.stderr
+        outputs.append((json.loads(report.stdout), json.loads(export.stdout), path.read_bytes()))
+    assert outputs[0] == outputs[1]
+    assert list(outputs[0][0]["groups"]) == [
+        "False,10",
+        "False,(no value)",
+        "True,5",
+        "True,10",
+        "True,(no value)",
+        "(no value),5",
+    ]
+    assert re.findall(rb"serial number: (\d+)", outputs[0][2]) == [b"4"]
+
+
+def test_examples_of_the_manual_run(archived_run, tmp_path, monkeypatch):
+    (tmp_path / "beamtime").symlink_to(archived_run[1])
+    monkeypatch.chdir(tmp_path)
+    text, namespace = (Path(__file__).parents[2] / "docs/analysis.md").read_text(), {}
+    exec("\n".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL)), namespace)
+    assert namespace["light_hits"].tolist() == [1, 3, 5] and len(namespace["images"]) == 3
+
+
+def test_export_has_results_once_a_file_is_written_into_it(client, tmp_path):
+    (stage,) = create_run(client, "exported").list_stages()
+    (expected_statistics,) = follow_runs(client, [stage.name], Merger("P43212"), follow=False)
+    export_frames(client, stage, tmp_path)
+    archive = wedgeline.open_archive(tmp_path)
+    with pytest.raises(wedgeline.UnavailableError, match="`wedgeline export results` must add a file"):
+        list(follow_runs(archive, [stage.name], Merger("P43212"), follow=False))
+    assert "has no results" in archive.get_run(stage.name).get_frame_table().warnings[-1]
+    ResultExporter(client, stage, tmp_path / "all.stream", "crystfel").replace_file()
+    assert read_run(archive.get_run(stage.name)) == read_run(stage)
+    assert list(follow_runs(archive, [stage.name], Merger("P43212"), follow=False)) == [expected_statistics]
+
+
+def test_table_of_a_cluster_reads_a_frame_whole_only_without_two_equal_headers(client, monkeypatch):
+    def corrupt_header(request, timeout, connection):
+        headers = exchange_request(request, timeout, connection)
+        return headers | {3: headers[3].replace(b"laser_on", b"%08x" % (id(connection) % 2**32))} if 3 in headers else headers
+
+    run, exchange_request = create_run(client, "headers"), frame_headers._exchange_request
+    monkeypatch.setattr(run, "_iter_frames", iter_frames := Mock(wraps=run._iter_frames))
+    table = run.get_frame_table()
+    assert not iter_frames.call_args.args[0]
+    monkeypatch.setattr(frame_headers, "_exchange_request", corrupt_header)
+    assert run.get_frame_table() == table and list(iter_frames.call_args.args[0]) == [3]
+
+
+def test_group_export_uses_the_values_that_were_added_since_the_last_one(client, tmp_path):
+    run, path = create_run(client, "late"), tmp_path / "late.stream"
+    exporter = ResultExporter(client, run.list_stages()[0], path, group="10", group_by=["delay"])
+    assert exporter.follow_run(allow_incomplete=False).chunk_count == 2
+    run.add_frame_metadata(5, {"delay": [10]})
+    assert exporter.follow_run(allow_incomplete=False).chunk_count == 3
+    run.add_frame_metadata(0, {"laser_on": [False]})
+    assert run.get_result(0).groups == {"False": [0, 2], "True": [1, 3]}

@@ -1,0 +1,327 @@
+"""`open_archive` on directories that are whole, damaged, incomplete or still growing."""
+
+import json
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+
+import wedgeline
+from tests.support import run_cli
+from tests.support.crystals import create_random_crystals, encode_stream
+from tests.support.run_directories import SERIES, SHAPE, WEDGE_SIZE, create_descriptor
+from tests.support.run_directories import START_MESSAGE as START
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError, UnavailableError
+from wedgeline.formats.cbor import replace_map_entries
+from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.result_file import ExportedResult
+from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.wedge_file import FrameStub
+from wedgeline.merging import Merger, follow_runs
+from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
+from wedgeline.protocol.status import Gap
+from wedgeline.synthetic.stream_v2 import encode_array
+
+FRAME_COUNT = 3 * WEDGE_SIZE
+
+
+def create_frame(number, run_id=1):
+    data = dict.fromkeys(SERIES.channels, encode_array(np.full(SHAPE, number, "uint16"), "bslz4"))
+    metadata = {"laser": {"on": number % 2 == 0}, "pulse id": 100 * run_id + number}
+    return replace_map_entries(memoryview(SERIES.encode_image(number, data=data)), {"user_data": metadata})
+
+
+def get_wedge_frames(wedge_index):
+    return range(wedge_index * WEDGE_SIZE, (wedge_index + 1) * WEDGE_SIZE)
+
+
+def add_wedge(directory, wedge_index, omitted_frames=(), stub_frames=()):
+    """Add the frames of a wedge, and a result in which its first two frames are hits and have a crystal."""
+    numbers, run_id = get_wedge_frames(wedge_index), directory.descriptor.run_id
+    frames = [(each, create_frame(each, run_id)) for each in numbers if each not in (*omitted_frames, *stub_frames)]
+    stubs = [FrameStub.create(each, create_frame(each, run_id)) for each in numbers if each in stub_frames]
+    directory.add_frames(wedge_index, lambda: frames, stubs)
+    entry = ExportedResult(wedge_index, 0, 0, 100 + wedge_index, "worker", {"hits": 2}, None, [*numbers[:2]], [], True)
+    directory.add_results([(entry, encode_stream(create_random_crystals(numbers[:2], 10 * run_id + wedge_index)))])
+
+
+def write_manifest(directory, **fields):
+    defaults = {"frame_count": FRAME_COUNT, "is_finished": True, "accepted_wedges": [(0, 2)]}
+    directory.write_manifest(Manifest(descriptor=directory.descriptor, **defaults | fields))
+
+
+def create_empty_run(path, name="run", run_id=1, **settings):
+    path.parent.mkdir(exist_ok=True)
+    directory = RunDirectory(path, msgspec.structs.replace(create_descriptor(name, run_id), **settings))
+    directory.claim(is_recorded=True)
+    directory.add_attachment(START_ATTACHMENT, START)
+    return directory
+
+
+def create_run(path, name="run", run_id=1, labels=None, **settings):
+    directory = create_empty_run(path, name, run_id, **settings)
+    for wedge_index in range(3):
+        add_wedge(directory, wedge_index)
+    write_manifest(directory, labels=labels)
+    return directory
+
+
+def open_run(directory):
+    return wedgeline.open_archive(directory.path).get_run(directory.descriptor.name)
+
+
+def flip_byte(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 0xFF
+    path.unlink()
+    path.write_bytes(data)
+
+
+def collect_until_error(values, error_type, pattern):
+    collected = []
+    with pytest.raises(error_type, match=pattern):
+        collected.extend(values)
+    return collected
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return create_run(tmp_path / "archive/run")
+
+
+def test_renamed_read_only_copy_of_one_run_is_read_and_not_changed(directory, tmp_path):
+    path = shutil.copytree(directory.path, tmp_path / "my copy")
+    before = {each: each.stat().st_mtime_ns for each in (path, *path.rglob("*"))}
+    with wedgeline.open_archive(str(path)) as archive:
+        (run,) = archive.list_runs()
+        assert (run.name, run.metadata, dict(run.attachments)) == ("run", {"sample": "lysozyme"}, {"start.cbor": START})
+        assert run.image_format.shape == SHAPE and run.get_status().is_complete
+        assert run.get_status().counters == {"hits": 6}
+        assert [frame.number for frame in run.iter_frames(range(4, 10**12))] == [4, 5, 6, 7, 8]
+        assert (run.read_frame(3), run.read_frame(FRAME_COUNT)) == (create_frame(3), None)
+        assert [result.wedge_index for result in run.iter_results(after=1)] == [1, 2]
+        assert (run.get_result(1).hit_frames, run.get_result(3)) == ([3, 4], None)
+        assert run.get_frame_table().warnings == []
+    assert before == {each: each.stat().st_mtime_ns for each in (path, *path.rglob("*"))}
+
+
+def test_images_come_in_the_given_order(directory):
+    run = open_run(directory)
+    assert run.read_images([7, 0, 7, 3])[:, 0, 0].tolist() == [7, 0, 7, 3]
+    assert run.read_images(iter(np.array([2, 1])))[:, 0, 0].tolist() == [2, 1]
+    assert run.read_images([]).shape == (0, *SHAPE)
+    with pytest.raises(wedgeline.IncompleteRunError, match="has no frame 9, 500$"):
+        run.read_images([1, 500, 9])
+    with pytest.raises(InvalidRequestError, match="frame 1 of run run: the image has no channel"):
+        run.read_images([1], "absent")
+    for numbers in ([-1], [1.5], np.array([True]), 3, range(10**12)):
+        with pytest.raises(InvalidRequestError, match="frame_numbers"):
+            run.read_images(numbers)
+
+
+def test_table_keeps_unknown_values_apart(tmp_path):
+    directory = create_empty_run(tmp_path / "run")
+    add_wedge(directory, 0, stub_frames=[2])
+    directory.add_frames(1, lambda: [(number, create_frame(number)) for number in (3, 5)])
+    chunk = MetadataChunk(0, {"delay": [0, None, 2.5], "pulse id": [100, 7], "is_hit": ["text"]})
+    directory.add_metadata_chunks({1: encode_chunk(chunk)})
+    fields = {"gaps": [Gap(4, 4, "lost")], "discarded_frames": [(2, 2)], "accepted_wedges": [(0, 0)]}
+    write_manifest(directory, frame_count=6, **fields)
+    table = open_run(directory).get_frame_table()
+    assert {name: column.tolist() for name, column in table.items()} == {
+        "frame_number": [0, 1, 2, 3, 4, 5],
+        "frame_state": ["saved", "saved", "discarded", "saved", "missing", "saved"],
+        "is_excluded": [False] * 6,
+        "is_hit": [True, True, False, None, None, None],
+        "crystal_count": [1, 1, None, None, None, None],
+        "delay": [0, None, 2.5, None, None, None],
+        "metadata.is_hit": ["text", None, None, None, None, None],
+        "laser.on": [True, False, True, False, None, False],
+        "pulse id": [100, None, 102, 103, None, 105],
+        "added.pulse id": [100, 7, None, None, None, None],
+        "image.pulse id": [100, 101, 102, 103, None, 105],
+    }
+    assert ["frames 4 are missing", "wedges 1 of run run have no result"] == table.warnings[:2]
+    assert "different values of pulse id in frames 1;" in table.warnings[2]
+    assert table.find_frames({"laser.on": False}).tolist() == [1, 3, 5]
+    assert table.find_frames({"laser.on": None}).tolist() == [4]
+    assert table.find_frames({"is_hit": False, "delay": 2.5}).tolist() == [2]
+    frame = table.to_pandas()
+    assert [str(frame[name].dtype) for name in ("is_hit", "crystal_count", "delay")] == ["boolean", "Int64", "Float64"]
+    assert frame[~frame["laser.on"]].frame_number.tolist() == [1, 3, 5]
+    assert frame["metadata.is_hit"].isna().tolist() == [False] + [True] * 5
+    assert open_run(directory).get_frame_table([5, 1, 99])["laser.on"].tolist() == [False, False]
+    assert open_run(directory).get_frame_table([]).row_count == 0
+
+
+def test_discarded_frame_is_skipped_by_iteration_and_refused_by_name(tmp_path):
+    add_wedge(directory := create_empty_run(tmp_path / "run"), 0, stub_frames=[2])
+    write_manifest(directory, frame_count=3, discarded_frames=[(2, 2)], accepted_wedges=[(0, 0)])
+    run = open_run(directory)
+    assert [frame.number for frame in run.iter_frames(range(3))] == [0, 1] and run.get_discarded_frames() == [2]
+    with pytest.raises(UnavailableError, match="frame 2 was discarded"):
+        run.read_images([0, 2])
+
+
+def test_table_reads_no_pixel_and_a_corrupt_pixel_costs_only_its_frame(directory):
+    expected_table, path = open_run(directory).get_frame_table(), directory.layout.get_wedge_path(1)
+    chunk = bytes(wedgeline.formats.stream_v2.parse_image(create_frame(4)).get_channel().chunk)
+    flip_byte(path, path.read_bytes().index(chunk) + len(chunk) - 1)
+    assert (run := open_run(directory)).get_frame_table() == expected_table
+    frames = collect_until_error(run.iter_frames(range(9)), UnavailableError, f"frame 4 of run run: .*{path.name}")
+    assert [frame.number for frame in frames] == [0, 1, 2, 3, 5, 6, 7, 8]
+
+
+@pytest.mark.parametrize("damage", ["absent", "truncated", "other run"])
+def test_unusable_wedge_file_is_an_error_or_is_marked(directory, tmp_path, damage):
+    data = (path := directory.layout.get_wedge_path(1)).read_bytes()
+    path.unlink()
+    if damage == "truncated":
+        path.write_bytes(data[: len(data) // 2])
+    elif damage == "other run":
+        shutil.copy(create_run(tmp_path / "other", run_id=2).layout.get_wedge_path(1), path)
+    run = open_run(directory)
+    frames = collect_until_error(run.iter_frames(range(9)), UnavailableError, f"frame 3-5 of run run: .*{path.name}")
+    assert [frame.number for frame in frames] == [0, 1, 2, 6, 7, 8]
+    assert not (status := run.get_status()).is_complete and status.lost_frames[0].first_frame == 3
+    with pytest.raises(UnavailableError, match="metadata of frames 3-5 .* allow_incomplete=True"):
+        run.get_frame_table()
+    table = run.get_frame_table(allow_incomplete=True)
+    assert table.find_frames({"frame_state": "unreadable", "laser.on": None}).tolist() == [3, 4, 5]
+    assert table.find_frames({"is_hit": True}).tolist() == [0, 1, 3, 4, 6, 7] and len(table.warnings) == 1
+
+
+@pytest.mark.parametrize("damage", ["absent", "payload"])
+def test_lost_result_is_an_error_or_is_marked(directory, tmp_path, damage):
+    (path,) = (each for each in directory.layout.list_batch_paths() if b'"wedge_index":1' in each.read_bytes().replace(b" ", b""))
+    path.unlink() if damage == "absent" else flip_byte(path, 100)
+    run = open_run(directory)
+    results = collect_until_error(run.iter_results(), UnavailableError, "wedges? 1 ")
+    assert [result.wedge_index for result in results] == [0, 2]
+    with pytest.raises(UnavailableError, match="results of wedges 1 "):
+        run.get_frame_table()
+    assert run.get_frame_table(allow_incomplete=True)["crystal_count"].count() == 4
+    (statistics,) = follow_runs(wedgeline.open_archive(directory.path), ["run"], Merger("P43212"), follow=False)
+    assert (statistics.total.crystal_count, statistics.runs["run"].lost_wedges) == (4, [1])
+    arguments = "export", "results", "run", tmp_path / "out.bin", "--archive", directory.path
+    assert "the results of wedges 1 are lost" in run_cli(*arguments, expected_status=1).stderr
+    assert not (tmp_path / "out.bin").exists()
+
+
+def test_joined_file_supplies_the_results_of_lost_batches(directory):
+    directory.regenerate_derived_files()
+    expected_results = list(open_run(directory).iter_results())
+    shutil.rmtree(directory.layout.batch_directory)
+    assert list(open_run(directory).iter_results()) == expected_results
+
+
+def test_growing_directory_is_marked_and_followed(tmp_path, monkeypatch):
+    directory = create_empty_run(tmp_path / "run")
+    run = open_run(directory)
+    with pytest.raises(UnavailableError, match="has no results of run run"):
+        list(run.iter_results())
+    add_wedge(directory, 0)  # The manifest does not know these frames yet.
+    table = run.get_frame_table()
+    assert table.row_count == 3 and table.warnings == ["run run is not finished, so it may have further frames"]
+    assert next(results := run.iter_results(follow=True)).wedge_index == 0 and not run.get_status().is_drained
+    add_wedge(directory, 1)
+    write_manifest(directory, frame_count=6, accepted_wedges=[(0, 1)])
+    monkeypatch.setattr("wedgeline.client.archived_run.POLL_INTERVAL", 0)
+    assert [result.wedge_index for result in results] == [1] and run.get_status().is_complete
+
+
+def test_damaged_manifest_fails_the_listing_but_not_the_other_runs(directory):
+    create_run(directory.path.with_name("other"), "other", 2)
+    flip_byte(directory.layout.list_manifest_paths()[0], 50)
+    archive = wedgeline.open_archive(directory.path.parent)
+    assert archive.get_run("other").get_status().is_complete
+    for read in (archive.list_runs, lambda: archive.get_run("run")):
+        with pytest.raises(StorageError, match="run_manifests has no intact manifest"):
+            read()
+    shutil.rmtree(directory.layout.manifest_directory)
+    with pytest.raises(StorageError, match="run_manifests has no intact manifest"):
+        archive.list_runs()
+
+
+def test_runs_that_have_had_one_name_are_told_apart(directory):
+    shutil.copytree(directory.path, directory.path.with_name("backup"))
+    archive = wedgeline.open_archive(directory.path.parent)
+    assert [run.name for run in archive.list_runs()] == ["run"]
+    create_run(directory.path.with_name("run@2-86402"), run_id=2)
+    assert [run.name for run in archive.list_runs()] == ["run@1-86401", "run@2-86402"]
+    assert archive.get_run("run@2-86402").read_frame(0) == create_frame(0, 2)
+    with pytest.raises(InvalidRequestError, match="name one of run@1-86401"):
+        archive.get_run("run")
+
+
+def test_invalid_arguments_are_refused(directory, tmp_path):
+    (tmp_path / "empty").mkdir()
+    for path, problem in (("absent", "does not exist"), ("empty", "has no run"), ("archive/run/run_run.json", "not a")):
+        with pytest.raises(InvalidRequestError, match=problem):
+            wedgeline.open_archive(tmp_path / path)
+    archive = wedgeline.open_archive(directory.path)
+    with pytest.raises(RunNotFoundError, match="its runs are: run"):
+        archive.get_run("../run")
+    with pytest.raises(InvalidRequestError, match="labels are text"):
+        archive.list_runs(where={"delay": 5})
+
+
+def test_merge_selects_by_labels_and_follows_their_changes(tmp_path, monkeypatch):
+    def get_crystal_counts(statistics):
+        return list(statistics.runs), statistics.total.crystal_count
+
+    monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
+    labels = {"sample": "lyso"}
+    first, second = create_run(tmp_path / "a", "a", 1, labels), create_run(tmp_path / "b", "b", 2)
+    archive = wedgeline.open_archive(tmp_path)
+    reports = follow_runs(archive, [], Merger("P43212"), where=labels)
+    assert get_crystal_counts(next(reports)) == (["a"], 6)
+    write_manifest(second, labels=labels)
+    create_run(tmp_path / "hits", "hits", 3, labels, processor="peakfinder")
+    assert get_crystal_counts(statistics := next(reports)) == (["a", "b"], 12)
+    assert "runs hits have the labels sample=lyso, but are not merged" in statistics.warnings[-1]
+    write_manifest(first, labels={"sample": "other"})
+    (expected,) = follow_runs(archive, ["b"], Merger("P43212"), follow=False)
+    assert get_crystal_counts(statistics := next(reports)) == (["b"], 6) and statistics.total == expected.total
+    write_manifest(second, labels={})
+    assert get_crystal_counts(statistics := next(reports)) == ([], 0) and "no run" in statistics.warnings[0]
+    with pytest.raises(RunNotFoundError, match="no run that indexes has the labels sample=lyso"):
+        list(follow_runs(archive, [], Merger("P43212"), follow=False, where=labels))
+
+
+def test_merge_refuses_a_reprocessed_run_until_one_is_excluded(tmp_path):
+    for run_id, name in enumerate(["a", "a-refined"], 1):
+        create_run(tmp_path / name, name, run_id, {"sample": "007"}, frame_set_id=1)
+    arguments = "merge", "--archive", tmp_path, "--where", "sample=007", "--space-group", "P43212", "--json"
+    assert "omit one of them with --exclude" in run_cli(*arguments, expected_status=2).stderr
+    report = json.loads(run_cli(*arguments, "--exclude", "*-refined", "--group-by", "laser.on").stdout)
+    assert list(report["runs"]) == ["a"]
+    assert {name: group["crystal_count"] for name, group in report["groups"].items()} == {"False": 3, "True": 3}
+
+
+@pytest.mark.parametrize("max_group_count", [64, 1])
+def test_following_merge_moves_crystals_whose_values_come_later(directory, monkeypatch, max_group_count):
+    monkeypatch.setattr("wedgeline.merging.merger.MAX_GROUP_COUNT", max_group_count)
+    monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
+    write_manifest(directory, is_finished=False)
+    archive, keys = wedgeline.open_archive(directory.path), ["laser.on", "delay"]
+    reports = follow_runs(archive, ["run"], Merger("P43212"), group_by=keys)
+    assert next(iter(next(reports).groups)) == "False,(no value)"
+    directory.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"delay": [5, 5, 5, 10, 10, 10, 5, 5]}))})
+    write_manifest(directory, metadata_chunk_count=1)
+    (expected,) = follow_runs(archive, ["run"], Merger("P43212"), follow=False, group_by=keys)
+    assert msgspec.structs.replace(list(reports)[-1], history=[]) == expected
+    counts = {name: group.crystal_count for name, group in expected.groups.items()}
+    assert counts == {64: {"False,5": 2, "False,10": 1, "True,5": 2, "True,10": 1}, 1: {"False,5": 2, "(other values)": 4}}[max_group_count]
+
+
+def test_groups_of_an_archive_that_did_not_record_them_come_from_the_images(tmp_path):
+    run = open_run(directory := create_run(tmp_path / "run", group_by="laser.on"))
+    assert run.get_result(1).groups == {"False": [3, 5], "True": [4]}
+    directory.layout.get_wedge_path(1).unlink()
+    with pytest.raises(UnavailableError, match="values of laser.on of frames 3-5 of run run are unknown"):
+        run.get_result(1)
