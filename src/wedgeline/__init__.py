@@ -42,13 +42,13 @@ _LAZY_NAMES = {
 }
 
 if TYPE_CHECKING:
-    from wedgeline.client.client import Client, connect
-    from wedgeline.client.lease import Frame, Lease
-    from wedgeline.client.run import Run
-    from wedgeline.client.readable_run import ReadableRun, Result
     from wedgeline.client.archive import Archive, open_archive
     from wedgeline.client.archived_run import ArchivedRun
+    from wedgeline.client.client import Client, connect
     from wedgeline.client.frame_table import FrameTable
+    from wedgeline.client.lease import Frame, Lease
+    from wedgeline.client.readable_run import ReadableRun, Result
+    from wedgeline.client.run import Run
     from wedgeline.client.stage import Stage
     from wedgeline.formats.geometry import Geometry, Module
     from wedgeline.formats.image_format import ImageFormat

@@ -25,11 +25,26 @@ GAP = 6
 SAVED_FRAMES = [number for number in range(FRAME_COUNT) if number != GAP]
 HIT_FRAMES = [0, 1, 3, 4, 5, 10]
 LABELS = {"sample": "lysozyme"}
-STATUS_FIELDS = (
-    "name processor wedge_size creation_time is_finished is_drained is_complete frame_count saved_frame_count gaps "
-    "missing_frame_count excluded_frames lost_frames wedge_count completed_wedge_count lost_result_wedges counters "
-    "labels"
-).split()
+STATUS_FIELDS = [
+    "name",
+    "processor",
+    "wedge_size",
+    "creation_time",
+    "is_finished",
+    "is_drained",
+    "is_complete",
+    "frame_count",
+    "saved_frame_count",
+    "gaps",
+    "missing_frame_count",
+    "excluded_frames",
+    "lost_frames",
+    "wedge_count",
+    "completed_wedge_count",
+    "lost_result_wedges",
+    "counters",
+    "labels",
+]
 
 
 def create_image(number):
@@ -149,7 +164,11 @@ def test_export_has_results_once_a_file_is_written_into_it(client, tmp_path):
 def test_table_of_a_cluster_reads_a_frame_whole_only_without_two_equal_headers(client, monkeypatch):
     def corrupt_header(request, timeout, connection):
         headers = exchange_request(request, timeout, connection)
-        return headers | {3: headers[3].replace(b"laser_on", b"%08x" % (id(connection) % 2**32))} if 3 in headers else headers
+        return (
+            headers | {3: headers[3].replace(b"laser_on", b"%08x" % (id(connection) % 2**32))}
+            if 3 in headers
+            else headers
+        )
 
     run, exchange_request = create_run(client, "headers"), frame_headers._exchange_request
     monkeypatch.setattr(run, "_iter_frames", iter_frames := Mock(wraps=run._iter_frames))

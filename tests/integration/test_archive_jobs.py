@@ -128,7 +128,7 @@ def test_results_stay_readable_when_their_replacement_is_interrupted(client, tmp
                 ResultExporter(client, run, path).replace_file()
     file = ResultFile(path, run.get_status().creation_time)
     assert sorted(map(file.read_part, run.list_accepted_results())) == [b"first result 0", b"first result 1"]
-    monkeypatch.setattr(wedgeline.Run, "read_results", None)  # As if the file were the only copy.
+    monkeypatch.setattr(wedgeline.Run, "read_payloads", None)  # As if the file were the only copy.
     ResultExporter(client, run, path).replace_file()
     assert sorted(each.name for each in tmp_path.iterdir()) == ["results", "results.index.json"]
     assert path.read_bytes() == b"first result 0first result 1"

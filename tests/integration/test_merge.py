@@ -76,15 +76,15 @@ def test_merge_continues_after_an_outage_in_the_middle_of_a_read(client, create_
     for seed, lease in enumerate(leases):
         commit_crystals(lease, seed)
     (expected,) = follow_runs(client, [run.name], Merger("P43212"), follow=False)
-    read_results = type(run).read_results
+    read_payloads = type(run).read_payloads
 
     def read_first_wedge(self, entries, timeout):
         for entry in entries:
             if entry.wedge_index != leases[0].wedge_index:
                 raise UnavailableError("no receiver answers")
-            yield from read_results(self, [entry])
+            yield from read_payloads(self, [entry], timeout)
 
-    monkeypatch.setattr(type(run), "read_results", read_first_wedge)
+    monkeypatch.setattr(type(run), "read_payloads", read_first_wedge)
     reports = follow_runs(client, [run.name], Merger("P43212"))
     statistics = next(report for report in reports if report.warnings)
     assert statistics.total.crystal_count == WEDGE_SIZE and "waits for the cluster" in statistics.warnings[0]
@@ -95,7 +95,7 @@ def test_merge_continues_after_an_outage_in_the_middle_of_a_read(client, create_
 def test_archive_that_is_not_mounted_is_an_error_and_no_loss(client, create_run, monkeypatch):
     run, (lease,) = create_run(1)
     commit_crystals(lease, 0)
-    monkeypatch.setattr(type(run), "read_results", Mock(side_effect=ArchiveReadError("mount the archive")))
+    monkeypatch.setattr(type(run), "read_payloads", Mock(side_effect=ArchiveReadError("mount the archive")))
     with pytest.raises(StorageError, match="on this host: mount the archive"):
         list(follow_runs(client, [run.name], Merger("P43212")))
 

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import msgspec
 from pyroaring import BitMap
@@ -22,8 +22,6 @@ from wedgeline.formats.result_file import (
     read_index,
 )
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
-from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import find_wedges
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 

@@ -62,7 +62,7 @@ from wedgeline.formats.result_file import (
 from wedgeline.protocol import control
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.gaps import format_gaps, format_intervals, get_gap_frames, list_intervals, list_unexcluded_gaps
-from wedgeline.protocol.records import find_wedges, format_numbers
+from wedgeline.protocol.records import format_numbers
 from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.storage.disk_reader import evict_file, limit_page_cache
@@ -386,7 +386,9 @@ class ResultExporter:
         output_file.flush()
         sync_file(output_file.fileno())
 
-    def _describe_run(self, status: "RunStatus | ArchivedRunStatus", exported_wedges: BitMap, allow_incomplete: bool) -> None:
+    def _describe_run(
+        self, status: "RunStatus | ArchivedRunStatus", exported_wedges: BitMap, allow_incomplete: bool
+    ) -> None:
         index = self._index
         accepted_wedges = BitMap(entry.wedge_index for entry in self._entries) | self._unlisted_wedges
         index.is_finished = status.is_finished
@@ -427,7 +429,10 @@ class ResultExporter:
             return None, supplying_run
         wedges = format_numbers(wedge_index for wedge_index, _ in results)
         source = "cluster" if isinstance(self._client, Client) else "archive"
-        return f"holds results of run {old_index.run_name} (wedges {wedges}) that the {source} cannot supply again", None
+        return (
+            f"holds results of run {old_index.run_name} (wedges {wedges}) that the {source} cannot supply again",
+            None,
+        )
 
     def _list_readable_results(self, index: ResultIndex) -> tuple[set[tuple[int, int]], control.RunInfo | None]:
         """Return the wedge index and token of each readable result of the run of `index`, and that run."""

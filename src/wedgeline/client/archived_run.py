@@ -2,7 +2,7 @@
 
 Rules:
 - Only record files are evidence, because a derived file can be out of date. Each frame and result matches its checksum.
-- The manifest says which frames and results the run has. One of them that no file has is an error, and is never skipped.
+- The manifest says which frames and results the run has. One that no file has is an error, and is never skipped.
 - An archiver may still be writing, so each call sees the newest manifest. Wedge files can be ahead of that manifest.
 """
 
@@ -22,13 +22,12 @@ from wedgeline.client.archive_reader import (
     NoResultsError,
     describe_unusable_wedge,
     iter_archived_frames,
-    read_archived_attachment,
 )
 from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.client.archived_status import ArchivedRunStatus
 from wedgeline.client.image_metadata import ImageMetadata, iter_wedge_contents
 from wedgeline.client.lease import Frame
-from wedgeline.client.object_reader import Attachments
+from wedgeline.client.object_reader import Attachments, read_archived_attachment
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.errors import RunNotFoundError, StorageError
 from wedgeline.formats.added_metadata_files import read_added_metadata
@@ -118,7 +117,7 @@ class ArchivedRun(ReadableRun):
         self._location = control.FrameLocation(
             directory, layout.run_name, manifest.file_wedge_size, manifest.data_name, self.info.run_id, 0, ""
         )
-        self.attachments = Attachments(self.info, self._read_attachment, "copy the run's directory again")
+        self.attachments = Attachments(self, "copy the run's directory again")
 
     def __repr__(self) -> str:
         return f"ArchivedRun(name={self.name!r}, path={os.fspath(self.path)!r})"
@@ -127,7 +126,7 @@ class ArchivedRun(ReadableRun):
     def registry_id(self) -> str:
         return self.descriptor.registry_id
 
-    def _read_attachment(self, name: str) -> bytes:
+    def read_attachment(self, name: str) -> bytes:
         return read_archived_attachment([self._location], name, self.info.attachments[name])
 
     def _get_snapshot(self) -> _Snapshot:
@@ -235,7 +234,9 @@ class ArchivedRun(ReadableRun):
             listed_frames = get_interval_numbers(each for each in ranges if each[0] < MAX_FRAME_COUNT)
             wedge_indexes |= find_wedges(numbers & listed_frames, wedge_size)
         for index in wedge_indexes:
-            yield self._read_wedge(snapshot, index, BitMap(range(index * wedge_size, (index + 1) * wedge_size)) & numbers)
+            yield self._read_wedge(
+                snapshot, index, BitMap(range(index * wedge_size, (index + 1) * wedge_size)) & numbers
+            )
 
     def _read_wedge(self, snapshot: _Snapshot, wedge_index: int, numbers: BitMap) -> _Wedge:
         origin, first_frame = (self.registry_id, self.info.frame_set_id), wedge_index * self._location.wedge_size
@@ -254,7 +255,9 @@ class ArchivedRun(ReadableRun):
             if frames := BitMap(contents.stubs) & remaining_frames:
                 remaining_frames, stub_frames = remaining_frames - frames, stub_frames | frames
                 files.append((contents, frames))
-        return _Wedge(files, stored_frames, stub_frames, (numbers & snapshot.saved_frames) - stored_frames - stub_frames)
+        return _Wedge(
+            files, stored_frames, stub_frames, (numbers & snapshot.saved_frames) - stored_frames - stub_frames
+        )
 
     def _describe_absent_frame(self, snapshot: _Snapshot, number: int) -> str:
         manifest = snapshot.manifest

@@ -6,6 +6,7 @@ import itertools
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Protocol
 
 from pyroaring import BitMap
 
@@ -19,6 +20,8 @@ from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
 from wedgeline.protocol.records import ObjectPointer, Row, Series, pack_rows
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+
+REPROCESS_REMEDY = "if it is lost, `wedgeline run reprocess --attach {name}=FILE` replaces it"
 
 _ResultReader = Callable[[control.AcceptedResult], bytes | None]
 
@@ -44,7 +47,7 @@ class ObjectReader:
 
     def read_attachment(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> bytes:
         def iter_archived(archived: control.ArchivedObjects, _: list[int]) -> Iterator[bytes]:
-            yield _read_archived_attachment(archived, name, self.info.attachments[name])
+            yield read_archived_attachment(archived.locations, name, self.info.attachments[name])
 
         (payload,) = self._iter_objects([self.info.attachments[name]], iter_archived, timeout)
         return payload
@@ -95,18 +98,26 @@ class ObjectReader:
         return (payload for _, payload in records)
 
 
+class AttachmentReader(Protocol):
+    info: control.RunInfo
+
+    def read_attachment(self, name: str) -> bytes: ...
+
+
 class Attachments(Mapping[str, bytes]):
     """The attachments of a run. Each is fetched on first use."""
 
-    def __init__(self, reader: ObjectReader) -> None:
+    def __init__(self, reader: AttachmentReader, remedy: str = REPROCESS_REMEDY) -> None:
+        """`remedy` is the advice for an attachment that cannot be read. It may have the field `{name}`."""
         self._names = reader.info.attachments.keys()
         self._read = functools.cache(reader.read_attachment)
+        self._remedy = remedy
 
     def __getitem__(self, name: str) -> bytes:
         try:
             return self._read(name)
         except UnavailableError as error:
-            remedy = f"if it is lost, `wedgeline run reprocess --attach {name}=FILE` replaces it"
+            remedy = self._remedy.format(name=name)
             raise UnavailableError(f"cannot read attachment {name}: {error}; {remedy}") from None
 
     def __contains__(self, name: object) -> bool:
@@ -119,9 +130,9 @@ class Attachments(Mapping[str, bytes]):
         return len(self._names)
 
 
-def _read_archived_attachment(archived: control.ArchivedObjects, name: str, pointer: ObjectPointer) -> bytes:
+def read_archived_attachment(locations: list[control.FrameLocation], name: str, pointer: ObjectPointer) -> bytes:
     problems, directory_ids = [], []
-    for location in archived.locations:
+    for location in locations:
         path = get_layout(location).attachment_directory / name
         with contextlib.suppress(OSError):
             payload = path.read_bytes() if path.stat().st_size == pointer.size else b""

@@ -1,6 +1,6 @@
 """The reading interface of a run. `RunReader` implements it on a cluster, and `ArchivedRun` on a directory.
 
-A source supplies records and facts through the abstract methods. Whatever is computed from those is computed here, once,
+A source supplies records and facts through the abstract methods. Whatever follows from those is computed here, once,
 so both sources give the same answers.
 """
 

@@ -217,7 +217,7 @@ class Run(RunReader):
         wedge_size = self.wedge_size if wedge_size is None else wedge_size
         stages = [
             describe_stage(self, stage, merge_metadata({}, metadata), replaced_attachments)
-            for stage in (self._list_stages(timeout) if keeps_stages else [])
+            for stage in (self.list_stages(timeout) if keeps_stages else [])
             if stage.processor != processor
         ]
         metadata = merge_metadata(self.metadata, metadata)
@@ -229,18 +229,9 @@ class Run(RunReader):
         info = register_run(self.registry, self._records, request, attachments, timeout, stage_requests, self.info)
         return Run(self.registry, self._records, info)
 
-    def _list_stages(self, timeout: float) -> list["Run"]:
-        names = self.get_status(0, timeout).stages if self.info.stage_names else []
-        infos = [self._call(control.GetRun(name), control.RunInfo, timeout) for name in names]
-        return [Run(self.registry, self._records, info) for info in infos]
-
     def set_priority(self, priority: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Set the weight of this run in the share of grants, from 1 to 1000."""
         self._call(control.SetPriority(self.info.run_id, priority), control.Done, timeout)
-
-    def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
-        """Return the current labels. A stage inherits those of its parent, and a reprocessed run its source's."""
-        return self._call(control.GetLabels(self.info.run_id), control.RunLabels, timeout).labels
 
     def set_labels(self, labels: Mapping[str, str | None], timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
         """Merge `labels` into those of the run, and return all of them. The value None removes its key."""

@@ -9,23 +9,20 @@ from typing import TYPE_CHECKING, Self, TypeVar
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.client.added_metadata import AddedMetadataReader
 from wedgeline.client.archive_reader import ArchiveReadError, report_losses
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
-from wedgeline.client.added_metadata import AddedMetadataReader
 from wedgeline.client.readable_run import LOSS_QUERY_TIMEOUT, ReadableRun
-from wedgeline.protocol.added_metadata import AddedMetadata
-from wedgeline.rpc.frame_headers import iter_frame_headers
 from wedgeline.errors import (
     IncompleteRunError,
-    InvalidRequestError,
     UnavailableError,
 )
-from wedgeline.protocol import control, limits
+from wedgeline.protocol import control
+from wedgeline.protocol.added_metadata import AddedMetadata
 from wedgeline.protocol.data import BULK_READ_PRIORITY
-from wedgeline.protocol.frame_numbers import convert_frame_numbers
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames
-from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range
+from wedgeline.protocol.limits import convert_timeout, convert_to_integer
 from wedgeline.protocol.records import (
     Row,
     decode_bitmap,
@@ -34,6 +31,7 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.protocol.status import RunStatus
+from wedgeline.rpc.frame_headers import iter_frame_headers
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, MAX_WAIT_SECONDS, RegistryClient
 
@@ -170,7 +168,7 @@ class RunReader(ReadableRun):
             page = self._call(request, control.FrameTable, timeout)
             awaits_reports &= not page.has_all_reports
             yield from (row for row in unpack_rows(page.table) if row[0] in numbers)
-            first_frame = page.next_frame or stop
+            first_frame = stop
 
     def read_image_metadata(self, numbers: BitMap, timeout: float) -> "ImageMetadata":
         from wedgeline.client.cluster_metadata import collect_image_metadata  # Imports NumPy and h5py.
@@ -215,7 +213,7 @@ class RunReader(ReadableRun):
                     for frame in frames:
                         first_frame = frame.number + 1
                         yield frame
-                    first_frame = page.next_frame or stop
+                    first_frame = stop
             except ArchiveReadError as error:
                 if not error.is_loss:  # The archive is not mounted here, so nothing is known to be lost.
                     raise

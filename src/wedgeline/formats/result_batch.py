@@ -13,10 +13,10 @@ from pyroaring import BitMap
 
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
+from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.part_reader import PartReader
 from wedgeline.formats.result_file import ExportedResult, format_checksum
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.formats.manifest import Manifest
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import decode_bitmap, find_wedges

@@ -239,8 +239,8 @@ def follow_runs(
     the cluster is then a warning. Without it, yield once, with the results that are accepted now, and no history.
 
     In place of `run_names`, `where` selects runs by their labels, except those whose names match a shell pattern in
-    `exclude`. With `follow`, each poll selects again, and the iteration never ends. If a run no longer matches, `merger`
-    is cleared and gets the results of the others again. `group_by` replaces the keys that the runs were created with.
+    `exclude`. With `follow`, each poll selects again, and the iteration never ends. If a run no longer matches,
+    `merger` is cleared and gets the results of the others again. `group_by` replaces the keys of the runs.
     """
     keys = normalize_group_by(group_by)
     selection = RunSelection(client, run_names, where, exclude)

@@ -321,7 +321,9 @@ def _read_crystals(payload: bytes) -> tuple[list[Crystal], Observations]:
     return crystals, observations
 
 
-def _find_groups(crystals: list[Crystal], groups: Mapping[str, Iterable[int]], result: Result, wedge_size: int) -> list[str | None]:
+def _find_groups(
+    crystals: list[Crystal], groups: Mapping[str, Iterable[int]], result: Result, wedge_size: int
+) -> list[str | None]:
     """Return the group of each crystal's frame."""
     values: dict[int | None, str] = {number: value for value, numbers in groups.items() for number in numbers}
     for crystal in crystals if values else ():

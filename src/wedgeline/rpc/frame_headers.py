@@ -1,8 +1,8 @@
 """Reads frames without their pixels.
 
-The checksum of a frame covers all of it, so it cannot verify a part. Instead, two receivers must return the same header.
-Each has verified its copy against that checksum when it stored it, and two disks do not corrupt the same bytes in the same
-way. A frame with fewer than two equal headers is left to the caller, who reads it whole.
+The checksum of a frame covers all of it, so it cannot verify a part. Instead, two receivers must return the same
+header. Each has verified its copy against that checksum when it stored it, and two disks do not corrupt the same bytes
+in the same way. A frame with fewer than two equal headers is left to the caller, who reads it whole.
 """
 
 from collections import Counter, deque

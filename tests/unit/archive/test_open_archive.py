@@ -112,7 +112,7 @@ def test_images_come_in_the_given_order(directory):
     assert run.read_images([7, 0, 7, 3])[:, 0, 0].tolist() == [7, 0, 7, 3]
     assert run.read_images(iter(np.array([2, 1])))[:, 0, 0].tolist() == [2, 1]
     assert run.read_images([]).shape == (0, *SHAPE)
-    with pytest.raises(wedgeline.IncompleteRunError, match="has no frame 9, 500$"):
+    with pytest.raises(wedgeline.IncompleteRunError, match=r"has no frame 9, 500$"):
         run.read_images([1, 500, 9])
     with pytest.raises(InvalidRequestError, match="frame 1 of run run: the image has no channel"):
         run.read_images([1], "absent")
@@ -143,7 +143,7 @@ def test_table_keeps_unknown_values_apart(tmp_path):
         "added.pulse id": [100, 7, None, None, None, None],
         "image.pulse id": [100, 101, 102, 103, None, 105],
     }
-    assert ["frames 4 are missing", "wedges 1 of run run have no result"] == table.warnings[:2]
+    assert table.warnings[:2] == ["frames 4 are missing", "wedges 1 of run run have no result"]
     assert "different values of pulse id in frames 1;" in table.warnings[2]
     assert table.find_frames({"laser.on": False}).tolist() == [1, 3, 5]
     assert table.find_frames({"laser.on": None}).tolist() == [4]
@@ -169,7 +169,8 @@ def test_table_reads_no_pixel_and_a_corrupt_pixel_costs_only_its_frame(directory
     expected_table, path = open_run(directory).get_frame_table(), directory.layout.get_wedge_path(1)
     chunk = bytes(wedgeline.formats.stream_v2.parse_image(create_frame(4)).get_channel().chunk)
     flip_byte(path, path.read_bytes().index(chunk) + len(chunk) - 1)
-    assert (run := open_run(directory)).get_frame_table() == expected_table
+    run = open_run(directory)
+    assert run.get_frame_table() == expected_table
     frames = collect_until_error(run.iter_frames(range(9)), UnavailableError, f"frame 4 of run run: .*{path.name}")
     assert [frame.number for frame in frames] == [0, 1, 2, 3, 5, 6, 7, 8]
 
@@ -185,8 +186,9 @@ def test_unusable_wedge_file_is_an_error_or_is_marked(directory, tmp_path, damag
     run = open_run(directory)
     frames = collect_until_error(run.iter_frames(range(9)), UnavailableError, f"frame 3-5 of run run: .*{path.name}")
     assert [frame.number for frame in frames] == [0, 1, 2, 6, 7, 8]
-    assert not (status := run.get_status()).is_complete and status.lost_frames[0].first_frame == 3
-    with pytest.raises(UnavailableError, match="metadata of frames 3-5 .* allow_incomplete=True"):
+    status = run.get_status()
+    assert not status.is_complete and status.lost_frames[0].first_frame == 3
+    with pytest.raises(UnavailableError, match=r"metadata of frames 3-5 .* allow_incomplete=True"):
         run.get_frame_table()
     table = run.get_frame_table(allow_incomplete=True)
     assert table.find_frames({"frame_state": "unreadable", "laser.on": None}).tolist() == [3, 4, 5]
@@ -195,7 +197,11 @@ def test_unusable_wedge_file_is_an_error_or_is_marked(directory, tmp_path, damag
 
 @pytest.mark.parametrize("damage", ["absent", "payload"])
 def test_lost_result_is_an_error_or_is_marked(directory, tmp_path, damage):
-    (path,) = (each for each in directory.layout.list_batch_paths() if b'"wedge_index":1' in each.read_bytes().replace(b" ", b""))
+    (path,) = (
+        each
+        for each in directory.layout.list_batch_paths()
+        if b'"wedge_index":1' in each.read_bytes().replace(b" ", b"")
+    )
     path.unlink() if damage == "absent" else flip_byte(path, 100)
     run = open_run(directory)
     results = collect_until_error(run.iter_results(), UnavailableError, "wedges? 1 ")
@@ -316,12 +322,17 @@ def test_following_merge_moves_crystals_whose_values_come_later(directory, monke
     (expected,) = follow_runs(archive, ["run"], Merger("P43212"), follow=False, group_by=keys)
     assert msgspec.structs.replace(list(reports)[-1], history=[]) == expected
     counts = {name: group.crystal_count for name, group in expected.groups.items()}
-    assert counts == {64: {"False,5": 2, "False,10": 1, "True,5": 2, "True,10": 1}, 1: {"False,5": 2, "(other values)": 4}}[max_group_count]
+    assert (
+        counts
+        == {64: {"False,5": 2, "False,10": 1, "True,5": 2, "True,10": 1}, 1: {"False,5": 2, "(other values)": 4}}[
+            max_group_count
+        ]
+    )
 
 
 def test_groups_of_an_archive_that_did_not_record_them_come_from_the_images(tmp_path):
     run = open_run(directory := create_run(tmp_path / "run", group_by="laser.on"))
     assert run.get_result(1).groups == {"False": [3, 5], "True": [4]}
     directory.layout.get_wedge_path(1).unlink()
-    with pytest.raises(UnavailableError, match="values of laser.on of frames 3-5 of run run are unknown"):
+    with pytest.raises(UnavailableError, match=r"values of laser\.on of frames 3-5 of run run are unknown"):
         run.get_result(1)
