@@ -24,7 +24,12 @@ def test_archive_of_each_version_is_read(tmp_path, fixture_path):
     run = wedgeline.open_archive(path).get_run("images")
     np.testing.assert_array_equal(run.read_images([7, 1]), [create_image(7), create_image(1)])
     assert [result.payload for result in run.iter_results()] == [b"result 0", b"result 1"]
+    if fixture_path.name < "0.3":  # That version kept no metadata of discarded frames.
+        with pytest.raises(wedgeline.UnavailableError, match="cannot read the metadata of frames 0, 2, 4, 6"):
+            run.get_frame_table()
+        return
     table = run.get_frame_table()
+    assert run.get_discarded_frames() == DISCARDED_FRAMES
     assert table["pulse_id"].tolist() == [None if number == EXCLUDED_FRAME else number for number in range(12)]
     assert table.find_frames({"frame_state": "discarded"}).tolist() == DISCARDED_FRAMES
     assert table.find_frames({"is_hit": True}).tolist() == [1, 3, 7]

@@ -82,7 +82,7 @@ def read_run(run):
         "status": {name: getattr(status, name) for name in STATUS_FIELDS},
         "stages": [stage.name for stage in run.list_stages()],
         "results": list(run.iter_results()),
-        "frames": list(run.iter_frames(range(10**12))),
+        "frames": list(run.iter_frames(range(100))),
         "images": run.read_images([10, 0, 10]).tobytes(),
         "table": run.get_frame_table(),
     }

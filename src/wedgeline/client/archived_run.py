@@ -144,7 +144,7 @@ class ArchivedRun(ReadableRun):
 
         def find_lost_frames() -> BitMap:
             wedges = self._iter_wedges(snapshot, snapshot.saved_frames)
-            return BitMap().union(*(wedge.absent_frames for wedge in wedges))
+            return BitMap().union(*(wedge.absent_frames for wedge in wedges)) - snapshot.discarded_frames
 
         return ArchivedRunStatus(self.name, snapshot.manifest, self._get_results(snapshot), find_lost_frames)
 
@@ -161,7 +161,12 @@ class ArchivedRun(ReadableRun):
         ]
 
     def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
-        return list(self._get_snapshot().discarded_frames)
+        snapshot = self._get_snapshot()
+        frames = snapshot.discarded_frames.copy()
+        for wedge in self._iter_wedges(snapshot, BitMap(range(MAX_FRAME_COUNT))):  # The manifest can lag the files.
+            frames |= wedge.stub_frames
+            frames -= wedge.stored_frames
+        return list(frames)
 
     def read_added_metadata(self, timeout: float = DEFAULT_TIMEOUT) -> AddedMetadata:
         return self._get_snapshot().added_metadata
@@ -263,6 +268,8 @@ class ArchivedRun(ReadableRun):
         manifest = snapshot.manifest
         if number in snapshot.conflicting_frames:
             return f"`wedgeline export cluster` has found several versions of frame {number}"
+        if number in snapshot.discarded_frames:
+            return f"frame {number} was discarded, and no intact file has its metadata"
         for gap in (*manifest.earlier_frames, *manifest.lost_frames):
             if gap.first_frame <= number <= gap.last_frame:
                 return f"the manifest lists frame {number} as absent: {gap.reason}"
@@ -276,6 +283,7 @@ class ArchivedRun(ReadableRun):
         snapshot, metadata, absent_frames = self._get_snapshot(), ImageMetadata(), BitMap()
         for wedge in self._iter_wedges(snapshot, numbers):
             absent_frames |= wedge.absent_frames
+            metadata.discarded_frames |= wedge.stub_frames
             for contents, frames in wedge.files:
                 metadata.add_table(contents.first_frame, contents.metadata, frames)
         if absent_frames:

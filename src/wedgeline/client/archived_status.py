@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_file import find_expected_wedges
-from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
+from wedgeline.protocol.gaps import get_gap_frames, list_intervals
 from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import Gap
 
@@ -40,7 +40,6 @@ class ArchivedRunStatus:
         self.missing_frame_count = len(gap_frames)
         self.saved_frame_count = manifest.frame_count - len(gap_frames)
         self.blocking_frame_count = len(gap_frames - excluded_frames)
-        self.discarded_frame_count = len(get_interval_numbers(manifest.discarded_frames))
         self.wedge_count = -(-manifest.frame_count // descriptor.wedge_size)
         self.completed_wedge_count = len(results.entries) + len(results.lost_wedges)
         self.lost_result_wedges = list(results.lost_wedges)

@@ -53,8 +53,9 @@ def build_frame_table(run: ReadableRun, selection: BitMap, allow_incomplete: boo
             f"values of the metadata keys {', '.join(sorted(metadata.omitted_keys)):.500} exceed the limits of a "
             "column, and are only in `frame.metadata`"
         )
-    discarded_frames = BitMap(run.get_discarded_frames(timeout)) if status.discarded_frame_count else BitMap()
-    builder.add_states(missing=missing_frames, discarded=discarded_frames, unreadable=metadata.unreadable_frames)
+    builder.add_states(
+        missing=missing_frames, discarded=metadata.discarded_frames, unreadable=metadata.unreadable_frames
+    )
     builder.add_flags("is_excluded", numbers, get_gap_frames(status.excluded_frames))
     builder.add_results(run, "")
     stages = {stage.info.name: stage for stage in run.list_stages(timeout)}
@@ -145,7 +146,8 @@ class _TableBuilder:
     def _read_result_columns(self, run: ReadableRun, entries: list[AcceptedResult]) -> dict[str, SparseColumn]:
         numbers: defaultdict[str, list[int]] = defaultdict(list)
         values: defaultdict[str, list[Any]] = defaultdict(list)
-        read_count, unreadable_wedges, invalid_wedges, first_errors = 0, BitMap(), BitMap(), {}
+        first_errors: dict[str, str] = {}
+        read_count, unreadable_wedges, invalid_wedges = 0, BitMap(), BitMap()
         while read_count < len(entries):
             try:
                 for payload in run.read_payloads(entries[read_count:], self._timeout):

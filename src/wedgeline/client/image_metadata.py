@@ -34,7 +34,7 @@ class SparseColumn(NamedTuple):
         """None among `values` means that the frame has no value."""
         is_known = np.array([value is not None for value in values], np.bool_)
         known_values = create_value_array(list(itertools.compress(values, is_known)))
-        return cls(np.asarray(numbers, np.int64)[is_known], known_values)
+        return cls(np.asarray(numbers, np.int64)[is_known], known_values if len(known_values) else np.empty(0))
 
     @classmethod
     def join(cls, parts: Sequence["SparseColumn"]) -> "SparseColumn":
@@ -66,6 +66,7 @@ class ImageMetadata:
     def __init__(self) -> None:
         self.frames = BitMap()  # The metadata of these frames is known. It may be empty.
         self.unreadable_frames = BitMap()  # These frames were saved, but their metadata could not be read.
+        self.discarded_frames = BitMap()  # `--keep hits` has left the pixels of these frames out of the archive.
         self.problem = ""  # The problem says why the first of `unreadable_frames` could not be read.
         self.omitted_keys: set[str] = set()  # Some values of these keys exceed the limits of a column.
         self._parts: defaultdict[str, list[SparseColumn]] = defaultdict(list)  # The keys are dataset names.

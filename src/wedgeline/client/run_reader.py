@@ -168,7 +168,7 @@ class RunReader(ReadableRun):
             page = self._call(request, control.FrameTable, timeout)
             awaits_reports &= not page.has_all_reports
             yield from (row for row in unpack_rows(page.table) if row[0] in numbers)
-            first_frame = stop
+            first_frame = page.next_frame or stop
 
     def read_image_metadata(self, numbers: BitMap, timeout: float) -> "ImageMetadata":
         from wedgeline.client.cluster_metadata import collect_image_metadata  # Imports NumPy and h5py.
@@ -177,13 +177,16 @@ class RunReader(ReadableRun):
             connections, membership = self._records.connections, self.registry.get_membership()
             return iter_frame_headers(connections, membership, self.info.frame_set_id, rows, convert_timeout(timeout))
 
-        return collect_image_metadata(
+        exports = self._call(control.GetExports(self.info.run_id), control.ExportList, timeout)
+        metadata = collect_image_metadata(
             self.iter_frame_rows(numbers, timeout),
-            self._call(control.GetExports(self.info.run_id), control.ExportList, timeout).frame_locations,
+            exports.frame_locations,
             self.info.file_wedge_size,
             iter_headers,
             lambda frames: self._iter_frames(frames, timeout, skips_discarded=False),
         )
+        metadata.discarded_frames = decode_bitmap(exports.discarded_frames) & numbers
+        return metadata
 
     def _iter_frames(self, numbers: BitMap, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
         def check_missing(rows: list[Row]) -> None:
@@ -213,7 +216,7 @@ class RunReader(ReadableRun):
                     for frame in frames:
                         first_frame = frame.number + 1
                         yield frame
-                    first_frame = stop
+                    first_frame = page.next_frame or stop
             except ArchiveReadError as error:
                 if not error.is_loss:  # The archive is not mounted here, so nothing is known to be lost.
                     raise

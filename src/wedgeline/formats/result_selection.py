@@ -54,7 +54,8 @@ def _list_frame_numbers(document: dict[str, Any], file_wedge_size: int) -> list[
 
 def list_experiment_frames(payload: bytes, file_wedge_size: int) -> tuple[dict[int, str], list[int]]:
     """Return the outcome of each frame of a DIALS archive, and the frame of each integrated experiment."""
-    outcomes, numbers = {}, []
+    outcomes: dict[int, str] = {}
+    numbers = []
     with _open_dials_archive(payload) as files:
         for name, content in files.items():
             if name.endswith("_frames.json"):

@@ -914,6 +914,9 @@ class FrameTable(Message, frozen=True):
     archived: ArchivedFrames | None = None
     # This roaring bitmap holds the frames of `table` whose every copy is permanently lost.
     lost_frames: bytes | None = None
+    # No frame is saved from the end of the request up to this number, so a reader's next page can start there. It is
+    # None while a sender may have acknowledged frames that it has not reported.
+    next_frame: int | None = None
 
 
 # Leases

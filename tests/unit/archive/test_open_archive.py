@@ -135,6 +135,7 @@ def test_table_keeps_unknown_values_apart(tmp_path):
         "frame_state": ["saved", "saved", "discarded", "saved", "missing", "saved"],
         "is_excluded": [False] * 6,
         "is_hit": [True, True, False, None, None, None],
+        "peak_count": [None] * 6,
         "crystal_count": [1, 1, None, None, None, None],
         "delay": [0, None, 2.5, None, None, None],
         "metadata.is_hit": ["text", None, None, None, None, None],
