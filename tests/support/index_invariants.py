@@ -3,10 +3,9 @@
 A frame set whose change an index has yet to take is exempt, so a failure means that the change was never recorded.
 """
 
-from wedgeline.protocol.status import RunRow
 from wedgeline.registry.retention.plans import PlanIndex
 from wedgeline.registry.run_index import get_run_class, is_incomplete
-from wedgeline.registry.status.catalog import compute_hit_rate
+from wedgeline.registry.status.catalog import CACHED_GAP_LIMIT, _adapt_status, compute_hit_rate
 
 
 def check_indexes(machine):
@@ -88,21 +87,26 @@ def _check_catalog(state, catalog):
         run_ids = [run.run_id for run in runs if run.is_drained and observer.lacks_partition(run)]
         assert catalog.incomplete_run_ids.get(frame_set_id, []) == run_ids, "runs that lack a partition are indexed"
         if doubtful_ids.isdisjoint([frame_set_id, *frame_set.run_ids]):
-            cached_runs += [run for run in runs if run.run_id in catalog._rows]
+            cached_runs += [run for run in runs if run.run_id in catalog._statuses]
     if cached_runs:
-        _check_rows(catalog, reporter, cached_runs)
+        _check_statuses(catalog, reporter, cached_runs)
 
 
-def _check_rows(catalog, reporter, runs):
+def _check_statuses(catalog, reporter, runs):
     """A status makes the planner take its changes and stores the shared loads, so both are suspended here."""
+
+    def count_workers(processor):
+        return observer.measure_pool(processor).worker_count
+
     observer, planner = catalog._observer, catalog._observer._archive._planner
     shared_loads, planner.update_plans = observer._shared_loads.copy(), lambda: None
     try:
         storage = catalog._describe_storage()
         if catalog._is_cache_valid(storage):
-            runs = [run for run in runs if catalog._is_row_valid(catalog._rows[run.run_id], storage)]
-            for run, status in zip(runs, reporter.describe_runs(runs, 0), strict=True):
-                assert catalog._rows[run.run_id] == RunRow.create(run.run_id, status), "each cached row is current"
+            runs = [run for run in runs if catalog._is_status_valid(catalog._statuses[run.run_id], storage)]
+            for run, status in zip(runs, reporter.describe_runs(runs, CACHED_GAP_LIMIT), strict=True):
+                cached_status = _adapt_status(catalog._statuses[run.run_id], CACHED_GAP_LIMIT, count_workers)
+                assert cached_status == status, "each cached status is current"
     finally:
         observer._shared_loads = shared_loads
         del planner.update_plans

@@ -172,7 +172,7 @@ class StateMachine:
         reporter = RunReporter(state, self._observer, scheduler, sessions)
         queries = RunQueries(state, sessions, reporter, self._sealer)
         deleter = Deleter(state, sessions, scheduler, guard, discards)
-        self.catalog = catalog = RunCatalog(state, reporter, self._observer)
+        self.catalog = catalog = RunCatalog(state, reporter, self._observer, queries)
         self.overview = overview = Overview(state, store_status, reporter, self._observer, self.reconciler, catalog)
         self._timer_failures = store_status.timer_failures
         self._timer_tasks: dict[str, Callable[[], None]] = {
@@ -255,7 +255,7 @@ class StateMachine:
             control.GetRequiredRecords: queries.get_required_records,
             control.SearchRuns: overview.search_runs,
             control.ListRunRows: catalog.list_run_rows,
-            control.ListRunStatuses: queries.list_run_statuses,
+            control.ListRunStatuses: catalog.list_run_statuses,
             control.GetClusterStatus: overview.get_cluster_status,
             GetWorkerDemand: partial(get_worker_demand, state, self._observer),
             control.DrainReceiver: self._receivers.drain_receiver,

@@ -17,6 +17,7 @@ from wedgeline.protocol.records import pack_rows
 from wedgeline.protocol.status import RunRow
 from wedgeline.registry import machine
 from wedgeline.registry.archive import planning
+from wedgeline.registry.clock import RATE_WINDOW
 from wedgeline.registry.core import Phase
 from wedgeline.registry.runs import claims
 from wedgeline.registry.status import catalog, observer
@@ -165,11 +166,11 @@ def test_rows_equal_the_statuses_through_changes_and_faults(harness, admin, monk
         assert list_rows(admin) == [RunRow.create(run.run_id, each) for run, each in zip(runs, statuses, strict=True)]
         assert [status.findings[0].title for status in statuses] == list(expected_titles)
 
-    monkeypatch.setattr(catalog, "MAX_COMPUTED_ROW_COUNT", 1)
+    monkeypatch.setattr(catalog, "MAX_COMPUTED_STATUS_COUNT", 1)
     runs = [create_short_run(admin, "stored", None), create_short_run(admin, "processed"), admin.create_run("open")]
     admin.complete_wedges()
-    harness.advance_time(PACK_DELAY + 2)
-    assert len(harness.active_node.core.machine.catalog._rows) == 2
+    harness.advance_time(PACK_DELAY + RATE_WINDOW + 2)
+    assert len(harness.active_node.core.machine.catalog._statuses) == 2
     check_rows("Complete", "Complete", "Waiting for frames")
     admin.call(control.SetPriority(runs[0].run_id, 5))
     check_rows("Complete", "Complete", "Waiting for frames")
@@ -184,8 +185,23 @@ def test_rows_equal_the_statuses_through_changes_and_faults(harness, admin, monk
     check_rows("Complete", "Complete", "Waiting for frames")
 
 
+@pytest.mark.parametrize("gap_limit", [0, 10, 11])
+def test_listing_computes_no_status_of_a_settled_run(harness, admin, monkeypatch, gap_limit):
+    run = admin.call(admin.format_staged_run())
+    admin.save_frames(run, [number for number in range(24) if number % 2])
+    admin.wait_for_reply(control.FinishRun(run.run_id, 24))
+    harness.advance_time(PACK_DELAY + RATE_WINDOW + 2)
+    admin.send(admin.format_claim(wait_seconds=60))  # The worker count changes without a write.
+    run_ids = [info.run_id for info in admin.call(control.ListRuns()).runs]
+    expected = [admin.call(control.GetRunStatus(run_id, gap_limit)).status for run_id in run_ids]
+    assert (expected[0].worker_count, len(expected[0].gaps)) == (1, gap_limit)
+    if gap_limit <= catalog.CACHED_GAP_LIMIT:
+        monkeypatch.delattr("wedgeline.registry.status.queries.RunQueries.describe_current_runs")
+    assert admin.call(control.ListRunStatuses(0, gap_limit)).statuses == expected
+
+
 def test_statuses_are_listed_in_pages(admin, monkeypatch):
-    monkeypatch.setattr("wedgeline.registry.status.queries.STATUS_PAGE_SIZE", 2)
+    monkeypatch.setattr("wedgeline.registry.status.catalog.STATUS_PAGE_SIZE", 2)
     runs = [admin.create_run(name) for name in "abc"]
     first = admin.call(control.ListRunStatuses(0, 10))
     second = admin.call(control.ListRunStatuses(first.last_run_id, 10))

@@ -1,34 +1,46 @@
 """What the list of all runs and the cluster's status need to know about each run, kept up to date by its changes.
 
-A status costs about 0.3 ms, so the rows of `run list` are cached. The row of a run depends only on the records of its
-frame set and on the archives' settings while all of this holds, and only then is a cached row stored or used:
+A status costs about 0.3 ms, so those of `run list` are cached. Apart from its worker count, the status of a run depends
+only on the records of its frame set and on the archives' settings while all of this holds, and only then is a cached
+status stored or used:
 
-- Every run over the frame set is drained, and none has just lost frames.
+- Every run over the frame set is drained, its rates have fallen to 0, its groups are counted, and none has just lost
+  frames.
 - Each of its records is known to have two copies, no read of a receiver hangs, and the status has no defect.
 - The run is archived, or status has no finding about the archive.
 """
 
+import functools
 import itertools
 import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from wedgeline.health.findings import DEFECT_TITLE, StorageStatus
 from wedgeline.health.space import ARCHIVE_TITLE, iter_archive_findings
 from wedgeline.protocol import control
-from wedgeline.protocol.status import Finding, RunRow
+from wedgeline.protocol.limits import validate_range
+from wedgeline.protocol.status import Finding, RunRow, RunStatus
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
+from wedgeline.registry.runs.group_tally import is_tally_current
 from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.state import State
 from wedgeline.registry.status.observer import Observer
+from wedgeline.registry.status.queries import RunQueries
 from wedgeline.registry.status.run_status import RunReporter
 
 ROW_PAGE_SIZE = 5000
-MAX_COMPUTED_ROW_COUNT = 100  # One page has at most this many rows that are not cached.
+STATUS_PAGE_SIZE = 500
+MAX_COMPUTED_STATUS_COUNT = 100  # One page has at most this many runs whose status is not cached.
+MAX_LISTED_GAP_COUNT = 100
+CACHED_GAP_LIMIT = 10  # This is the `gap_limit` of `run list --json`.
 TRANSIENT_TITLES = (ARCHIVE_TITLE, DEFECT_TITLE)
 FIRST_STEP_DELAY = 1.0  # The first calls after a takeover precede the steps.
 STEP_INTERVAL = 0.1
-STEP_FRAME_SET_COUNT = 40  # One step caches the rows of at most this many frame sets.
+STEP_FRAME_SET_COUNT = 40  # One step caches the statuses of at most this many frame sets.
 
 
 def compute_hit_rate(run: Run) -> float:
@@ -39,7 +51,8 @@ def compute_hit_rate(run: Run) -> float:
 
 
 class RunCatalog:
-    def __init__(self, state: State, reporter: RunReporter, observer: Observer) -> None:
+    def __init__(self, state: State, reporter: RunReporter, observer: Observer, queries: RunQueries) -> None:
+        self._queries = queries
         self._state = state
         self._reporter = reporter
         self._observer = observer
@@ -48,8 +61,8 @@ class RunCatalog:
         self._step_time = state.clock.service + FIRST_STEP_DELAY
         self.hit_rates: dict[int, float] = {}  # The rates are keyed by run id.
         self._run_ids: dict[int, list[int]] = {}  # This maps a frame set id to its keys in `hit_rates`.
-        self._rows: dict[int, RunRow] = {}  # The rows are keyed by run id.
-        self._uncached_ids: dict[int, None] = {}  # The next steps try to cache the rows of these frame sets.
+        self._statuses: dict[int, RunStatus] = {}  # The statuses are keyed by run id.
+        self._uncached_ids: dict[int, None] = {}  # The next steps try to cache the statuses of these frame sets.
         self.damaged_frame_set_ids: set[int] = set()  # `FrameCopies.is_damaged` holds for these.
         # This maps a frame set id to those of its drained runs that lack a partition, if it has any.
         self.incomplete_run_ids: dict[int, list[int]] = {}
@@ -58,12 +71,12 @@ class RunCatalog:
         """Call before reading an attribute."""
         state = self._state
         if (archives := state.copies.describe_archives()) != self._archives:
-            self._archives, self._rows = archives, {}
+            self._archives, self._statuses = archives, {}
             self._uncached_ids = dict.fromkeys(self._run_ids)
         for frame_set_id in self._subscription.take_changes(pass_limit):
             for run_id in self._run_ids.pop(frame_set_id, ()):
                 del self.hit_rates[run_id]
-                self._rows.pop(run_id, None)
+                self._statuses.pop(run_id, None)
             self._uncached_ids.pop(frame_set_id, None)
             self.incomplete_run_ids.pop(frame_set_id, None)
             self.damaged_frame_set_ids.discard(frame_set_id)
@@ -82,7 +95,7 @@ class RunCatalog:
             self._uncached_ids[frame_set_id] = None
 
     def advance_catalog(self) -> None:
-        """Take one bounded step, so that a `run list` finds nearly every row cached."""
+        """Take one bounded step, so that a `run list` finds nearly every status cached."""
         state = self._state
         if state.clock.service < self._step_time:
             return
@@ -90,14 +103,14 @@ class RunCatalog:
         self.apply_changes()
         if not self._uncached_ids or not self._is_cache_valid(self._describe_storage()):
             return
-        doubtful_ids, runs = state.locations.list_doubtful_collections(), []
+        doubtful_ids, runs = self._list_doubtful_ids(), []
         for frame_set_id in list(itertools.islice(self._uncached_ids, STEP_FRAME_SET_COUNT)):
             del self._uncached_ids[frame_set_id]
-            if _is_doubtful(frame_set := state.frame_sets[frame_set_id], doubtful_ids):
+            if self._is_settling(frame_set := state.frame_sets[frame_set_id], doubtful_ids):
                 self._uncached_ids[frame_set_id] = None
             elif all(run.is_drained for run in state.list_runs(frame_set)):
                 runs += state.list_runs(frame_set)
-        self._compute_rows(runs, doubtful_ids, may_cache=True)
+        self._compute_statuses(runs, doubtful_ids, may_cache=True)
 
     def _describe_storage(self) -> StorageStatus | None:
         """Return None if the status has a defect."""
@@ -110,38 +123,84 @@ class RunCatalog:
         return bool(storage and storage.is_confirmed and self._observer.has_counted_copies and not has_hung_reads)
 
     @staticmethod
-    def _is_row_valid(row: RunRow, storage: StorageStatus | None) -> bool:
-        return row.is_archived or not (storage and any(iter_archive_findings(storage)))
+    def _is_status_valid(status: RunStatus, storage: StorageStatus | None) -> bool:
+        return status.is_archived or not (storage and any(iter_archive_findings(storage)))
 
-    def _compute_rows(self, runs: list[Run], doubtful_ids: set[int], may_cache: bool) -> dict[int, RunRow]:
-        rows = {}
-        for run, status in zip(runs, self._reporter.describe_runs(runs, 0) if runs else (), strict=True):
-            row = rows[run.run_id] = RunRow.create(run.run_id, status)
+    def _is_settling(self, frame_set: FrameSet, doubtful_ids: set[int]) -> bool:
+        """Return whether the status of a run over `frame_set` will change without a write."""
+        runs, now = self._state.list_runs(frame_set), self._state.clock.monotonic
+        meters = [meter for run in runs for meter in (run.full_rate, run.completion_rate)]
+        has_rates = any(meter.get_rate(now) for meter in (frame_set.frame_rate, *meters))
+        return has_rates or not all(map(is_tally_current, runs)) or _is_doubtful(frame_set, doubtful_ids)
+
+    def _compute_statuses(self, runs: list[Run], doubtful_ids: set[int], may_cache: bool) -> list[RunStatus]:
+        statuses = self._reporter.describe_runs(runs, CACHED_GAP_LIMIT) if runs else []
+        for run, status in zip(runs, statuses, strict=True) if may_cache else ():
             is_drained = all(other.is_drained for other in self._state.list_runs(run.frame_set))
             is_transient = status.is_losing_frames or any(each.title in TRANSIENT_TITLES for each in status.findings)
-            if may_cache and is_drained and not is_transient and not _is_doubtful(run.frame_set, doubtful_ids):
-                self._rows[run.run_id] = row
-        return rows
+            if is_drained and not is_transient and not self._is_settling(run.frame_set, doubtful_ids):
+                self._statuses[run.run_id] = status
+        return statuses
+
+    def _list_doubtful_ids(self) -> set[int]:
+        locations = self._state.locations
+        return locations.list_doubtful_collections().union(series.collection_id for series in locations.unsettled)
+
+    def _select_page(self, after_run_id: int, where: dict[str, str], page_size: int) -> dict[Run, RunStatus | None]:
+        """Return the runs of one page, each with its cached status if that is valid."""
+        self.apply_changes()
+        storage, doubtful_ids = self._describe_storage(), self._list_doubtful_ids()
+        statuses = self._statuses if self._is_cache_valid(storage) else {}
+        page: dict[Run, RunStatus | None] = {}
+        uncached_count = 0
+        for run in itertools.islice(iter_matching_runs(self._state, after_run_id, where), page_size):
+            status = statuses.get(run.run_id)
+            if not (status and self._is_status_valid(status, storage)) or _is_doubtful(run.frame_set, doubtful_ids):
+                status, uncached_count = None, uncached_count + 1
+            if uncached_count > MAX_COMPUTED_STATUS_COUNT:
+                break
+            page[run] = status
+        return page
 
     def list_run_rows(self, _: PendingCall, request: control.ListRunRows) -> control.Reply | Topic:
-        state = self._state
         if self._observer.is_counting_copies and not self._observer.has_counted_copies:
             return INVENTORY_TOPIC
-        self.apply_changes()
-        storage, doubtful_ids = self._describe_storage(), state.locations.list_doubtful_collections()
-        is_cache_valid = self._is_cache_valid(storage)
-        rows: dict[int, RunRow] = {}
-        uncached_runs: list[Run] = []
-        for run in itertools.islice(iter_matching_runs(state, request.after_run_id, request.where), ROW_PAGE_SIZE):
-            row = self._rows.get(run.run_id) if is_cache_valid else None
-            if row and self._is_row_valid(row, storage) and not _is_doubtful(run.frame_set, doubtful_ids):
-                rows[run.run_id] = row
-            elif len(uncached_runs) < MAX_COMPUTED_ROW_COUNT:
-                uncached_runs.append(run)
-            else:
-                break
-        rows |= self._compute_rows(uncached_runs, doubtful_ids, is_cache_valid)
-        return control.RunRowList([rows[run_id] for run_id in sorted(rows)])
+        page = self._select_page(request.after_run_id, request.where, ROW_PAGE_SIZE)
+        uncached_runs = [run for run, status in page.items() if status is None]
+        may_cache = self._is_cache_valid(self._describe_storage())
+        computed = iter(self._compute_statuses(uncached_runs, self._list_doubtful_ids(), may_cache))
+        return control.RunRowList([RunRow.create(run.run_id, status or next(computed)) for run, status in page.items()])
+
+    def list_run_statuses(self, call: PendingCall, request: control.ListRunStatuses) -> control.Reply:
+        validate_range("gap_limit", request.gap_limit, 0, MAX_LISTED_GAP_COUNT)
+        may_use_cache = request.gap_limit <= CACHED_GAP_LIMIT
+        page_size = STATUS_PAGE_SIZE if may_use_cache else MAX_COMPUTED_STATUS_COUNT
+        page = self._select_page(request.after_run_id, request.where, page_size)
+        count_workers = functools.cache(lambda processor: self._observer.measure_pool(processor).worker_count)
+        statuses = {
+            run: _adapt_status(status, request.gap_limit, count_workers)
+            for run, status in page.items()
+            # The gaps of a run whose sender has not closed depend on that sender's next report.
+            if status and may_use_cache and not (run.frame_set.active_sessions or run.frame_set.awaited_sessions)
+        }
+        if runs := [run for run in page if run not in statuses]:
+            statuses |= zip(runs, self._queries.describe_current_runs(call, runs, request.gap_limit), strict=True)
+        last_run_id = max((run.run_id for run in page), default=request.after_run_id)
+        return control.RunStatusList([statuses[run] for run in page], last_run_id)
+
+
+def _adapt_status(status: RunStatus, gap_limit: int, count_workers: Callable[[str | None], int]) -> RunStatus:
+    """Return a copy of a cached `status` with the present worker count, and lists of at most `gap_limit` items."""
+    return replace(
+        status,
+        worker_count=count_workers(status.processor),
+        gaps=status.gaps[:gap_limit],
+        lost_frames=status.lost_frames[:gap_limit],
+        excluded_frames=status.excluded_frames[:gap_limit],
+        late_frames=status.late_frames[:gap_limit],
+        lost_result_wedges=status.lost_result_wedges[:gap_limit],
+        stage_statuses=[_adapt_status(stage, gap_limit, count_workers) for stage in status.stage_statuses],
+    )
 
 
 def _is_doubtful(frame_set: FrameSet, doubtful_ids: set[int]) -> bool:

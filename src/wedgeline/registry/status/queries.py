@@ -1,7 +1,5 @@
 """The reads of one run."""
 
-import itertools
-
 import numpy as np
 from pyroaring import BitMap
 
@@ -21,14 +19,11 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
 from wedgeline.registry.runs.group_tally import is_tally_current
-from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
 from wedgeline.registry.status.run_status import RunReporter
 
 MAX_PAGE_SIZE = 100_000
-STATUS_PAGE_SIZE = 100
-MAX_LISTED_GAP_COUNT = 100
 TALLY_TIMEOUT = 3.0  # A status waits this long for the tally of its groups, and then says that it lags.
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
@@ -101,10 +96,10 @@ class RunQueries:
         is_counting = any(not (is_tally_current(each) or each.tally_problem) for each in (run, *run.stages))
         if is_counting and self._state.clock.monotonic < call.deadline + TALLY_TIMEOUT:
             return Topic(TopicKind.PACKED_PART)
-        [status] = self._describe_current_runs(call, [run], request.gap_limit)
+        [status] = self.describe_current_runs(call, [run], request.gap_limit)
         return control.RunStatusReply(status)
 
-    def _describe_current_runs(self, call: PendingCall, runs: list[Run], gap_limit: int) -> list[RunStatus]:
+    def describe_current_runs(self, call: PendingCall, runs: list[Run], gap_limit: int) -> list[RunStatus]:
         """Park `call` until the status of each of `runs` shows everything that had happened when it arrived."""
         if any(map(self._reporter.awaits_copy_count, runs)):
             raise NotReadyError(INVENTORY_TOPIC)
@@ -115,13 +110,6 @@ class RunQueries:
         for frames, status in zip(unconfirmed_frames, statuses, strict=True):
             mark_pending_gaps(frames, status.gaps, status.lost_frames)
         return statuses
-
-    def list_run_statuses(self, call: PendingCall, request: control.ListRunStatuses) -> control.Reply:
-        limits.validate_range("gap_limit", request.gap_limit, 0, MAX_LISTED_GAP_COUNT)
-        matching_runs = iter_matching_runs(self._state, request.after_run_id, request.where)
-        runs = list(itertools.islice(matching_runs, STATUS_PAGE_SIZE))
-        statuses = self._describe_current_runs(call, runs, request.gap_limit)
-        return control.RunStatusList(statuses, runs[-1].run_id if runs else request.after_run_id)
 
     def get_gaps(self, call: PendingCall, request: control.GetGaps) -> control.Reply:
         limits.validate_range("limit", request.limit, 0, MAX_PAGE_SIZE)
