@@ -304,6 +304,39 @@ def test_every_run_can_be_found_and_compared_from_a_wrong_link(page, url, client
     expect(page.locator("#runs .detail")).to_have_text(["50.0%", "10.0%", "0.0%", *"-" * 7])
 
 
+def test_page_shows_labels_as_text_and_lists_the_runs_that_have_one(page, url, client):
+    sample = f"{create_unique_run(client).name} {UNSAFE_TEXT} 5'='"
+    runs = [create_unique_run(client, labels={"sample": sample, "delay": delay}) for delay in ("007", "7")]
+    page.goto(f"{url}?run={runs[0].name}")
+    expect(page.locator("#labels b")).to_have_text(["007", sample])
+    page.locator("#labels button").last.dispatch_event("click")
+    expect(page.locator("#runs .label")).to_have_text([runs[1].name, runs[0].name])
+    expect(page.locator("#runs .labels").last).to_have_text(f"delay=007, sample={sample}")
+    expect(page.locator("#labels img, #runs img")).to_have_count(0)
+    runs[0].set_labels({"sample": None})
+    expect(page.locator("#labels button")).to_have_text(["delay=007"])
+    expect(page.locator("#runs .label")).to_have_text([runs[1].name])
+    page.get_by_label("Search runs").fill("sample='open")
+    expect(page.locator("#runs")).to_contain_text("no closing quotation")
+
+
+def test_hit_plot_distinguishes_frames_without_hits_from_unprocessed_frames(page, url, client):
+    run = create_unique_run(client)
+    send_frames(run, range(40))
+    leases = [claim_wedge(client, run) for _ in range(4)]
+    for wedge_index, hit_count in ((0, 4), (1, 0), (3, 2)):
+        leases[wedge_index].commit(b"", {"hits": hit_count})
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#hits-plot .line").last).to_have_attribute("d", "M0.7500,0.5000L1.0000,0.5000")
+    expect(page.locator("#hits-plot .line").first).to_have_attribute(
+        "d", "M0.0000,0.0000L0.2500,0.0000L0.2500,1.0000L0.5000,1.0000"
+    )
+    expect(page.locator("#hits-plot .unprocessed")).to_have_attribute("data-frames", "20-29")
+    leases[2].commit(b"", {"hits": 1})
+    expect(page.locator("#hits-plot .unprocessed")).to_have_count(0)
+    expect(page.locator("#hits-plot .line")).to_have_attribute("data-frames", "0-39")
+
+
 def test_wedges_without_frames_do_not_count_as_done(page, url, client):
     run = create_unique_run(client)
     send_frames(run, range(50))

@@ -142,16 +142,25 @@ def test_group_names_stay_text_and_fit_a_phone(page, url, client):
     assert page.evaluate(LIST_CLIPPED_ELEMENTS_SCRIPT) == []
 
 
-def test_twelve_groups_show_without_scrolling_and_have_their_own_line_styles(page, url, client):
-    run = create_grouped_run(client, 1, lambda number: number % 12)
-    commit_crystals(client, run)
+@pytest.mark.parametrize("group_count", [12, 24])
+def test_many_groups_show_without_scrolling_and_have_their_own_line_styles(page, url, client, group_count):
+    run = create_grouped_run(client, 2, lambda number: number % group_count)
+    for _ in range(2):
+        commit_crystals(client, run)
     page.goto(f"{url}?run={run.name}")
-    expect(page.locator("#merge-groups tbody tr")).to_have_count(13)
+    expect(page.locator("#merge-groups tbody tr")).to_have_count(group_count + 1)
     assert page.locator(".table-area").evaluate_all("(areas) => areas.every((a) => a.scrollHeight <= a.clientHeight)")
     styles = page.locator("#merge-groups .swatch path").evaluate_all(
         "(paths) => paths.map((path) => getComputedStyle(path)).map((style) => style.stroke + style.strokeDasharray)"
     )
-    assert len(set(styles)) == 13
+    assert len(set(styles)) == group_count + 1
+    expected_names = [str(number) for number in range(group_count // 2, group_count)]
+    expect(page.locator("#groups table").last.locator("tbody th")).to_have_text(expected_names)
+    curves = page.locator("#plot-completeness g:not(.dimmed) title")
+    expect(curves).to_have_count(group_count)
+    for row_index, expected_label in ((3, "2"), (0, "All crystals")):
+        page.locator("#merge-groups tbody tr").nth(row_index).dispatch_event("mouseover")
+        expect(curves).to_have_text([expected_label])
 
 
 def test_page_reports_the_overflow_and_keeps_the_totals(page, url, client):

@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import shlex
 import threading
 import time
 from collections import deque
@@ -12,10 +13,12 @@ import msgspec
 
 from wedgeline.client.client import Client
 from wedgeline.dashboard import views
+from wedgeline.dashboard.hit_profile import HitProfile, HitProfileView
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
 from wedgeline.health.findings import LIST_LIMIT
 from wedgeline.health.run_rules import select_current_run
 from wedgeline.protocol import control
+from wedgeline.protocol.labels import parse_labels
 from wedgeline.protocol.limits import (
     MAX_FAULT_PAGE_SIZE,
     MAX_FRAME_COUNT,
@@ -51,6 +54,18 @@ class PolledRun(msgspec.Struct, frozen=True):
     error: str | None = None  # The error says why the run cannot be shown.
 
 
+def parse_search(text: str) -> tuple[str, dict[str, str]]:
+    """Return the part of a run's name and the labels that `text` asks for. Its words are quoted as for a shell."""
+    try:
+        words = shlex.split(text)
+    except ValueError as error:
+        raise InvalidRequestError(f"the search is incomplete: {str(error).lower()}") from None
+    name_words = [word for word in words if "=" not in word]
+    if len(name_words) > 1:
+        raise InvalidRequestError('the search has several words without "="; quote a value with spaces: KEY="A B"')
+    return "".join(name_words), parse_labels("the search", (word for word in words if "=" in word))
+
+
 class StatusMonitor:
     """Thread-safe. Polls while it is open as a context manager."""
 
@@ -68,6 +83,7 @@ class StatusMonitor:
         self._samples: dict[tuple[str, float], deque[views.Sample]] = {}
         # The update time is part of the key, so that an entry is used until the next poll.
         self._call_cached = functools.lru_cache(256)(lambda _update_time, fetch, *arguments: fetch(*arguments))
+        self._get_hit_profile = functools.lru_cache(MAX_VIEWED_RUN_COUNT)(self._create_hit_profile)
         self._closed = threading.Event()
 
     def __enter__(self) -> Self:
@@ -111,8 +127,10 @@ class StatusMonitor:
 
     def get_run_page(self, text: str, is_sorted_by_hit_rate: bool, offset: int) -> object:
         validate_range("offset", offset, 0, MAX_FRAME_COUNT)
-        request = control.SearchRuns(text[:MAX_TEXT_LENGTH], is_sorted_by_hit_rate, offset, RUN_PAGE_SIZE)
-        return self._fetch_shared(self._fetch_run_page, request)
+        return self._fetch_shared(self._fetch_run_page, text[:MAX_TEXT_LENGTH], is_sorted_by_hit_rate, offset)
+
+    def get_hit_profile(self, run_name: str) -> object:
+        return self._fetch_shared(self._fetch_hit_profile, run_name)
 
     def get_run_status(self, run_name: str) -> RunStatus:
         return cast(RunStatus, self._fetch_shared(self._fetch_run_status, run_name))
@@ -122,8 +140,17 @@ class StatusMonitor:
             raise UnavailableError(error)
         return self._call_cached(self._update_time, fetch, *arguments)
 
-    def _fetch_run_page(self, request: control.SearchRuns) -> views.RunPage:
+    def _fetch_run_page(self, text: str, is_sorted_by_hit_rate: bool, offset: int) -> views.RunPage:
+        name_text, where = parse_search(text)
+        request = control.SearchRuns(name_text, is_sorted_by_hit_rate, offset, RUN_PAGE_SIZE, where)
         return views.create_run_page(self._client.registry.call(request, control.RunSearchResult, self._timeout))
+
+    def _create_hit_profile(self, run_id: int, wedge_size: int) -> HitProfile:
+        return HitProfile(self._client.registry, run_id, wedge_size, self._timeout)
+
+    def _fetch_hit_profile(self, run_name: str) -> HitProfileView:
+        run = self._client.get_run(run_name, self._timeout)
+        return self._get_hit_profile(run.info.run_id, run.wedge_size).update_view(run.get_status(0, self._timeout))
 
     def _fetch_faults(self, run_id: int, first_frame: int, limit: int) -> control.FaultList:
         request = control.ListFaults(run_id, first_frame, limit)

@@ -62,7 +62,7 @@ class RunQuery(msgspec.Struct):
     offset: int = 0
 
 
-class MergeQuery(msgspec.Struct):
+class NamedRunQuery(msgspec.Struct):
     run: str
 
 
@@ -161,8 +161,11 @@ class _RequestHandler(BaseHTTPRequestHandler):
             run_query = msgspec.convert(parameters, RunQuery, strict=False)
             page = self.server.monitor.get_run_page(run_query.text, run_query.order == "hit_rate", run_query.offset)
             self._send_json(HTTPStatus.OK, page)
+        elif path == "/api/hits":
+            run_name = msgspec.convert(parameters, NamedRunQuery).run
+            self._send_json(HTTPStatus.OK, self.server.monitor.get_hit_profile(run_name))
         elif path == "/api/merge":
-            run = self.server.monitor.get_run_status(msgspec.convert(parameters, MergeQuery).run)
+            run = self.server.monitor.get_run_status(msgspec.convert(parameters, NamedRunQuery).run)
             merges = self.server.merges
             self._send_json(HTTPStatus.OK, merges.get_view(run) if merges else MergeView(MERGE_HINT))
         elif path == "/api/preview" and previews is not None:

@@ -12,6 +12,7 @@ from wedgeline.health.history import RECENT_SECONDS
 from wedgeline.health.indicators import Indicator
 from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol import control
+from wedgeline.protocol.labels import format_labels
 from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
 
 FAULT_PAGE_SIZE = 20
@@ -43,6 +44,7 @@ class RunRow(msgspec.Struct, frozen=True):
     state: Indicator
     hit_rate: str
     is_archived: bool
+    labels: str
 
 
 class RunPage(msgspec.Struct, frozen=True):
@@ -70,8 +72,15 @@ class MergeView(msgspec.Struct, frozen=True):
     series: list[MergeSeries] = []  # The total, then each group. Empty until a crystal is merged.
 
 
+class LabelView(msgspec.Struct, frozen=True):
+    key: str
+    value: str
+    search: str  # This text in the search field selects the runs that have the label.
+
+
 class RunView(msgspec.Struct, frozen=True, kw_only=True):
     name: str
+    labels: list[LabelView]
     details: str
     indicators: dict[str, Indicator]
     wedge_size: int
@@ -85,6 +94,7 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     parent: str | None
     stages: list[str]
     groups: GroupTable | None  # The table is None unless the run has `group_by`.
+    hit_run: str | None  # The parent of a stage, or else the run itself if one of its results counts hits.
     merged_run: str | None  # The run itself or else its first stage that has indexed a frame.
 
 
@@ -141,6 +151,7 @@ def create_run_page(result: control.RunSearchResult) -> RunPage:
             indicators.describe_finding(run.name, run.findings[0]),
             indicators.NO_VALUE if run.parent else indicators.format_mean_rate(run, "hits"),
             run.is_archived,
+            ", ".join(f"{key}={value}" for key, value in run.labels.items()),
         )
         for run in result.runs
     ]
@@ -171,10 +182,12 @@ def create_fault_page(faults: control.FaultList, wedge_size: int) -> FaultPage:
 
 def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample]) -> RunView:
     indexing_run = select_indexing_run(run)
+    counts_hits = "hits" in run.counters or run.unmarked_wedge_count < run.completed_wedge_count
     states = np.frombuffer(wedge_map, np.int8)
     starts = np.flatnonzero(np.diff(states, prepend=np.int8(-1)))
     return RunView(
         name=run.name,
+        labels=[LabelView(key, value, format_labels({key: value})) for key, value in run.labels.items()],
         details=indicators.describe_run_details(run),
         indicators=indicators.list_run_indicators(run),
         wedge_size=run.wedge_size,
@@ -188,6 +201,7 @@ def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample])
         parent=run.parent,
         stages=run.stages,
         groups=create_group_table(run),
+        hit_run=run.parent or (run.name if counts_hits else None),
         merged_run=indexing_run.name if indexing_run and has_crystals(indexing_run) else None,
     )
 

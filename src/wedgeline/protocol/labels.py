@@ -6,6 +6,8 @@ Rules:
 - A selection (`where`) matches the labels that have each of its keys with exactly its value.
 """
 
+import re
+import shlex
 from collections.abc import Iterable, Mapping
 
 from wedgeline.errors import InvalidRequestError
@@ -78,6 +80,12 @@ def apply_label_changes(labels: Mapping[str, str], changes: Mapping[str, str | N
 def match_labels(labels: Mapping[str, str], where: Mapping[str, str]) -> bool:
     """Return whether `labels` has every key of `where`, with the same value."""
     return where.items() <= labels.items()
+
+
+def format_labels(labels: Mapping[str, str]) -> str:
+    """Return `KEY=VALUE` for each label on one line, from which `shlex.split` recovers each of them."""
+    texts = (f"{key}={value}" for key, value in labels.items())
+    return " ".join(shlex.quote(text) if re.search(r"""[\s'"\\]""", text) else text for text in texts)
 
 
 def parse_labels(option: str, assignments: Iterable[str]) -> dict[str, str]:

@@ -8,7 +8,7 @@ export async function fetchJson(path, parameters) {
     throw new Error("the dashboard server does not answer");
   });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
+  if (!response.ok) throw new Error(body.error, { cause: response.status });
   return body;
 }
 

@@ -1,5 +1,7 @@
 // Strings reach the page as text nodes only. The content security policy refuses markup made from strings.
 
+export const MAX_SHORT_TABLE_ROW_COUNT = 5; // The total and four groups. A longer table gets another layout.
+
 export const getElement = (id) => document.getElementById(id);
 
 export const formatNumber = (number) => number.toLocaleString("en-US");
@@ -73,7 +75,7 @@ export const renderChildren = (id, children) => patchChildren(getElement(id), ch
 export const setText = (id, text) => renderChildren(id, [new Text(text)]);
 
 /** The first cell of a row is its header. On a narrow screen, each other cell shows its `data-column` as a label. */
-export function renderTable(id, columns, rows) {
+export function createTable(columns, rows) {
   const createTableRow = ([header, ...cells]) =>
     createElement(
       "tr",
@@ -82,8 +84,7 @@ export function renderTable(id, columns, rows) {
       ...cells.map((cell, index) => createElement("td", { "data-column": columns[index + 1] }, cell)),
     );
   const headerRow = createElement("tr", {}, ...columns.map((column) => createElement("th", { scope: "col" }, column)));
-  const sections = [createElement("thead", {}, headerRow), createElement("tbody", {}, ...rows.map(createTableRow))];
-  renderChildren(id, rows.length ? sections : []);
+  return createElement("table", {}, createElement("thead", {}, headerRow), createElement("tbody", {}, ...rows.map(createTableRow)));
 }
 
 /** Set text that must never be outdated, even while it is selected. */

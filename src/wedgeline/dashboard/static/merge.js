@@ -1,7 +1,9 @@
 // The merged statistics of the shown run or of its indexing stage: three plots, and a table that is their legend.
 
 import { fetchCurrent } from "./api.js";
-import { createElement, createSentence, getElement, renderChildren, renderTable, setText } from "./dom.js";
+import {
+  MAX_SHORT_TABLE_ROW_COUNT, createElement, createSentence, createTable, getElement, renderChildren, setText,
+} from "./dom.js";
 import { createLinearAxis, createPlot, createSwatch } from "./plot.js";
 
 const GROUP_STYLE_COUNT = 6; // The values of `data-series` and of `data-dashes` in style.css.
@@ -17,6 +19,19 @@ const LOADING_VIEW = { note: "Loading", problems: [], series: [] };
 
 let shownRunName = "";
 let view = LOADING_VIEW;
+let highlightedIndex = null; // The index of the series whose row has the pointer.
+
+const hasManyGroups = () => view.series.length > MAX_SHORT_TABLE_ROW_COUNT;
+
+/** The total of many groups would compress their curves into a corner, so it is plotted only while it is highlighted. */
+function listPlottedSeries() {
+  const allSeries = view.series.map((series, index) => {
+    const isDimmed = highlightedIndex !== null && index !== highlightedIndex;
+    return { ...series, isDimmed, style: { ...getStyle(index), ...(isDimmed ? { class: "dimmed" } : {}) } };
+  });
+  const plottedSeries = allSeries.slice(hasManyGroups() && highlightedIndex !== 0 ? 1 : 0);
+  return plottedSeries.sort((left, right) => right.isDimmed - left.isDimmed); // The highlighted curve is drawn last.
+}
 
 /** The first series is the total. Each of the first 36 groups has its own pair of a color and a dash pattern. */
 function getStyle(seriesIndex) {
@@ -26,8 +41,8 @@ function getStyle(seriesIndex) {
   return { "data-series": groupIndex % GROUP_STYLE_COUNT, "data-dashes": dashIndex % GROUP_STYLE_COUNT };
 }
 
-function createCrystalAxis() {
-  const crystalCounts = view.series.flatMap(({ history }) => history.map((point) => point.x));
+function createCrystalAxis(plottedSeries) {
+  const crystalCounts = plottedSeries.flatMap(({ history }) => history.map((point) => point.x));
   return { ...createLinearAxis(crystalCounts, 1), label: "Crystals" };
 }
 
@@ -41,11 +56,12 @@ function createResolutionAxis() {
 
 function createPlots() {
   const pointsField = getElement("merge-axis").value;
-  const xAxis = pointsField === "history" ? createCrystalAxis() : createResolutionAxis();
+  const plottedSeries = listPlottedSeries();
+  const xAxis = pointsField === "history" ? createCrystalAxis(plottedSeries) : createResolutionAxis();
   return PLOTS.map(({ field, title, extent, formatValue }) => {
-    const curves = view.series.map((series, index) => ({
+    const curves = plottedSeries.map((series) => ({
       label: series.label,
-      style: getStyle(index),
+      style: series.style,
       points: series[pointsField].map((point) => [point.x, point[field]]),
     }));
     const values = curves.flatMap(({ points }) => points.map(([, y]) => y ?? 0));
@@ -62,7 +78,8 @@ function renderMerge() {
   getElement("merge-axis").hidden = !view.series.length;
   renderChildren("merge-plots", view.series.length ? createPlots() : []);
   const rows = view.series.map(({ label, cells }, index) => [createElement("span", {}, createSwatch(getStyle(index)), label), ...cells]);
-  renderTable("merge-groups", COLUMNS, rows);
+  renderChildren("merge-groups", rows.length ? [createTable(COLUMNS, rows)] : []);
+  getElement("merge-panel").classList.toggle("has-many-groups", hasManyGroups());
 }
 
 /** `runName` is the run with the crystals, or empty if there is none. */
@@ -71,6 +88,7 @@ export async function updateMerge(runName) {
   if (runName !== shownRunName) {
     shownRunName = runName;
     view = LOADING_VIEW;
+    highlightedIndex = null;
     renderMerge();
   }
   if (!runName) return;
@@ -81,4 +99,12 @@ export async function updateMerge(runName) {
   renderMerge();
 }
 
+function highlightSeries(index) {
+  if (index === highlightedIndex) return;
+  highlightedIndex = index;
+  renderMerge();
+}
+
 getElement("merge-axis").addEventListener("change", renderMerge);
+getElement("merge-groups").addEventListener("mouseover", ({ target }) => highlightSeries(target.closest("tbody tr")?.sectionRowIndex ?? null));
+getElement("merge-groups").addEventListener("mouseleave", () => highlightSeries(null));

@@ -2,12 +2,13 @@
 
 import { fetchCurrent, fetchJson } from "./api.js";
 import {
-  addClickListener, createElement, createItem, createNote, createRow, createSentence, createSpan, forceText, formatNumber,
-  getElement, renderChildren, renderTable, setEnabled, setText,
+  MAX_SHORT_TABLE_ROW_COUNT, addClickListener, createElement, createItem, createNote, createRow, createSentence, createSpan,
+  createTable, forceText, formatNumber, getElement, renderChildren, setEnabled, setText,
 } from "./dom.js";
+import { updateHits } from "./hits.js";
 import { updateMerge } from "./merge.js";
 import { updatePreview } from "./preview.js";
-import { updateRunList } from "./run_list.js";
+import { searchRuns, updateRunList } from "./run_list.js";
 import { createTiles } from "./tiles.js";
 import { STATES, WedgeMap, createSymbol } from "./wedge_map.js";
 
@@ -18,7 +19,7 @@ const OPTIONAL_LEGEND_STATES = ["skipped", "expected"]; // These are omitted whi
 const EVENT_LEVELS = { granted: "neutral", released: "neutral", revoked: "neutral", committed: "good" }; // Else a failure.
 const EMPTY_RUN = {
   name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, samples: [], fault_counts: "",
-  skipped_wedge_count: 0, parent: null, stages: [], groups: null,
+  skipped_wedge_count: 0, parent: null, stages: [], groups: null, labels: [],
 };
 
 // The address always names the run on screen. `history.state` survives a reload, but is not part of a copied link.
@@ -35,6 +36,11 @@ const formatTime = (date) => date.toLocaleTimeString("en-GB");
 function createRelatedRunLink(relation, name) {
   const link = createElement("a", { href: `?${new URLSearchParams({ run: name })}` }, name);
   return createElement("span", { "data-key": name }, `${relation} `, link);
+}
+
+function createLabelItem({ key, value, search }) {
+  const attributes = { type: "button", title: "List the runs with this label", "data-search": search };
+  return createItem(key, createElement("button", attributes, `${key}=`, createElement("b", {}, value)));
 }
 
 function createNoticeItem({ label, value, detail, level }) {
@@ -133,11 +139,15 @@ async function openWedge(wedgeIndex) {
   if (wedgeIndex !== null && wedgeIndex === wedgeMap.selectedIndex) getElement("history-panel").scrollIntoView({ block: "nearest" });
 }
 
+/** Many groups are split into two tables. If the first of two keys has two values, each table has one of them. */
 function renderGroups(groups) {
   getElement("groups-panel").hidden = groups === null;
   if (groups === null) return;
   setText("groups-note", groups.note);
-  renderTable("groups", groups.columns, groups.rows);
+  const { columns, rows } = groups;
+  const splitIndex = rows.length > MAX_SHORT_TABLE_ROW_COUNT ? 1 + Math.floor(rows.length / 2) : rows.length;
+  const parts = [rows.slice(0, splitIndex), rows.slice(splitIndex)].filter((part) => part.length);
+  renderChildren("groups", parts.map((part) => createTable(columns, part)));
 }
 
 function renderRun(latestRun, space) {
@@ -174,6 +184,7 @@ function renderRun(latestRun, space) {
     ...(run.parent === null ? [] : [createRelatedRunLink("Stage of", run.parent)]),
     ...run.stages.map((name) => createRelatedRunLink("Stage", name)),
   ]);
+  renderChildren("labels", run.labels.map(createLabelItem));
   renderGroups(run.groups);
   getElement("wedge-index").max = wedgeMap.wedgeCount - 1;
   renderMap();
@@ -202,6 +213,7 @@ function renderSnapshot(snapshot) {
   renderRun(snapshot.run ?? EMPTY_RUN, snapshot.cluster.space);
   renderCluster(snapshot.cluster);
   updateRunList(run.name);
+  updateHits(snapshot.run?.hit_run ?? "");
   updateMerge(snapshot.run?.merged_run ?? "");
   updatePreview(snapshot.has_preview ? run.name : "");
 }
@@ -263,6 +275,7 @@ getElement("zoom").addEventListener("click", () => {
   renderMap();
 });
 getElement("faults").addEventListener("click", ({ target }) => openWedge(Number(target.closest("button")?.dataset.wedge)));
+getElement("labels").addEventListener("click", ({ target }) => target.closest("button") && searchRuns(target.closest("button").dataset.search));
 getElement("gap-start").addEventListener("change", ({ target }) => {
   if (target.reportValidity()) showGapPage(target.valueAsNumber ? [target.valueAsNumber] : []);
 });

@@ -5,10 +5,10 @@ import { createElement, createSvgElement, formatNumber } from "./dom.js";
 const MAX_TICK_INTERVAL_COUNT = 5;
 
 /** Return an axis that covers 0 and `values`, with ticks at multiples of 1, 2 or 5 times a power of ten. */
-export function createLinearAxis(values, minStep, formatValue = formatNumber) {
+export function createLinearAxis(values, minStep, formatValue = formatNumber, maxIntervalCount = MAX_TICK_INTERVAL_COUNT) {
   const minimum = values.reduce((left, right) => Math.min(left, right), 0);
   const maximum = values.reduce((left, right) => Math.max(left, right), minStep);
-  const roughStep = Math.max((maximum - minimum) / MAX_TICK_INTERVAL_COUNT, minStep);
+  const roughStep = Math.max((maximum - minimum) / maxIntervalCount, minStep);
   const magnitude = 10 ** Math.floor(Math.log10(roughStep));
   const step = [1, 2, 5, 10].map((factor) => factor * magnitude).find((candidate) => candidate >= roughStep);
   const [firstIndex, lastIndex] = [Math.floor(minimum / step), Math.ceil(maximum / step)];
@@ -16,9 +16,9 @@ export function createLinearAxis(values, minStep, formatValue = formatNumber) {
   return { minimum: tickValues[0], maximum: tickValues.at(-1), ticks: tickValues.map((value) => [value, formatValue(value)]) };
 }
 
-const getFraction = (axis, value) => (value - axis.minimum) / (axis.maximum - axis.minimum);
+export const getFraction = (axis, value) => (value - axis.minimum) / (axis.maximum - axis.minimum);
 
-function createGrid(xAxis, yAxis) {
+export function createGrid(xAxis, yAxis) {
   const xElements = xAxis.ticks.flatMap(([value, label]) => {
     const x = `${100 * getFraction(xAxis, value)}%`;
     return [
