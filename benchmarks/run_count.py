@@ -34,7 +34,7 @@ def wait_until(condition, description, interval=0.5):
 
 
 def store_run(client, plan):
-    run = client.create_run(plan.name, PROCESSOR, WEDGE_SIZE)
+    run = client.create_run(plan.name, PROCESSOR, WEDGE_SIZE, labels={"digit": plan.name[-1], "sample": "lysozyme"})
     with run.open_sender(1 << 20) as sender:
         sender.send_frames(0, [plan.create_frame(number) for number in range(plan.frame_count)])
     run.finish(plan.frame_count)
@@ -95,11 +95,14 @@ class Measurement:
         self._record_figure("search_ms", measure_median_ms(lambda: client.registry.call_any(search)))
         self._record_figure("status_command_core_s", measure_command(cluster, "status")[1])
         seconds, _, table = measure_command(cluster, "run", "list")
-        assert sum(b" complete " in line and line.endswith(b"yes") for line in table.splitlines()) == len(self._plans)
+        assert sum(b" complete " in line and b" yes  " in line[-40:] for line in table.splitlines()) == len(self._plans)
         self._record_figure("run_list_s", seconds)
         seconds, _, text = measure_command(cluster, "run", "list", "--json")
         assert sum(run["is_archived"] for run in json.loads(text)["runs"]) == len(self._plans)
         self._record_figure("run_list_json_s", seconds)
+        seconds, _, table = measure_command(cluster, "run", "list", "--where", "digit=7")
+        assert table.count(b" digit=7 ") == len(table.splitlines()) - 1 == len(self._plans) // 10
+        self._record_figure("run_list_where_s", seconds)
 
     def measure_takeover(self):
         node = self._get_active_coordinator()

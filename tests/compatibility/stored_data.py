@@ -36,6 +36,7 @@ DIRECTORY_NAMES = (ARCHIVE_NAME, "earlier", "export")
 STORED_ROOT = Path("/cluster")
 WEDGE_SIZE = 4
 METADATA = {"sample": "lysozyme"}
+LABELS = {"sample": "007", "note": "Å=1e3"}  # The run "open" has them from version 0.4.1 on.
 ATTACHMENTS = {"geometry": b"clen = 0.12\n"}
 PACKED_FRAMES = range(10)
 OPEN_FRAMES = [*range(12), 13]
@@ -81,6 +82,7 @@ def write_runs(cluster, client):
     wait_until(lambda: packed_run.get_status().is_packed)
     packed_run.reprocess("reprocessed", "reprocessed", wedge_size=5).set_priority(7)
     open_run = write_run(client, "open", OPEN_FRAMES)
+    open_run.set_labels(LABELS)
     commit_wedges(client, open_run, 1)
     client.claim_wedge(open_run.processor, timeout=60, worker_id="worker").release(FAILURE_REASON)
     write_run(client, "deleted", range(1)).delete(force=True)

@@ -70,6 +70,7 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         on_gap=descriptor.on_gap,
         group_by=descriptor.group_by,
         stages=[stage for stage, _ in stages],
+        labels=manifest.get_labels(),
     )
     try:
         omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages)
@@ -123,6 +124,7 @@ def _fill_run(
 
     omissions: list[str] = []
     set_pause_reason(INCOMPLETE_REASON)
+    _set_stage_labels(client, run, manifest, stages)
     exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
     omissions += _add_frame_metadata(client, run, directory, manifest)
     conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
@@ -137,6 +139,15 @@ def _fill_run(
         run.finish(max(run.info.expected_frame_count or 0, frame_extent), may_lack_last_frames=True)
     set_pause_reason(manifest.pause_reason)
     return omissions
+
+
+def _set_stage_labels(client: Client, run: Run, manifest: Manifest, stages: list[tuple[Stage, Manifest]]) -> None:
+    """Give each stage the labels in which it differed from its parent, unless its manifest lacks a later change."""
+    for stage, stage_manifest in stages:
+        if stage_manifest.labels is not None and stage_manifest.label_version >= manifest.label_version:
+            labels, inherited = stage_manifest.labels, manifest.get_labels()
+            if changes := {key: labels.get(key) for key, _ in labels.items() ^ inherited.items()}:
+                client.get_run(control.format_stage_run_name(run.name, stage.name)).set_labels(changes)
 
 
 def _add_frame_metadata(client: Client, run: Run, directory: RunDirectory, manifest: Manifest) -> list[str]:

@@ -30,11 +30,12 @@ from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
 from wedgeline.formats.hdf5 import create_file, create_group, h5py, replace_nul, write_field
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.master_file import NOT_EXPORTED_REASON, OTHER_FORMAT_REASON, read_frame_lists
-from wedgeline.formats.nxmx import Channel, create_entry_file, get_array_types, write_entry, write_times
+from wedgeline.formats.nxmx import Channel, create_entry_file, get_array_types, write_entry, write_labels, write_times
 from wedgeline.formats.nxmx_warnings import list_warnings
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
+from wedgeline.protocol.labels import SAMPLE_LABEL
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import compute_checksum, iter_ranges
 from wedgeline.protocol.status import DISCARDED_REASON, Gap
@@ -103,7 +104,11 @@ class MasterWriter:
             if contents.channels:
                 self._describe_images(file, contents)
             self._write_metadata(file, contents)
-            write_entry(file, self.manifest.descriptor.name, contents.channels, self.start, is_master=True)
+            run_name, labels = self.manifest.descriptor.name, self.manifest.get_labels()
+            write_entry(
+                file, run_name, contents.channels, self.start, is_master=True, sample_name=labels.get(SAMPLE_LABEL)
+            )
+            write_labels(file, labels)
             self._write_frame_lists(create_group(file, FRAMES_PATH, "NXcollection"), contents)
             file[FRAMES_PATH].attrs.update(
                 generation=self.manifest.generation,

@@ -180,6 +180,7 @@ class RunFiles:
             pause_reason=status.pause_reason,
             metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
+            label_version=status.label_version,
         )
 
     def update_results(self, earlier_objects: Sequence[RecordSet]) -> ArchivedResults:

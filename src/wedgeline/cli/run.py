@@ -18,6 +18,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.health.run_rules import has_unreadable_data
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import format_gaps
+from wedgeline.protocol.labels import format_labels, parse_labels
 from wedgeline.protocol.status import RunRow, RunStatus
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOUT
 from wedgeline.units import format_count, format_size
@@ -25,32 +26,45 @@ from wedgeline.units import format_count, format_size
 app = App(name="run")
 
 
-def _fetch_rows(client: Client, timeout: float) -> list[RunRow]:
+def _fetch_rows(client: Client, where: dict[str, str], timeout: float) -> list[RunRow]:
     rows: list[RunRow] = []
-    request = control.ListRunRows()
+    request = control.ListRunRows(0, where)
     while page := client.registry.call(request, control.RunRowList, timeout).rows:
         rows += page
-        request = control.ListRunRows(page[-1].run_id)
+        request = control.ListRunRows(page[-1].run_id, where)
     return rows
 
 
-def _fetch_statuses(client: Client, timeout: float) -> list[RunStatus]:
+def _fetch_statuses(client: Client, where: dict[str, str], timeout: float) -> list[RunStatus]:
     statuses: list[RunStatus] = []
-    request = control.ListRunStatuses(0, GAP_LIMIT)
+    request = control.ListRunStatuses(0, GAP_LIMIT, where)
     while (page := client.registry.call(request, control.RunStatusList, timeout)).statuses:
         statuses += page.statuses
-        request = control.ListRunStatuses(page.last_run_id, GAP_LIMIT)
+        request = control.ListRunStatuses(page.last_run_id, GAP_LIMIT, where)
     return statuses
 
 
 @app.command(name="list")
-def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, cluster: ClusterFile = None) -> None:
-    """List every run, oldest first."""
+def list_runs(
+    *,
+    where: Sequence[str] = (),
+    json: JsonFlag = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> None:
+    """List the runs, oldest first.
+
+    Parameters
+    ----------
+    where
+        KEY=VALUE: list only the runs that have this label. Repeatable: a run must have all of them.
+    """
+    selection = parse_labels("--where", where)
     with Client(load_config(cluster)) as client:
         if json:
-            print_json({"runs": _fetch_statuses(client, timeout)})
+            print_json({"runs": _fetch_statuses(client, selection, timeout)})
             return
-        run_rows = _fetch_rows(client, timeout)
+        run_rows = _fetch_rows(client, selection, timeout)
     rows = [
         (
             row.name,
@@ -64,6 +78,7 @@ def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, clu
             str(row.priority),
             row.processor or "-",
             "yes" if row.is_archived else "no",
+            format_labels(row.labels),
         )
         for row in run_rows
     ]
@@ -79,6 +94,7 @@ def list_runs(*, json: JsonFlag = False, timeout: Timeout = DEFAULT_TIMEOUT, clu
         "PRIORITY",
         "PROCESSOR",
         "ARCHIVED",
+        "LABELS" if any(row.labels for row in run_rows) else "",
     )
     print_table(header, rows)
 

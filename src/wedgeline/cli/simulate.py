@@ -28,6 +28,7 @@ from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE, connect
 from wedgeline.errors import InvalidRequestError, UnsavedFramesError
 from wedgeline.protocol.control import GapPolicy
+from wedgeline.protocol.labels import parse_labels
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
 from wedgeline.protocol.records import iter_ranges
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
@@ -61,6 +62,7 @@ def simulate_detector(
     processor: str = SYNTHETIC_PROCESSOR,
     stage: Sequence[str] = (),
     attach: Sequence[str] = (),
+    label: Sequence[str] = (),
     wedge_size: int = DEFAULT_WEDGE_SIZE,
     partition: str = "0/1",
     partition_block_size: int = 1,
@@ -108,6 +110,8 @@ def simulate_detector(
         The processor that a new run names.
     attach
         NAME=FILE: an attachment for a new run and its stages. Repeatable.
+    label
+        KEY=VALUE: a label for the run, such as sample=lysozyme. Repeatable.
     stage
         NAME=PROCESSOR: with a new run, create the run RUN.NAME, in which PROCESSOR gets the hits. Repeatable.
     wedge_size
@@ -143,8 +147,10 @@ def simulate_detector(
     share = parse_partition(partition, partition_block_size)
     stages = parse_stages(stage)
     attachments = read_attachments(attach)
-    if (stream_v2 is not None or sls is not None) and (stages or attachments):
-        option, mode = "--stage" if stages else "--attach", "--stream-v2" if sls is None else "--sls"
+    labels = parse_labels("--label", label)
+    if (stream_v2 is not None or sls is not None) and (stages or attachments or labels):
+        option = "--stage" if stages else "--attach" if attachments else "--label"
+        mode = "--stream-v2" if sls is None else "--sls"
         raise InvalidRequestError(f"{option} does not apply to {mode}; give it to `wedgeline gateway`")
     if sls is not None:
         if run or stream_v2 or images or burst_size > 1 or max_frame_size is not None:
@@ -174,6 +180,7 @@ def simulate_detector(
             group_by,
             stages,
             attachments,
+            labels,
         )
         source = create_source(frame_settings, IntegrationSettings.from_metadata(target.metadata).hit_rate)
         problem = None

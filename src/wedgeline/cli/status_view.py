@@ -13,6 +13,7 @@ from wedgeline.health.group_table import GroupTable, create_group_table
 from wedgeline.health.indicators import Indicator, Level
 from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol.control import NON_HIT_REASON
+from wedgeline.protocol.labels import format_labels
 from wedgeline.protocol.status import ClusterStatus, RunStatus, WedgeState
 from wedgeline.units import format_count
 
@@ -112,6 +113,7 @@ def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: byte
     else:
         parts += [
             _render_finding(f"Run {run.name} ({run.health}): ", indicators.describe_finding("", run.findings[0])),
+            *([render_text(f"Labels: {format_labels(run.labels)}")] if run.labels else []),
             _render_indicators(
                 [*indicators.list_run_indicators(run).values(), *cluster_indicators, *_iter_run_faults(run)]
             ),

@@ -164,6 +164,7 @@ class ExportAudit:
         self._require_no_outdated_master(exports)
         # The plan is fetched again, because reading the frames can take hours, and a takeover invalidates its id.
         contents = self._plan_deletion()
+        self._require_current_labels(exports)
         self._requested_frames |= decode_bitmap(contents.non_hits)
         self._is_metadata_requested = contents.has_metadata
         self._are_chunks_requested = contents.metadata_chunk_count > 0
@@ -237,6 +238,20 @@ class ExportAudit:
                         f"run {self._run.name} is not deleted without --force: {layout.master_path} is out of date; "
                         f"an archiver writes it again, and so does `wedgeline migrate {layout.path}`"
                     )
+
+    def _require_current_labels(self, exports: control.ExportList) -> None:
+        """Raise if the run has directories, and all have outdated labels, which no job corrects after the deletion."""
+        locations = [location for location in exports.frame_locations if location.run_id == self._run.run_id]
+        labels = {
+            get_layout(location).path: manifest.get_labels()
+            for location in locations
+            if (manifest := self._read_manifest(location)) and manifest.generation
+        }
+        if labels and self._reader.get_status(0, self._timeout).labels not in labels.values():
+            raise PreconditionError(
+                f"run {self._run.name} is not deleted without --force: the labels in {next(iter(labels))} are out of "
+                "date; wait for the archiver, or repeat `wedgeline export frames`"
+            )
 
     def _has_run(self, run_id: int) -> bool:
         try:

@@ -16,6 +16,7 @@ from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Row
 from wedgeline.registry.dump import load_dump
 from wedgeline.registry.model.packed_parts import PartMissError, ReadPart
+from wedgeline.registry.runs.labels import get_label_version, get_labels
 from wedgeline.registry.status.queries import describe_results
 
 PartReader = Callable[[ObjectPointer], bytes | None]
@@ -63,6 +64,8 @@ class DumpReader:
             expected_frame_count=run.info.expected_frame_count,
             late_frames=run.find_late_frames(),
             pause_reason=run.record.pause_reason,
+            labels=get_labels(self._state, run),
+            label_version=get_label_version(self._state, run),
         )
 
     def list_saved_rows(self, frame_set_id: int, frames: BitMap, read_part: PartReader) -> list[Row]:

@@ -28,6 +28,7 @@ from wedgeline.cluster_export.knowledge import (
     RunKnowledge,
     create_manifest,
     find_declared_count,
+    infer_labels,
 )
 from wedgeline.cluster_export.objects import ObjectExporter, list_directory_objects
 from wedgeline.cluster_export.report import ClusterExport, RunExport
@@ -160,6 +161,7 @@ def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescrip
         source_run_id=None,
         parent_run_id=None,
         stage_names=[],
+        initial_labels={},
     )
 
 
@@ -196,7 +198,10 @@ class _RegistryExporter:
 
     def _export_frame_set(self, entry: FrameSetEntry) -> None:
         directories = [self._claim_directory(entry, descriptor) for descriptor in entry.descriptors]
-        knowledge = {directory: self._collect_knowledge(directory) for directory in directories}
+        knowledge: dict[int, list[RunKnowledge]] = {}  # The lists are keyed by run id.
+        for directory in directories:
+            inferred = infer_labels(directory.descriptor, knowledge)
+            knowledge[directory.descriptor.run_id] = [*self._collect_knowledge(directory), inferred]
         shared = list(itertools.chain(*knowledge.values()))
         for directory in directories:
             self._export_objects(directory)
@@ -212,7 +217,7 @@ class _RegistryExporter:
             for other in others:
                 other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), _create_history())
             for directory in group:
-                self._finish_directory(directory, knowledge[directory], shared, found)
+                self._finish_directory(directory, knowledge[directory.descriptor.run_id], shared, found)
                 found.written_bytes = 0  # The other directories share the files.
             self._export_versions(entry, first, deferred)
 

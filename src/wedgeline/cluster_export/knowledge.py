@@ -2,10 +2,10 @@
 
 Both sources describe one moment of the run's history, so they only ever add. A count is final only if one of them has a
 declared count and no frame lies beyond it. Any other count is the highest known extent, and is marked as uncertain.
-Nothing says which source is newer, so a pause for a check holds if either has it.
+Nothing says which source is newer, so a pause for a check holds if either has it. Only labels have a version.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -67,6 +67,8 @@ class RunKnowledge:
     expected_frame_count: int | None = None
     pause_reason: str | None = None
     late_frames: BitMap = field(default_factory=BitMap)  # The field has the meaning of `Manifest.late_frames`.
+    labels: dict[str, str] | None = None  # None means that this source does not know them.
+    label_version: int = 0
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -87,6 +89,8 @@ class RunKnowledge:
             manifest.descriptor.expected_frame_count,
             manifest.pause_reason,
             get_interval_numbers(manifest.late_frames),
+            manifest.labels,
+            manifest.label_version,
         )
 
 
@@ -111,6 +115,18 @@ def find_declared_count(knowledge: Sequence[RunKnowledge]) -> int | None:
     counts = {each.extent for each in knowledge if each.is_count_declared}
     count = max(counts - {each.expected_frame_count for each in knowledge} or counts, default=None)
     return count if count is not None and all(get_extent(each.saved_frames) <= count for each in knowledge) else None
+
+
+def select_newest_labels(knowledge: Sequence[RunKnowledge]) -> RunKnowledge:
+    """Return the first part of `knowledge` with the newest labels, or an empty one if none has labels."""
+    candidates = [each for each in knowledge if each.labels is not None]
+    return max(candidates, key=lambda each: each.label_version, default=RunKnowledge())
+
+
+def infer_labels(descriptor: RunDescriptor, known: Mapping[int, Sequence[RunKnowledge]]) -> RunKnowledge:
+    """Return the labels that a run has if it has changed none. `known` is about the older runs, by run id."""
+    source = select_newest_labels(known.get(descriptor.parent_run_id or descriptor.source_run_id or 0, ()))
+    return RunKnowledge(labels=(source.labels or {}) | descriptor.initial_labels)
 
 
 def create_manifest(
@@ -154,6 +170,8 @@ def create_manifest(
         discarded_frames=list_intervals(discarded_frames),
         accepted_wedges=list_intervals(BitMap().union(*(each.accepted_wedges for each in own))),
         pause_reason=next(filter(None, (each.pause_reason for each in own)), None),
+        labels=select_newest_labels(own).labels,
+        label_version=select_newest_labels(own).label_version,
         conflicting_frames=list_intervals(undecided_frames),
         confirmed_frames=list_intervals(found.confirmed_frames),
     )

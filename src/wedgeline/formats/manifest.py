@@ -49,6 +49,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # `export cluster`: every other writer compares a frame with the registry's checksum.
     confirmed_frames: list[tuple[int, int]] | None = None
     labels: dict[str, str] | None = None  # These include inherited labels. None means `descriptor.initial_labels`.
+    label_version: int = 0  # Of two statements about the labels of one run, that with the higher version is newer.
 
     def get_labels(self) -> dict[str, str]:
         return self.descriptor.initial_labels if self.labels is None else self.labels

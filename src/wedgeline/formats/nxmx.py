@@ -170,9 +170,14 @@ def create_entry_file(
 
 
 def write_entry(
-    file: h5py.File, run_name: str, channels: list[Channel], start: StartMessage | None, is_master: bool = False
+    file: h5py.File,
+    run_name: str,
+    channels: list[Channel],
+    start: StartMessage | None,
+    is_master: bool = False,
+    sample_name: str | None = None,
 ) -> None:
-    """Describe the image datasets, which exist at `get_channel_path`.
+    """Describe the image datasets, which exist at `get_channel_path`. `sample_name` defaults to `run_name`.
 
     A file without images is not marked as NXmx. Nor is one with raw values, which a reader would take for photons.
     """
@@ -185,12 +190,20 @@ def write_entry(
         _write_groups(entry, experiment)
     for channel_index, channel in enumerate(channels):
         write_attributes(file[get_channel_path(channel_index)], channel=replace_nul(channel.name))
-    _write_sample(entry["sample"], run_name, start or StartMessage.create_empty())
+    _write_sample(entry["sample"], sample_name or run_name, start or StartMessage.create_empty())
     if is_master and start and start.fields:
         note = create_group(entry, "start_message", "NXnote")
         fields = {name: value for name, value in start.fields.items() if name not in ARRAY_FIELDS}
         write_field(note, "type", "application/json")
         write_field(note, "data", msgspec.json.encode(convert_to_builtins(fields)).decode())
+
+
+def write_labels(file: h5py.File, labels: Mapping[str, str]) -> None:
+    """Write `labels` as one JSON object, because a key need not be a valid NeXus name."""
+    if labels:
+        note = create_group(file["entry"], "labels", "NXnote")
+        write_field(note, "type", "application/json")
+        write_field(note, "data", msgspec.json.encode(labels).decode())
 
 
 def write_times(file: h5py.File, start: StartMessage | None, frame_numbers: range, default_date: datetime) -> None:
@@ -243,8 +256,8 @@ def _write_instrument(entry: h5py.Group, experiment: _Experiment) -> None:
             write_field(detector, "countrate_correction_lookup_table", start.load_lookup_table())
 
 
-def _write_sample(sample: h5py.Group, run_name: str, start: StartMessage) -> None:
-    write_field(sample, "name", run_name)
+def _write_sample(sample: h5py.Group, name: str, start: StartMessage) -> None:
+    write_field(sample, "name", name)
     for axis_name, axis in start.goniometer.items():
         goniometer = create_group(sample, "goniometer", "NXcollection")
         write_field(goniometer, f"{escape_name(axis_name)}_start", axis.start, "deg")

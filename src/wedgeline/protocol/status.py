@@ -95,6 +95,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     fingerprint: str | None  # The first accepted result pins the fingerprint.
     priority: int
     labels: dict[str, str] = {}  # These include the labels that the run inherits from its parent or its source.
+    label_version: int = 0  # It rises with each change of `labels`.
     wedge_size: int
     creation_time: float
     is_finished: bool

@@ -31,8 +31,9 @@ def create_or_resume_run(
     group_by: str | None = None,
     stages: Sequence[Stage] = (),
     attachments: Mapping[str, bytes] | None = None,
+    labels: Mapping[str, str] | None = None,
 ) -> Run:
-    """An existing run keeps its parameters and integration settings. Its frames must be these frames."""
+    """An existing run keeps its parameters and integration settings, and gets `labels`. It must have these frames."""
     try:
         metadata = frames.to_metadata() | integration.to_metadata()
         image_format = create_image_format(frames)
@@ -47,6 +48,7 @@ def create_or_resume_run(
             on_gap=on_gap,
             stages=stages,
             group_by=group_by,
+            labels=labels,
         )
     except RunExistsError as error:
         try:
@@ -71,6 +73,8 @@ def create_or_resume_run(
         raise RunExistsError(f"run {name} holds frames that are not synthetic; use another name")
     if status.frame_count not in (None, frame_count):
         raise InvalidRequestError(f"run {name} is finished with {status.frame_count} frames, not {frame_count}")
+    if labels:
+        run.set_labels(labels)
     return run
 
 

@@ -21,6 +21,12 @@ def create_stable_manifest(known, found):
     return manifest
 
 
+@pytest.mark.parametrize("step", [1, -1])
+def test_newest_labels_count_whichever_source_has_them(step):
+    known = [RunKnowledge(labels={"sample": "old"}, label_version=5), RunKnowledge(labels={}, label_version=7)]
+    assert create_stable_manifest([RunKnowledge(), *known[::step]], FoundFrames()).labels == {}
+
+
 @pytest.mark.parametrize(
     ("known", "expected"),
     [

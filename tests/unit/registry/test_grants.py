@@ -33,7 +33,7 @@ class ModelGateway:
         self.stock.apply_reply(request, reply)
         return reply
 
-    def store_series(self, name="series", numbers=range(3), holders=(0, 1)):
+    def store_series(self, name="series", numbers=range(3), holders=(0, 1), labels=None):
         """Store its objects and frames on `holders`, and return the request that binds it."""
 
         def write_object(collection_id, object_id, payload, *_):
@@ -45,7 +45,7 @@ class ModelGateway:
 
         self.grant = grant = self.stock.take_grant()
         ids = control.RunReservation(grant.run_id, grant.attachment_ids, [], grant.frame_set_id, "registry", 1.0)
-        request, attachments = build_run_request(name, "processor", 10, {}, None), {"start": b"start"}
+        request, attachments = build_run_request(name, "processor", 10, {}, None, labels=labels), {"start": b"start"}
         stages = build_stage_requests(request, attachments, [Stage("index", "index")])
         records = SimpleNamespace(write_object=write_object)
         creation = store_granted_objects(records, ids, grant.stage_run_ids, request, attachments, stages, 1.0)

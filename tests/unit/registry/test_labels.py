@@ -4,6 +4,7 @@ import pytest
 
 from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
+from tests.unit.registry.test_grants import ModelGateway
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control
 from wedgeline.protocol.labels import MAX_LABEL_COUNT
@@ -40,6 +41,12 @@ def test_stages_and_reprocessed_runs_inherit_also_after_a_deletion(harness, admi
         assert get_all_labels(admin) == expected
     harness.restart_coordinator()
     assert get_all_labels(harness.create_client()) == expected
+
+
+def test_run_that_the_registry_recovers_from_its_descriptor_has_its_labels(harness, admin):
+    ModelGateway(harness).store_series(labels={"sample": "007"})
+    harness.wait_until(lambda: get_all_labels(admin))
+    assert get_all_labels(admin) == {"series": {"sample": "007"}, "series.index": {"sample": "007"}}
 
 
 def test_change_that_makes_a_dependent_run_exceed_a_limit_is_refused(admin):

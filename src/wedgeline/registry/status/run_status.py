@@ -20,7 +20,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.runs.archived_records import find_unreachable_wedges
 from wedgeline.registry.runs.exclusion import find_excludable_gaps
 from wedgeline.registry.runs.group_tally import get_group_counts
-from wedgeline.registry.runs.labels import get_labels
+from wedgeline.registry.runs.labels import get_label_version, get_labels
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import WedgeRecord
 from wedgeline.registry.state import State
@@ -116,6 +116,7 @@ class RunReporter:
             fingerprint=run.record.fingerprint,
             priority=run.record.priority,
             labels=get_labels(self._state, run),
+            label_version=get_label_version(self._state, run),
             wedge_size=info.wedge_size,
             creation_time=run.record.creation_time,
             is_finished=frame_set.is_finished,
