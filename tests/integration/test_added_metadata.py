@@ -1,6 +1,7 @@
 """Values from a timing system reach status, stages, the archive, exports and imports."""
 
 import contextlib
+import json
 import shutil
 
 import numpy as np
@@ -97,6 +98,19 @@ def test_caller_that_commits_second_compares_with_the_first(client, shared_clust
     assert read_values(client, run) == expected
 
 
+def test_command_stores_a_whole_file_or_nothing(client, shared_cluster, tmp_path):
+    run, path = client.create_run("csv", None), tmp_path / "timing.csv"
+    arguments = "run", "add-metadata", run.name, path, "--frame-offset", 1, "--json"
+    path.write_text("frame;laser_on\n1;TRUE\n3;FALSE\n")
+    report = json.loads(run_cli(*arguments, cluster=shared_cluster).stdout)
+    assert report == {"first_frame": 0, "last_frame": 2, "value_counts": {"laser_on": 2}}
+    path.write_text("frame;laser_on\n2;TRUE\n3;TRUE\n")
+    assert (
+        "frame 2 already has the value False" in run_cli(*arguments, cluster=shared_cluster, expected_status=2).stderr
+    )
+    assert read_values(client, run) == [True, None, False, None]
+
+
 def test_deletion_needs_an_export_with_the_latest_values_which_an_import_restores(client, shared_cluster, tmp_path):
     run = client.create_run("exported", None, 4)
     run.finish(0)
@@ -124,6 +138,8 @@ def test_values_reach_an_archived_run_and_survive_the_loss_of_the_registry(clust
         run.add_frame_metadata(0, {"laser_on": LASER_STATES})
         wait_until(lambda: run.get_status().is_archived)
     assert read_directory_values(archive / "run") == LASER_STATES
+    table = (archive / "run" / "run_frame_metadata.csv").read_text()
+    assert table == "frame_number,laser_on\n0,True\n1,False\n2,True\n3,False\n"
     destroy_registry(cluster)
     start_empty_registry(cluster)
     wait_for_earlier_records(cluster, True)

@@ -35,7 +35,7 @@ from wedgeline.archive.write_once import (
 )
 from wedgeline.client.export_audit import read_attachment, read_back_file
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
-from wedgeline.formats.added_metadata_files import encode_chunk_file, read_chunk_payloads
+from wedgeline.formats.added_metadata_files import encode_chunk_file, read_added_metadata, read_chunk_payloads
 from wedgeline.formats.export_layout import (
     BATCH_SUFFIX,
     CHUNK_FILE_SUFFIX,
@@ -48,6 +48,7 @@ from wedgeline.formats.export_layout import (
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, iter_manifests, read_manifest
+from wedgeline.formats.metadata_csv import format_csv
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.result_batch import ResultBatches, write_batch
 from wedgeline.formats.result_file import ExportedResult
@@ -296,6 +297,23 @@ class RunDirectory:
                 create_subdirectory(self.path, directory)
             update_file(directory, publish_file)
 
+    def _update_metadata_table(self, manifest: Manifest, validate_lease: Callable[[], None]) -> None:
+        """Derive `RUN_frame_metadata.csv`. It stays as it is if record files are lost, because it may have more."""
+        path = self.layout.added_metadata_path
+
+        def write_table(staging: Staging) -> None:
+            write_staged_file(path, payload, staging)
+            validate_lease()
+            staging.publish_file(path)
+
+        try:
+            metadata = read_added_metadata(self.layout, manifest)
+        except StorageError:
+            return
+        payload = format_csv(metadata)
+        if metadata.keys and not (path.is_file() and path.read_bytes() == payload):
+            update_file(path, write_table)
+
     # Frames
 
     def read_wedge(self, wedge_index: int) -> Wedge:
@@ -410,6 +428,7 @@ class RunDirectory:
             corrupt_frames = corrupt_frames.union(*(each.frames & conflicting_frames for each in summaries.values()))
             writer = MasterWriter(self.layout, store.start, manifest, summaries, corrupt_frames)
             master = writer.describe_contents() if writer.is_master_current() else writer.write_master(validate_lease)
+            self._update_metadata_table(manifest, validate_lease)
             if self.layout.batch_directory.is_dir():
                 batches = ResultBatches(self.layout.list_batch_paths(), self.descriptor.creation_time)
                 update_joined_results(self.layout, manifest, batches, validate_lease)

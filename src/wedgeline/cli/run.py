@@ -24,6 +24,11 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT as SLOW_REQUEST_TIMEOU
 from wedgeline.units import format_count, format_size
 
 app = App(name="run")
+app.command(
+    "wedgeline.cli.add_metadata:add_metadata",
+    name="add-metadata",
+    help="Store values for each frame from a CSV file, such as laser states and delays.",
+)
 
 
 def _fetch_rows(client: Client, where: dict[str, str], timeout: float) -> list[RunRow]:

@@ -150,6 +150,10 @@ class ExportLayout:
     def added_metadata_directory(self) -> Path:
         return self.path / f"{self.run_name}_frame_metadata"
 
+    @property
+    def added_metadata_path(self) -> Path:
+        return self.path / f"{self.run_name}_frame_metadata.csv"
+
     def list_added_metadata_paths(self) -> list[Path]:
         return _list_files(self.added_metadata_directory, CHUNK_FILE_SUFFIX)
 

@@ -74,6 +74,21 @@ def split_columns(first_frame: int, columns: Mapping[str, Column]) -> Iterator[M
         start = stop
 
 
+def trim_chunk(chunk: MetadataChunk) -> MetadataChunk:
+    """Return `chunk`, which has a value, without the frames before its first value and after its last."""
+
+    def count_unknown(values: Iterable[Value | None]) -> int:
+        return next((index for index, value in enumerate(values) if value is not None), BLOCK_SIZE)
+
+    start = min(map(count_unknown, chunk.columns.values()))
+    stop = chunk.frame_count - min(count_unknown(reversed(column)) for column in chunk.columns.values())
+    return MetadataChunk(chunk.first_frame + start, {key: column[start:stop] for key, column in chunk.columns.items()})
+
+
+def are_values_equal(first: Value, second: Value) -> bool:
+    return first == second and (type(first) is bool) == (type(second) is bool)
+
+
 def _has_value(values: Column) -> bool:
     return values != _EMPTY_BLOCK[: len(values)]
 
@@ -109,10 +124,12 @@ class AddedMetadata:
             if not _has_value(present_values):
                 has_new_value |= _has_value(values)
                 continue
+            if present_values == values and list(map(type, present_values)) == list(map(type, values)):
+                continue
             for number, (present, value) in enumerate(zip(present_values, values, strict=True), chunk.first_frame):
                 if present is None or value is None:
                     has_new_value |= value is not None
-                elif present != value or (type(present) is bool) != (type(value) is bool):
+                elif not are_values_equal(present, value):
                     raise InvalidRequestError(
                         f"frame {number} already has the value {present!r} for the key {key!r}, "
                         f"which contradicts {value!r}"

@@ -1,0 +1,260 @@
+"""Reads and writes added frame metadata as CSV: a header with the keys, then one row for each frame.
+
+Rules of the reader:
+- The header is the first line that has the frame column, with commas, semicolons, tabs or spaces as the delimiter.
+  Earlier lines are titles. For a file without a frame column, it is the first line that is not empty or a comment.
+- A stored value is permanent, so a column that mixes text with other values is refused, unless it is declared as text.
+- A number whose decimal separator is in doubt is refused, and never guessed.
+"""
+
+import csv
+import functools
+import io
+import itertools
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol.added_metadata import (
+    BLOCK_SIZE,
+    MAX_KEY_COUNT,
+    MAX_TEXT_SIZE,
+    AddedMetadata,
+    MetadataChunk,
+    Value,
+    are_values_equal,
+    trim_chunk,
+)
+from wedgeline.protocol.groups import validate_metadata_key
+from wedgeline.protocol.limits import MAX_FRAME_COUNT, validate_range
+
+FRAME_COLUMNS = ("frame_number", "frame")
+DELIMITERS = ",;\t| "
+PADDING = " \t\0\N{NO-BREAK SPACE}"
+MAX_TITLE_LINE_COUNT = 1000
+MAX_INTEGER_DIGIT_COUNT = 20
+CONSTANTS: dict[str, Value | None] = {
+    "true": True,
+    "false": False,
+    **dict.fromkeys(["", "nan", "-nan", "na", "n/a", "#n/a", "<na>", "null"]),
+    **{text: float(text) for text in ("inf", "+inf", "-inf")},
+}
+
+DecimalSeparator = Literal[".", ","]
+
+# An integer with a leading zero, such as the sample 007, is a text.
+_NUMBER = re.compile(r"[+-]?(?!0[0-9]+$)(?=[.,]?[0-9])[0-9]*([.,]?)[0-9]*([eE][+-]?[0-9]+)?")
+_GROUPED_NUMBER = re.compile(r"[+-]?[1-9][0-9]{0,2}([.,' \u00a0\u202f][0-9]{3})+([.,][0-9]+)?")
+
+
+@dataclass(frozen=True)
+class CsvOptions:
+    frame_column: str | None = None  # The default is one of `FRAME_COLUMNS`.
+    frame_offset: int = 0  # The frame column has this value for frame 0.
+    first_frame: int | None = None  # If it is set, the file has no frame column, and its rows are consecutive frames.
+    decimal_separator: DecimalSeparator | None = None
+    text_keys: Sequence[str] = ()  # The cells of these columns stay text.
+    encoding: str = "utf-8-sig"
+
+
+class _CellParser:
+    def __init__(self, delimiter: str, decimal_separator: DecimalSeparator | None) -> None:
+        # A spreadsheet that writes semicolons may use either separator. The first number that shows which one decides.
+        self._separator: str | None = decimal_separator or (None if delimiter == ";" else ".")
+        self.parse_cell = functools.lru_cache(BLOCK_SIZE)(self._parse_cell)
+
+    def _parse_cell(self, cell: str) -> Value | None:
+        """Raise `ValueError` with the cause."""
+        if cell.isascii() and cell.isdigit() and len(cell) < MAX_INTEGER_DIGIT_COUNT and cell[0] != "0":
+            return int(cell)  # Pulse ids are distinct, so the cache does not cover them.
+        text = cell.strip(PADDING)
+        if text.lower() in CONSTANTS:
+            return CONSTANTS[text.lower()]
+        number_text = text.replace("\N{MINUS SIGN}", "-")
+        if not (match := _NUMBER.fullmatch(number_text)):
+            if _GROUPED_NUMBER.fullmatch(number_text):
+                raise ValueError("it has a thousands separator; save the file without those")
+            return _parse_text(text)
+        separator, exponent = match.groups()
+        if not (separator or exponent):
+            return (
+                int(number_text)
+                if len(text) <= MAX_INTEGER_DIGIT_COUNT and _fits_64_bits(number_text)
+                else _parse_text(text)
+            )
+        if separator and self._separator is None and not _GROUPED_NUMBER.fullmatch(number_text):
+            self._separator = separator
+        if separator and separator != self._separator:
+            raise ValueError(
+                f"if {separator!r} is the decimal separator of the file, pass --decimal-separator {separator}; "
+                "otherwise save the file without thousands separators"
+            )
+        return float(number_text.replace(",", "."))
+
+
+def _parse_text(cell: str) -> str | None:
+    if len(cell.encode()) > MAX_TEXT_SIZE:
+        raise ValueError(f"a text may have at most {MAX_TEXT_SIZE} bytes")
+    return cell.strip(PADDING) or None
+
+
+def _fits_64_bits(text: str) -> bool:
+    return -(2**63) <= int(text) < 2**64
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    return [
+        cell.strip() for cell in next(csv.reader([line.strip("\r\n ")], delimiter=delimiter, skipinitialspace=True))
+    ]
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[ -]", "_", name.casefold())
+
+
+def _find_header(lines: list[str], options: CsvOptions) -> tuple[int, str, list[str], int | None]:
+    """Return the line number, the delimiter and the keys of the header, and the index of the frame column."""
+    names = FRAME_COLUMNS if options.frame_column is None else (_normalize_name(options.frame_column),)
+    for line_number, (line, next_line) in enumerate(itertools.pairwise([*lines, ""]), 1):
+        rows = {delimiter: _split_line(line.removeprefix("#"), delimiter) for delimiter in DELIMITERS}
+        if options.first_frame is not None:
+            if line.strip(DELIMITERS + "\r\n") and not line.startswith(("#", "sep=")):
+                delimiter = max(DELIMITERS.strip(" "), key=lambda delimiter: len(rows[delimiter]))
+                return line_number, delimiter, rows[delimiter], None
+            continue
+        for name, (delimiter, keys) in itertools.product(names, rows.items()):
+            normalized_keys = list(map(_normalize_name, keys))
+            if name not in normalized_keys or sum(map(bool, keys)) < 2:
+                continue
+            # With spaces as the delimiter, a title that mentions the column would qualify too.
+            index, cells = normalized_keys.index(name), next_line.split()
+            if delimiter != " " or (len(cells) == len(keys) and _NUMBER.fullmatch(cells[index])):
+                return line_number, delimiter, keys, index
+    if options.first_frame is not None:
+        raise InvalidRequestError("it has no header with the keys")
+    raise InvalidRequestError(
+        f"no header has a column {' or '.join(map(repr, names))} and a column of values; name the column of the frame "
+        "numbers with --frame-column, or pass --first-frame if the rows are consecutive frames"
+    )
+
+
+def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int, int, dict[str, Value]]]:
+    """Yield the line number, the frame number and the values of each row."""
+    first_lines = list(itertools.islice(lines, MAX_TITLE_LINE_COUNT))
+    header_number, delimiter, keys, frame_index = _find_header(first_lines, options)
+    lines = itertools.chain(first_lines[header_number:], lines)
+    parse_cell = _CellParser(delimiter, options.decimal_separator).parse_cell
+    columns = [(index, key) for index, key in enumerate(keys) if key and index != frame_index]
+    validate_range("the number of columns", len(columns), 1, MAX_KEY_COUNT)
+    for _, key in columns:
+        validate_metadata_key(f"a key in line {header_number}", key)
+        if keys.count(key) > 1:
+            raise InvalidRequestError(f"the header in line {header_number} has the key {key!r} more than once")
+        if _NUMBER.fullmatch(key) or key.lower() in ("true", "false"):
+            raise InvalidRequestError(f"line {header_number} has the value {key!r}, expected a header with the keys")
+    if absent_keys := set(options.text_keys) - {key for _, key in columns}:
+        raise InvalidRequestError(f"--text names {min(absent_keys)!r}, but the header has the keys {keys!r:.500}")
+    parsers = [(index, key, _parse_text if key in options.text_keys else parse_cell) for index, key in columns]
+    first_values: dict[str, Value] = {}
+    key_count = max(index for index, key in enumerate(keys) if key) + 1
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    next_frame, empty_line_number = options.first_frame or 0, None
+    try:
+        for cells in reader:
+            line_number = header_number + reader.line_num
+            is_comment = bool(cells) and cells[0].partition(" ")[0] == "#"
+            if is_comment or not "".join(cells).strip():
+                empty_line_number = empty_line_number or (None if is_comment else line_number)
+                continue
+            if len(cells) < key_count or "".join(cells[key_count:]).strip():
+                raise InvalidRequestError(f"line {line_number} has {len(cells)} cells, expected {key_count}")
+            if cells[0].strip() == keys[0] and [cell.strip() for cell in cells] == keys:
+                continue  # Files were concatenated, each with its header.
+            values, index = {}, frame_index or 0
+            try:
+                if frame_index is not None:
+                    next_frame = _convert_frame_number(cells[index], parse_cell, options.frame_offset)
+                elif empty_line_number:
+                    raise InvalidRequestError(
+                        f"line {empty_line_number} is empty, and may or may not stand for a frame; remove it, or write "
+                        "NaN for a value that is unknown"
+                    )
+                for index, key, parse_value in parsers:
+                    if (value := parse_value(cells[index])) is not None:
+                        values[key] = value
+                        if (type(first_values.setdefault(key, value)) is str) != (type(value) is str):
+                            raise ValueError(
+                                f"its first value is {first_values[key]!r:.100}, and only one of the two is a text; "
+                                f"correct the file, or pass --text {key} to store each cell as text"
+                            )
+            except InvalidRequestError:
+                raise
+            except ValueError as error:
+                raise InvalidRequestError(
+                    f"line {line_number} has {cells[index]!r:.100} in column {keys[index]!r}: {error}"
+                ) from None
+            yield line_number, next_frame, values
+            next_frame += 1
+    except csv.Error as error:
+        raise InvalidRequestError(f"line {header_number + reader.line_num} is not valid CSV: {error}") from None
+
+
+def _convert_frame_number(cell: str, parse_cell: Callable[[str], Value | None], offset: int) -> int:
+    value = int(cell) if cell.isdecimal() else parse_cell(cell)
+    if type(value) is float and value.is_integer() and abs(value) < 2**53:
+        value = int(value)
+    if type(value) is not int:
+        raise ValueError("expected an integer")
+    if not 0 <= value - offset < MAX_FRAME_COUNT:
+        raise ValueError(f"expected {offset} to {offset + MAX_FRAME_COUNT - 1}; --frame-offset is the value of frame 0")
+    return value - offset
+
+
+def _collect_chunks(rows: Iterable[tuple[int, int, dict[str, Value]]]) -> list[MetadataChunk]:
+    """Return one chunk for each block that has a value, from its first value to its last."""
+    blocks: dict[int, dict[str, list[Value | None]]] = {}
+    for line_number, frame_number, values in rows:
+        block_index, offset = divmod(frame_number, BLOCK_SIZE)
+        columns = blocks.setdefault(block_index, {})
+        for key, value in values.items():
+            if (column := columns.get(key)) is None:
+                column = columns[key] = [None] * BLOCK_SIZE
+            if (earlier := column[offset]) is not None and not are_values_equal(earlier, value):
+                raise InvalidRequestError(
+                    f"line {line_number} gives frame {frame_number} the value {value!r} for the key {key!r}, which "
+                    f"contradicts {earlier!r} in an earlier line"
+                )
+            column[offset] = value
+    return [trim_chunk(MetadataChunk(index * BLOCK_SIZE, blocks[index])) for index in sorted(blocks) if blocks[index]]
+
+
+def read_csv_chunks(path: Path, options: CsvOptions) -> list[MetadataChunk]:
+    """Return the values of the file in ascending chunks. Raise `InvalidRequestError` unless the whole file is valid."""
+    validate_range("--first-frame", options.first_frame or 0, 0, MAX_FRAME_COUNT - 1)
+    try:
+        with path.open(encoding=options.encoding, newline="") as file:
+            if chunks := _collect_chunks(_iter_rows(file, options)):
+                return chunks
+            raise InvalidRequestError("it has no values")
+    except (UnicodeError, LookupError) as error:
+        raise InvalidRequestError(f"cannot decode {path}: {error}; name its encoding with --encoding") from None
+    except (InvalidRequestError, csv.Error) as error:
+        raise InvalidRequestError(f"cannot read {path}: {error}") from None
+
+
+def format_csv(metadata: AddedMetadata) -> bytes:
+    """Return a row for each frame that has a value. An unknown value is an empty cell."""
+    output, keys = io.StringIO(), metadata.keys
+    writer, empty_row = csv.writer(output, lineterminator="\n"), (None,) * len(keys)
+    frame_column = FRAME_COLUMNS[0]
+    while frame_column in keys:
+        frame_column += "_"
+    writer.writerow([frame_column, *keys])
+    for chunk in metadata.list_chunks():
+        numbers = range(chunk.first_frame, chunk.first_frame + chunk.frame_count)
+        rows = zip(numbers, *(chunk.columns.get(key) or [None] * len(numbers) for key in keys), strict=True)
+        writer.writerows(row for row in rows if row[1:] != empty_row)
+    return output.getvalue().encode()

@@ -1,0 +1,72 @@
+"""CSV files as timing systems and spreadsheets save them give the values of a clean file, or a clear error."""
+
+import pytest
+
+from wedgeline.errors import InvalidRequestError
+from wedgeline.formats.metadata_csv import CsvOptions, format_csv, read_csv_chunks
+from wedgeline.protocol.added_metadata import AddedMetadata
+
+CLEAN_FILE = "frame_number,delay,on\n0,0.5,True\n1,,False\n2,-10,True\n"
+
+
+@pytest.fixture
+def read_file(tmp_path):
+    def read_content(content, **options):
+        (path := tmp_path / "timing.csv").write_bytes(content.encode() if isinstance(content, str) else content)
+        return AddedMetadata(read_csv_chunks(path, CsvOptions(**options)))
+
+    return read_content
+
+
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [
+        (CLEAN_FILE, {}),
+        ("\ufeffFrame;delay;on;\r\n0;0,5;TRUE;\r\n1;#N/A;FALSE;\r\n;;;\r\n2;-10;TRUE;", {}),
+        ("Frame data of run 5\n\non\tFrame Number\tdelay\ntrue\t2\t-10\nfalse\t1\tNaN\ntrue\t0\t.5\n", {}),
+        ("# frame delay on\n0.0e+00 5e-01 True\n1.0e+00   nan False\n# comment\n2.0e+00 -10 True\n", {}),
+        (',frame,delay,on\n7, "0", 0.5, True\n8,1,,False\n,frame,delay,on\n9,2,-10,True\n9,2,-10,True\n', {}),
+        ("id,delay,on\n901,0.5,True\n902,,False\n903,-10,True\n", {"frame_column": "id", "frame_offset": 901}),
+        ("# Run 5\ndelay,on\n0.5,True\n,False\n-10,True\n\n", {"first_frame": 0}),
+        (
+            CLEAN_FILE.replace(",", "\t").replace(".", ",").encode("utf-16"),
+            {"encoding": "utf-16", "decimal_separator": ","},
+        ),
+    ],
+)
+def test_variants_equal_the_clean_file(read_file, content, options):
+    assert format_csv(read_file(content, **options)).decode() == CLEAN_FILE
+
+
+def test_text_stays_text(read_file):
+    metadata = read_file('frame,sample,well\n5000,007,1E5\n0,"a, b",A1\n', text_keys=["well"])
+    assert [metadata.get_values(key, [0, 5000]) for key in metadata.keys] == [["a, b", "007"], ["A1", "1E5"]]
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "message"),
+    [
+        ("", {}, "no header has a column"),
+        ("pulse,on\n1,True\n", {}, "--frame-column"),
+        ("frame,on\n", {}, "no values"),
+        ("frame,on,on\n0,1,1\n", {}, "'on' more than once"),
+        ("frame,on\n0.5,1\n", {}, "line 2 has '0.5' in column 'frame': expected an integer"),
+        ("frame,on\n0,1\n", {"frame_offset": 1}, "line 2 .* expected 1 to"),
+        ("frame,on,delay\n0,1\n", {}, "line 2 has 2 cells, expected 3"),
+        ("frame,delay\n0,0,5\n", {}, "line 2 has 3 cells, expected 2"),
+        ('frame,delay\n0,"0,5"\n', {}, "--decimal-separator ,"),
+        ("frame;delay\n0;1.500\n", {}, r"--decimal-separator \."),
+        ("frame;delay\n0;0,5\n1;1.5\n", {}, "line 3 has '1.5'"),
+        ("frame;delay\n0;1.500,5\n", {}, "thousands separator"),
+        ("frame,delay\n0,5\n1,#DIV/0!\n", {}, "line 3 .* --text delay"),
+        ("frame,on\n0,True\n0,False\n", {}, "line 3 gives frame 0 the value False .* True in an earlier line"),
+        ('frame,on\n0,"open\n1,True\n', {}, "not valid CSV"),
+        ("on\nTrue\n\nFalse\n", {"first_frame": 0}, "line 3 is empty"),
+        ("True\nFalse\n", {"first_frame": 0}, "expected a header"),
+        ("frame,sample\n0,Müller\n".encode("cp1252"), {}, "--encoding"),
+        (CLEAN_FILE, {"text_keys": ["absent"]}, "--text names 'absent'"),
+    ],
+)
+def test_file_that_is_invalid_or_ambiguous_is_refused_with_the_cause(read_file, content, options, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        read_file(content, **options)
