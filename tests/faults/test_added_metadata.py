@@ -1,0 +1,75 @@
+"""Callers that contradict each other while nodes die, and values that no receiver has any more."""
+
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import wedgeline
+from tests.support import run_cli, wait_until
+from wedgeline import InvalidRequestError, UnavailableError
+from wedgeline.client.added_metadata import AddedMetadataReader, ChunkStore
+
+CALL_FRAME_COUNT = 5000  # Each call has at least two chunks.
+
+
+def read_values(client, run, frame_count):
+    reader = AddedMetadataReader(client.registry, client.records, run.info)
+    return reader.read_metadata(timeout=120).get_values("writer", range(frame_count))
+
+
+def test_exactly_one_of_two_contradicting_calls_is_stored_while_nodes_die(cluster):
+    def add_values(writer_index, call_index):
+        barrier.wait(300)
+        columns = {"writer": [writer_index] * CALL_FRAME_COUNT}
+        try:
+            runs[writer_index].add_frame_metadata(call_index * CALL_FRAME_COUNT, columns, timeout=120)
+        except InvalidRequestError as error:
+            assert "contradicts" in str(error)
+            return []
+        return columns["writer"]
+
+    barrier, expected = threading.Barrier(3), []
+    with (
+        wedgeline.connect(cluster.config_path) as client,
+        wedgeline.connect(cluster.config_path) as rival,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        runs = [client.create_run("run", None), rival.get_run("run")]
+        victims = {5: "coordinator-0", 10: "receiver-0", 15: "coordinator-1", 20: "coordinator-2", 25: "receiver-1"}
+        for call_index in range(30):
+            futures = [executor.submit(add_values, writer_index, call_index) for writer_index in range(2)]
+            barrier.wait(300)
+            if name := victims.get(call_index):
+                cluster.signal_node(name, signal.SIGKILL)
+            accepted_values = [value for future in futures for value in future.result()]
+            assert len(accepted_values) == CALL_FRAME_COUNT
+            expected += accepted_values
+            if name:
+                cluster.start_node(name)
+        cluster.signal_node("receiver-2", signal.SIGKILL)
+        assert read_values(client, runs[0], len(expected)) == expected
+
+
+def test_values_that_the_receivers_have_lost_come_from_an_export_or_can_be_added_again(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        run.finish(0)
+        run.add_frame_metadata(0, {"writer": [1]})
+        run_cli("export", "frames", run.name, tmp_path, "--jobs", 1, cluster=cluster)
+        run.add_frame_metadata(1, {"writer": [2]})
+        store = ChunkStore(client.registry, client.records, run.info)
+        for receiver in cluster.config.receivers:
+            cluster.signal_node(receiver.name, signal.SIGKILL)
+        wait_until(lambda: len(store.list_chunks().lost_object_ids) == 2)
+        with pytest.raises(UnavailableError, match="added metadata of frames 1 of run run"):
+            read_values(client, run, 2)
+        for receiver in cluster.config.receivers:
+            for path in receiver.data_directories[0].glob("*.segment"):
+                path.unlink()
+            cluster.start_node(receiver.name)
+        wait_until(lambda: store.list_chunks().is_loss_final)
+        assert read_values(client, run, 2) == [1, None]
+        run.add_frame_metadata(0, {"writer": [1, 2]})
+        assert read_values(client, run, 2) == [1, 2]
