@@ -14,9 +14,9 @@ from wedgeline.client.added_metadata import AddedMetadataReader, ChunkStore
 CALL_FRAME_COUNT = 5000  # Each call has at least two chunks.
 
 
-def read_values(client, run, frame_count):
+def read_values(client, run, frame_count, timeout=120):
     reader = AddedMetadataReader(client.registry, client.records, run.info)
-    return reader.read_metadata(timeout=120).get_values("writer", range(frame_count))
+    return reader.read_metadata(timeout=timeout).get_values("writer", range(frame_count))
 
 
 def test_exactly_one_of_two_contradicting_calls_is_stored_while_nodes_die(cluster):
@@ -52,6 +52,7 @@ def test_exactly_one_of_two_contradicting_calls_is_stored_while_nodes_die(cluste
         assert read_values(client, runs[0], len(expected)) == expected
 
 
+@pytest.mark.usefixtures("default_registry_timeout")
 def test_values_that_the_receivers_have_lost_come_from_an_export_or_can_be_added_again(cluster, tmp_path):
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", None)
@@ -64,7 +65,7 @@ def test_values_that_the_receivers_have_lost_come_from_an_export_or_can_be_added
             cluster.signal_node(receiver.name, signal.SIGKILL)
         wait_until(lambda: len(store.list_chunks().lost_object_ids) == 2)
         with pytest.raises(UnavailableError, match="added metadata of frames 1 of run run"):
-            read_values(client, run, 2)
+            read_values(client, run, 2, timeout=1)
         for receiver in cluster.config.receivers:
             for path in receiver.data_directories[0].glob("*.segment"):
                 path.unlink()

@@ -71,12 +71,17 @@ class ChunkStore:
             if object_id in lost_entries and lost_entries[object_id].pointer.matches_payload(payload):
                 del lost_entries[object_id]
                 yield object_id, decode_chunk(payload)
-        if lost_entries:
-            frames = format_ranges(entry.frame_numbers for entry in lost_entries.values())
-            problem = f"no reachable receiver holds the added metadata of frames {frames} of run {self._info.name}"
-            if not listing.is_loss_final:
-                raise UnavailableError(f"{problem}; start the receivers that are down")
+        if not (entries := list(lost_entries.values())):
+            return
+        frames = format_ranges(entry.frame_numbers for entry in entries)
+        problem = f"no reachable receiver holds the added metadata of frames {frames} of run {self._info.name}"
+        if listing.is_loss_final:
             logger.warning("%s; those values are unknown until they are added again", problem)
+            return
+        try:  # A receiver may return within `timeout`.
+            yield from zip(lost_entries, map(decode_chunk, self.iter_stored_payloads(entries, timeout)), strict=True)
+        except UnavailableError:
+            raise UnavailableError(f"{problem}; start the receivers that are down") from None
 
     def _iter_file_payloads(self, timeout: float) -> Iterator[tuple[int, bytes]]:
         exports = self._registry.call(control.GetExports(self._info.run_id), control.ExportList, timeout)
