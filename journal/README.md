@@ -9,6 +9,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Decisions
 
+- [added-metadata](decisions/added-metadata.md): Metadata from the timing system
 - [archive-limits](decisions/archive-limits.md): Four known issues of the archive and of results are limits
 - [archive-rebuild](decisions/archive-rebuild.md): Rebuilding the archive: identity, files and generations
 - [archiver-cost](decisions/archiver-cost.md): What the archiver costs for a byte, a wedge and a run

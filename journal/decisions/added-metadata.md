@@ -52,4 +52,13 @@ A value is permanent, so a column that mixes text and numbers is now refused, un
 
 `python -m benchmarks.added_metadata`, with 1.32 M processed frames, three keys and 24 groups, on a 32-core VM that other jobs shared. Each figure is one run.
 
-TABLE
+| Step | First version, load average 110 to 180 | Final |
+|---|---|---|
+| One call | 1.71 s | 1.34 s |
+| Until the groups are current | 5.24 s | 4.95 s |
+| The same call again | 4.49 s | 1.74 s |
+| The command | 29.2 s | 9.1 s |
+| Reading all values | 0.76 s | 0.70 s |
+
+The repeat compared each value in a Python loop, and now first compares whole lists: 0.14 CPU seconds. Parsing the file takes 4.1 CPU seconds, so most of the
+command's difference is probably the load. The tally's time is set by its budget for each tick, which keeps the coordinator answering.

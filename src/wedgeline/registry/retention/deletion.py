@@ -52,9 +52,15 @@ FRAME_SET_RECORD_TYPES = (
 )
 
 
+def _are_frames_kept(run: Run) -> bool:
+    """Return whether the deletion of `run` needs no export of its frames, because another run has them."""
+    is_original_of_images = run.info.original_run is None and START_ATTACHMENT in run.info.attachments
+    return len(run.frame_set.run_ids) > 1 and not is_original_of_images
+
+
 def _count_last_chunks(run: Run) -> int:
-    """Return the number of chunks of added metadata that the deletion of `run` would remove."""
-    return len(run.frame_set.chunks.entries) if len(run.frame_set.run_ids) == 1 else 0
+    """Return the number of chunks of added metadata that an export must hold, which it must if it must hold frames."""
+    return 0 if _are_frames_kept(run) else len(run.frame_set.chunks.entries)
 
 
 class Deleter:
@@ -129,7 +135,7 @@ class Deleter:
             if not (state.locations.is_object_lost(pointer) or state.locations.is_object_released(pointer))
         }
         copies = state.copies.get_frame_copies(frame_set.frame_set_id)
-        are_frames_kept = other_runs and (run.info.original_run or START_ATTACHMENT not in run.info.attachments)
+        are_frames_kept = _are_frames_kept(run)
         return (
             BitMap() if are_frames_kept else frame_set.saved - (copies.discarded.numbers & copies.released.numbers),
             [name for name, pointer in run.info.attachments.items() if pointer.row[1:] not in kept_contents],
