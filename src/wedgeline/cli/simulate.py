@@ -68,7 +68,7 @@ def simulate_detector(
     partition_block_size: int = 1,
     on_overflow: OverflowPolicy = "block",
     on_gap: GapPolicy = "wait",
-    group_by: str | None = None,
+    group_by: Sequence[str] = (),
     buffer: Size = DEFAULT_BUFFER_BYTES,
     stream_v2: Annotated[str | None, Parameter(name="--stream-v2")] = None,
     sls: SlsOptions | None = None,
@@ -125,7 +125,8 @@ def simulate_detector(
     on_gap
         Whether a wedge of a new run waits for a refused frame, or is processed without it.
     group_by
-        A key of each image's metadata. The status of a new run counts frames, hits and crystals for each value.
+        A key of the frames' metadata. The status of a new run counts frames, hits and crystals for each value. Repeat
+        the option for several keys.
     buffer
         The size of the sender's buffer.
     stream_v2

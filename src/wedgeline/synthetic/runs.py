@@ -28,7 +28,7 @@ def create_or_resume_run(
     frames: FrameSettings,
     integration: IntegrationSettings,
     on_gap: GapPolicy = "wait",
-    group_by: str | None = None,
+    group_by: str | Sequence[str] | None = None,
     stages: Sequence[Stage] = (),
     attachments: Mapping[str, bytes] | None = None,
     labels: Mapping[str, str] | None = None,
