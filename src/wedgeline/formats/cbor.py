@@ -4,21 +4,16 @@ CBOR libraries copy byte strings, which here are the pixels of every image. Tags
 """
 
 import struct
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import cbor2
 
 from wedgeline.errors import ProtocolError
+from wedgeline.formats.cbor_heads import ARRAY, BREAK, BYTES, MAP, NEGATIVE, TAG, TEXT, UNSIGNED, read_head
 
 MAX_DEPTH = 64
 MAX_ITEM_COUNT = 1 << 18
-HEADER_READ_SIZE = 2048  # `read_without_long_strings` reads this many bytes at a time.
-MAX_HEADER_SIZE = 256 << 10
-MAX_KEPT_STRING_SIZE = 1024  # No column of `formats/frame_metadata.py` holds a byte string of this size.
-MAX_HEAD_SIZE = 9
-UNSIGNED, NEGATIVE, BYTES, TEXT, ARRAY, MAP, TAG, SIMPLE = range(8)
-_BREAK = 0xFF
 _FLOAT_FORMATS = {3: ">e", 5: ">f", 9: ">d"}  # The formats are keyed by the encoded size of the float.
 _MAP_HEAD = struct.Struct(">BI")  # With the additional information 26, the entry count has four bytes.
 _BOOLEANS = {20: False, 21: True}
@@ -39,25 +34,12 @@ class _LimitError(Exception):
     pass
 
 
-def read_head(view: memoryview, offset: int) -> tuple[int, int | None, int]:
-    """Return the major type, the argument (None for an indefinite length) and the offset after the head."""
-    major_type, argument = divmod(view[offset], 32)
-    if argument < 24:
-        return major_type, argument, offset + 1
-    if argument < 28:
-        end = offset + 1 + (1 << argument - 24)
-        return major_type, int.from_bytes(view[offset + 1 : end]), end
-    if argument == 31 and BYTES <= major_type <= MAP:
-        return major_type, None, offset + 1
-    raise ProtocolError(f"invalid CBOR: initial byte {view[offset]:#04x} at offset {offset}")
-
-
 def _skip_item(view: memoryview, offset: int) -> int:
     """Return the offset after the item at `offset`, without recursion."""
     remaining_count = 1  # Items until the next one that belongs directly to the innermost indefinite-length item.
     outer_counts: list[int] = []
     while remaining_count or outer_counts:
-        if not remaining_count and view[offset] == _BREAK:
+        if not remaining_count and view[offset] == BREAK:
             remaining_count = outer_counts.pop()
             offset += 1
             continue
@@ -132,7 +114,7 @@ class _Reader:
         return self._iter_until_break() if entry_count is None else range(entry_count)
 
     def _iter_until_break(self) -> Iterable[None]:
-        while self.view[self.offset] != _BREAK:
+        while self.view[self.offset] != BREAK:
             yield None
         self.offset += 1
 
@@ -175,42 +157,6 @@ def decode_cbor(view: memoryview, user_key: str | None = None) -> Any:
     return item
 
 
-def read_without_long_strings(read_part: Callable[[int, int], bytes], size: int) -> bytes | None:
-    """Return a message of `size` bytes with `MAX_KEPT_STRING_SIZE` zeros in place of each longer byte string.
-
-    `read_part(offset, size)` is not called for the content of those strings. The result is empty if the message is no
-    CBOR map, because of its first byte or of an invalid item. It is None if it would exceed `MAX_HEADER_SIZE`.
-    """
-    placeholder = cbor2.dumps(bytes(MAX_KEPT_STRING_SIZE))
-    header, skipped_size, offset = b"", 0, 0  # `offset` is that of the next item in `header`.
-    while offset + skipped_size < size:
-        while len(header) < min(offset + MAX_HEAD_SIZE, size - skipped_size):
-            if len(header) > MAX_HEADER_SIZE:
-                return None
-            header += read_part(start := len(header) + skipped_size, min(HEADER_READ_SIZE, size - start))
-        if header[0] >> 5 not in (MAP, TAG):
-            return b""
-        if header[offset] == _BREAK:
-            offset += 1
-            continue
-        try:
-            major_type, argument, end = read_head(memoryview(header), offset)
-        except ProtocolError:
-            return b""
-        if argument and major_type in (BYTES, TEXT):
-            end += argument
-            if major_type == BYTES and argument > MAX_KEPT_STRING_SIZE:
-                header = header[:offset] + placeholder + header[end:]
-                skipped_size, end = skipped_size + end - offset - len(placeholder), offset + len(placeholder)
-        if (offset := end) + skipped_size > size:
-            return b""
-    while len(header) < offset:  # The last item is a string that the reads have not reached the end of.
-        if offset > MAX_HEADER_SIZE:
-            return None
-        header += read_part(start := len(header) + skipped_size, min(HEADER_READ_SIZE, size - start))
-    return header
-
-
 def replace_map_entries(view: memoryview, values: Mapping[str, Any]) -> bytes:
     """Return the map that `view` encodes with `values`, of which None removes an entry. Other entries keep their bytes.
 
@@ -221,7 +167,7 @@ def replace_map_entries(view: memoryview, values: Mapping[str, Any]) -> bytes:
         start_offset = head[2]
     offset = head[2]
     entries = []
-    while offset < len(view) and view[offset] != _BREAK:
+    while offset < len(view) and view[offset] != BREAK:
         value_offset = _skip_item(view, offset)
         end_offset = _skip_item(view, value_offset)
         if not (isinstance(key := decode_cbor(view[offset:value_offset]), str) and key in values):

@@ -15,7 +15,8 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 import msgspec
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
-from wedgeline.formats.cbor import MAP, MAX_DEPTH, TAG, Tag, convert_to_builtins, decode_cbor
+from wedgeline.formats.cbor import MAX_DEPTH, Tag, convert_to_builtins, decode_cbor
+from wedgeline.formats.cbor_heads import MAP, TAG
 from wedgeline.formats.geometry import Finite, Module, Positive, Unsigned, Vector, resolve_modules
 from wedgeline.formats.pixels import PixelData, is_unsigned, parse_pixel_data, parse_typed_array
 from wedgeline.protocol.records import START_ATTACHMENT as START_ATTACHMENT

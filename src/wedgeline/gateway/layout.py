@@ -2,7 +2,7 @@
 
 import re
 
-from wedgeline.formats import cbor
+from wedgeline.formats import cbor_heads
 from wedgeline.formats.stream_v2 import ImageMessage
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
@@ -20,10 +20,13 @@ def _create_head_pattern(major_type: int) -> bytes:
     return b"[\\x%02x-\\x%02x]|%s" % (base, base + 23, wide_heads)
 
 
-_UNSIGNED_HEAD = _create_head_pattern(cbor.UNSIGNED)
-_BYTES_HEAD = _create_head_pattern(cbor.BYTES)
+_UNSIGNED_HEAD = _create_head_pattern(cbor_heads.UNSIGNED)
+_BYTES_HEAD = _create_head_pattern(cbor_heads.BYTES)
 # This pattern matches an integer, a Boolean, null, or a float of any width.
-_SCALAR = rb"(?:%s|%s|[\xf4-\xf6]|\xf9.{2}|\xfa.{4}|\xfb.{8})" % (_UNSIGNED_HEAD, _create_head_pattern(cbor.NEGATIVE))
+_SCALAR = rb"(?:%s|%s|[\xf4-\xf6]|\xf9.{2}|\xfa.{4}|\xfb.{8})" % (
+    _UNSIGNED_HEAD,
+    _create_head_pattern(cbor_heads.NEGATIVE),
+)
 # Each mask selects the argument of a CBOR head. The index is the size of the head.
 _MASKS = [0, 31, *((1 << 8 * size) - 1 for size in range(1, 9))]
 
@@ -74,18 +77,18 @@ def create_layout(payload: Payload, image: ImageMessage) -> ImageLayout | None:
         start = offset
         if view[offset] & 31 == 31:  # The item has an indefinite length.
             return None
-        major_type, argument, offset = cbor.read_head(view, offset)
-        if major_type == cbor.BYTES:
+        major_type, argument, offset = cbor_heads.read_head(view, offset)
+        if major_type == cbor_heads.BYTES:
             segments.append(pattern + b"(%s)" % _BYTES_HEAD)
             pattern_size += offset - start
             pattern, previous_text, offset = b"", b"", offset + (argument or 0)
             continue
-        if major_type == cbor.TEXT:
+        if major_type == cbor_heads.TEXT:
             previous_text = bytes(view[offset : offset + min(argument or 0, MAX_PATTERN_SIZE)])
             offset += argument or 0
         if (pattern_size := pattern_size + offset - start) > MAX_PATTERN_SIZE:
             return None
-        if major_type == cbor.UNSIGNED and previous_text == b"image_id" and not segments:
+        if major_type == cbor_heads.UNSIGNED and previous_text == b"image_id" and not segments:
             pattern += b"(%s)" % _UNSIGNED_HEAD
             id_count += 1
         elif (

@@ -131,7 +131,7 @@ class ReadFrameHeaders(Message, frozen=True):
 
 
 class FrameHeaders(Message, frozen=True):
-    """A header is the output of `read_without_long_strings` in `formats/cbor.py`. No checksum has verified it."""
+    """A header is the output of `read_without_long_strings` in `formats/cbor_heads.py`. No checksum has verified it."""
 
     headers: dict[int, bytes]  # The headers are keyed by frame number.
 

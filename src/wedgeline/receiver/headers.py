@@ -5,7 +5,7 @@ import time
 from functools import partial
 
 from wedgeline.flow.scheduler import Resource, TrafficClass
-from wedgeline.formats.cbor import HEADER_READ_SIZE, read_without_long_strings
+from wedgeline.formats.cbor_heads import HEADER_READ_SIZE, read_without_long_strings
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_BATCH_RECORD_COUNT, validate_range
 from wedgeline.protocol.tables import view_table

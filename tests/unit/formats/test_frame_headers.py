@@ -1,12 +1,20 @@
 """`read_without_long_strings`, with which a receiver returns a frame without its pixels."""
 
 import random
+import subprocess
+import sys
 
 import cbor2
 import pytest
 
 from wedgeline import Frame
-from wedgeline.formats.cbor import HEADER_READ_SIZE, MAX_HEADER_SIZE, MAX_KEPT_STRING_SIZE, read_without_long_strings
+from wedgeline.formats.cbor_heads import (
+    HEADER_READ_SIZE,
+    MAX_HEADER_SIZE,
+    MAX_KEPT_STRING_SIZE,
+    read_without_long_strings,
+)
+from wedgeline.receiver.interpreter import TRIAL_PROGRAM
 
 
 def read_header(message):
@@ -58,3 +66,9 @@ def test_other_frames_have_no_metadata_or_no_header():
         assert Frame(1, read_header(payload)[0]).metadata == Frame(1, payload).metadata == {}
     assert read_header(cbor2.dumps({"text": "x" * 2 * MAX_HEADER_SIZE}))[0] is None
     assert read_header(cbor2.dumps({"text": "x" * 2 * MAX_HEADER_SIZE, "last": 1}))[0] is None
+
+
+def test_receiver_does_not_import_the_cbor_library():
+    """Its free-threaded interpreter does not have that compiled package."""
+    program = f"import sys; sys.modules['cbor2'] = None; {TRIAL_PROGRAM}"
+    subprocess.run([sys.executable, "-c", program], check=True)
