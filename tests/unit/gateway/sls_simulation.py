@@ -70,6 +70,7 @@ class Simulation:
             self._assign_segment,
             self._reject_segment,
         )
+        self.tracker.matcher.max_waiting_bytes = 512 << 20  # This is the limit with a buffer of 8 GiB or more.
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
         self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
         self.stall = 0.0, 0.0  # The link from the first reader to the first assembler stalls between these times.

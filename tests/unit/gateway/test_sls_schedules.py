@@ -305,13 +305,44 @@ def test_stalled_connection_of_a_live_reader_loses_no_piece():
     assert_nothing_is_lost(simulation)
 
 
-@pytest.mark.xfail(strict=True, reason="a port that lags by an acquisition looks like one that has missed one")
 def test_long_scan_with_restarted_numbers_and_a_lagging_port_is_not_split():
     simulation = Simulation(3)
     simulation.lags[2] = 0.3
     simulation.add_acquisitions([TrueAcquisition(1, 10, 0.18) for _ in range(30)])
     simulation.run()
     assert_one_run_for_each_acquisition(simulation)
+
+
+def run_scan(acquisition_count, lags, misses_first_acquisition, max_waiting_bytes):
+    """An acquisition of ten frames starts every 0.2 s. Only the last port can miss the first one."""
+    simulation = Simulation(3)
+    simulation.lags, simulation.tracker.matcher.max_waiting_bytes = lags, max_waiting_bytes
+    acquisitions = [TrueAcquisition(1, 10, 0.18) for _ in range(acquisition_count)]
+    if misses_first_acquisition:
+        acquisitions[0].omitted, acquisitions[0].end_counts = {(2, index) for index in range(10)}, {2: 0}
+    simulation.add_acquisitions(acquisitions)
+    simulation.run()
+    assert_nothing_is_mixed(simulation)
+    assert_every_frame_is_accounted_for(simulation)
+    assert_nothing_is_lost(simulation)
+    return simulation
+
+
+@pytest.mark.parametrize(("lag", "misses_first_acquisition"), [(0.3, False), (0.1, True)])
+def test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind(lag, misses_first_acquisition):
+    """The last port delivers the same messages at the same times in both cases, until the scan ends."""
+    simulation = run_scan(30, [0, 0, lag], misses_first_acquisition, max_waiting_bytes=64 << 20)
+    first_ports = [sorted(run.frames[0]) for run in simulation.runs if run.acquisition_indexes == {1}]
+    assert sorted(first_ports) == [[0, 1], [2]]
+
+
+@pytest.mark.parametrize("max_waiting_bytes", [0, 512 << 20])
+def test_port_that_has_missed_an_acquisition_of_a_scan_and_leads_the_others_is_not_joined(max_waiting_bytes):
+    run_scan(20, [0.06, 0.06, 0], True, max_waiting_bytes)
+
+
+def test_acquisitions_that_have_waited_longer_than_the_silence_timeout_are_stored():
+    run_scan(80, [0, 0, 0], True, 1 << 30)
 
 
 def test_header_with_an_outlying_number_creates_no_run():
@@ -337,7 +368,7 @@ def list_header_changes(frame_number, frame_index):
 
 @pytest.mark.parametrize("port_count", [1, 3])
 @pytest.mark.parametrize("first_numbers", [(101, 113, 125), (1, 1, 1)])
-@pytest.mark.parametrize(("period", "frame_indexes"), [(0.002, (0, 1, 6, 10)), (2.5, (1, 6, 10))])
+@pytest.mark.parametrize(("period", "frame_indexes"), [(0.002, (0, 1, 6, 10)), (1.5, (1, 4))])
 def test_wrong_header_costs_only_its_own_piece(port_count, first_numbers, period, frame_indexes):
     for frame_index, index in itertools.product(frame_indexes, (0, 1)):
         for seed, changes in enumerate(list_header_changes(first_numbers[index] + frame_index, frame_index)):

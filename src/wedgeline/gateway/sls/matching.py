@@ -14,8 +14,11 @@ Rules:
   that it will. Two sequences are of one acquisition if they have the same index in a burst in which their ports have
   started as many as most ports. A port that has missed an acquisition has fewer.
 - A burst that goes on is judged after twice `timeout`, and an acquisition that runs on two ports at once after
-  `LEAD_FRAME_COUNT` frames, because pieces cannot wait longer. That is wrong only if a port misses a whole acquisition
-  while another lags by more than the pause between two.
+  `LEAD_FRAME_COUNT` frames, because a scan can last for hours. Two sequences must then also have started closer to each
+  other than to a later one. That is wrong only if a port misses a whole acquisition while another lags by more than
+  half the time between two starts, or by more than the pause between two acquisitions.
+- Only the end of a burst shows whether a port that is behind in its count lags or has missed an acquisition. So what
+  cannot be matched earlier waits for that end, within `max_waiting_bytes` for each port and `MAX_WAITING_COUNT`.
 - A port that skips frames after another has restarted its numbering may have lost an end and a start. Its segment is
   *doubtful*, and continues its sequence only if the port then starts as many sequences as the other.
 - A sequence waits for those of the other ports, because the lowest origin is frame 0. It waits for `timeout`, or for
@@ -24,14 +27,14 @@ Rules:
 """
 
 import itertools
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
 from wedgeline.gateway.messages import ConnectionEnded
-from wedgeline.gateway.sls.header import Layout
+from wedgeline.gateway.sls.header import COLUMN_COUNT, Layout
 from wedgeline.gateway.sls.messages import (
     MIN_OVERFLOW_FRAME_COUNT,
     PortEnded,
@@ -40,8 +43,10 @@ from wedgeline.gateway.sls.messages import (
     SegmentStarted,
 )
 from wedgeline.gateway.sls.outliers import have_same_source
+from wedgeline.jungfrau.conversion import RAW_DTYPE
 
 LEAD_FRAME_COUNT = 64
+MAX_WAITING_COUNT = 1024  # Each call of `match_sequences` visits the waiting sequences, so their number is bounded.
 MAX_CLOSED_COUNT = 64  # A late sequence of one of this many closed acquisitions is recognized, and discarded.
 DEFAULT_FIRST_FRAME_NUMBER = 1  # A detector starts at this number, and users usually set it back to it.
 
@@ -124,6 +129,11 @@ class Sequence:
         """Whether the next acquisition may have the same origin, so that only an unbroken stream separates the two."""
         return self.has_restarted or self.start.origin <= DEFAULT_FIRST_FRAME_NUMBER
 
+    @property
+    def size(self) -> int:
+        """The number of bytes in the raw pieces that the port has delivered."""
+        return len(self.frame_indexes) * self.start.layout.piece_row_count * COLUMN_COUNT * RAW_DTYPE.itemsize
+
     def overlaps(self, other: "Sequence") -> bool:
         last_frame_number = min(self.last_frame_number, other.last_frame_number)
         has_common_number = max(self.start.origin, other.start.origin) <= last_frame_number
@@ -178,6 +188,9 @@ class SequenceMatcher:
         self._numbers = itertools.count()
         self._acquisitions: list[Acquisition] = []  # The oldest acquisition is first.
         self.pending: list[Sequence] = []  # These sequences have no acquisition yet. The oldest one is first.
+        # `match_sequences` groups them by their burst and their index in it.
+        self._pending_by_index: defaultdict[tuple[Burst, int], list[Sequence]] = defaultdict(list)
+        self.max_waiting_bytes = 0  # A reader can hold this many bytes of pending sequences, and still read.
 
     def add_event(self, endpoint: str, event: PortEvent, now: float) -> None:
         port = self._ports.setdefault(endpoint, Port(endpoint))
@@ -215,13 +228,25 @@ class SequenceMatcher:
         return [
             sequence.start.port_index
             for sequence in self.pending
-            if any(map(sequence.overlaps, acquisition.members.values())) and acquisition.has_space_for(sequence)
+            if any(map(sequence.overlaps, acquisition.members.values()))
+            and acquisition.has_space_for(sequence)
+            and not _is_of_other_acquisition(sequence, acquisition)
         ]
 
     def match_sequences(self, now: float) -> None:
+        self._pending_by_index.clear()
+        for sequence in self.pending:
+            self._pending_by_index[sequence.burst, sequence.burst_index].append(sequence)
+        sizes: Counter[Port] = Counter()
+        waiting_sequences = set()  # These are the newest ones that are within the limits.
+        for sequence in reversed(self.pending[-MAX_WAITING_COUNT:]):
+            sizes[sequence.port] += sequence.size
+            if sizes[sequence.port] > self.max_waiting_bytes:
+                break
+            waiting_sequences.add(sequence)
         for sequence in list(self.pending):
             if sequence.acquisition is None:
-                self._match_sequence(sequence, now)
+                self._match_sequence(sequence, now, may_wait=sequence in waiting_sequences)
 
     def _add_segment(self, port: Port, start: SegmentStarted, now: float) -> None:
         latest, is_doubtful = port.sequences[-1] if port.sequences else None, False
@@ -295,8 +320,13 @@ class SequenceMatcher:
             unseen_indexes -= other.frame_indexes.shift(other.start.origin - origin)
         return len(unseen_indexes) >= MIN_OVERFLOW_FRAME_COUNT
 
-    def _match_sequence(self, sequence: Sequence, now: float) -> None:
-        is_final = self._is_wait_over(sequence, now)
+    def _match_sequence(self, sequence: Sequence, now: float, may_wait: bool) -> None:
+        is_final, burst = self._is_wait_over(sequence, now), sequence.burst
+        is_burst_running = burst.has_restarted and now - burst.last_start_time < self._timeout
+        if is_final and may_wait and is_burst_running and not sequence.is_doubtful:
+            has_common_count = len(set(burst.sequence_counts.values())) == 1
+            if not (has_common_count and len(self._find_group(sequence, now)) == len(burst.sequence_counts)):
+                return
         candidates = [each for each in self._acquisitions if self._accepts_sequence(each, sequence, now, is_final)]
         if len(candidates) == 1:
             self._join_acquisition(candidates[0], sequence)
@@ -330,7 +360,10 @@ class SequenceMatcher:
 
     def _find_group(self, sequence: Sequence, now: float) -> list[Sequence]:
         group = [sequence]
-        others = [other for other in self.pending if other.port is not sequence.port]
+        others = (
+            self._pending_by_index[sequence.burst, sequence.burst_index] if sequence.has_restarted else self.pending
+        )
+        others = [other for other in others if other.port is not sequence.port and other.acquisition is None]
         for member in group:  # The list grows, because a port that has missed frames may overlap only another member.
             for other in list(others):
                 if self._are_together(member, other, now):
@@ -358,7 +391,8 @@ class SequenceMatcher:
         start_time = max(first.arrival_time, second.arrival_time)
         if now - start_time >= 2 * self._timeout:
             # The counts are equal by chance while one port has started an acquisition that the other is about to start.
-            return ports[0].sequences[-1].has_ended == ports[1].sequences[-1].has_ended
+            are_counts_stable = ports[0].sequences[-1].has_ended == ports[1].sequences[-1].has_ended
+            return are_counts_stable and _are_nearest_in_time(first, second)
         are_simultaneous = min(first.activity_time, second.activity_time) >= start_time
         if burst.has_restarted:
             return are_simultaneous and all(each.is_running and each.is_long for each in (first, second))
@@ -427,6 +461,21 @@ def _find_continued_sequence(port: Port, start: SegmentStarted) -> Sequence | No
     if latest.is_continued_by(start):
         return previous if continues_previous and start.first_frame_number == previous.last_frame_number + 1 else latest
     return previous if continues_previous else None
+
+
+def _are_nearest_in_time(first: Sequence, second: Sequence) -> bool:
+    """Return whether the later of two sequences has started closer to the earlier one than to that one's successor."""
+    earlier, later = sorted((first, second), key=lambda sequence: sequence.arrival_time)
+    if earlier.successor is None:
+        return True
+    return later.arrival_time - earlier.arrival_time < earlier.successor.arrival_time - later.arrival_time
+
+
+def _is_of_other_acquisition(sequence: Sequence, acquisition: Acquisition) -> bool:
+    """With restarted numbers, only a sequence with the index of its members can join an acquisition that is over."""
+    members = acquisition.members.values()
+    has_other_index = all(member.is_over and not member.has_same_index(sequence) for member in members)
+    return sequence.has_restarted and not sequence.is_doubtful and has_other_index
 
 
 def _uncount_sequence(sequence: Sequence) -> None:

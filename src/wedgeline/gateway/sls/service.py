@@ -232,7 +232,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
     def _start_process(self, process: LinkedProcess) -> None:
         lowest, highest = TRANSIT_RANGE
         transit_limit = min(max(int(self._settings.buffer_bytes * TRANSIT_SHARE), lowest), highest)
-        process.is_started = True
+        process.is_started, self._tracker.matcher.max_waiting_bytes = True, transit_limit // 2
         process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit))
 
     def _add_frames(self, process: LinkedProcess, message: messages.FramesAssembled) -> None:

@@ -77,6 +77,7 @@ class TrackedAcquisition:
     floors: dict[str, int]  # The keys are the live assemblers that have had a stripe.
     describe_unconverted_part: Callable[[str], SeriesStart] | None
     unconverted_series: DetectorSeries | None = None
+    open_time: float | None = None  # The readers have held the pieces until this time.
     skip_limit: int = 0
     unconverted_skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
@@ -232,6 +233,7 @@ class AcquisitionTracker:
         if self.series_count < MAX_UNSAVED_SERIES_COUNT:
             self.matcher.match_sequences(now)
         for tracked in list(self.open_acquisitions.values()):
+            tracked.open_time = tracked.open_time or now
             self._record_gaps(tracked, min(min(tracked.floors.values(), default=0), tracked.extent))
             if (finish := self._find_finish(tracked, now)) is None:
                 continue
@@ -345,7 +347,7 @@ class AcquisitionTracker:
             is_exhausted = tracked.extent == tracked.series.armed_count or all(each.is_interrupted for each in carriers)
             if is_exhausted and silent_seconds >= timeout:
                 return self._create_declaration(tracked)
-        if silent_seconds < timeout:
+        if min(silent_seconds, now - (tracked.open_time or now)) < timeout:
             return None
         reason = f"{SILENCE_REASON_PREFIX} arrived for {format_duration(timeout)}"
         if len(carriers) < len(members):
