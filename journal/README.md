@@ -381,6 +381,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
+- [scan-with-a-lagging-port](bugs/gateway/scan-with-a-lagging-port.md): A scan with restarted numbers was split by a lagging port, and could be mixed by one that had missed an acquisition
 - [second-address-loses-start](bugs/gateway/second-address-loses-start.md): A late image cost the next series its start message
 - [series-across-an-outage](bugs/gateway/series-across-an-outage.md): A series across the start or the end of an outage
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages

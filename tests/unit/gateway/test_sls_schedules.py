@@ -313,13 +313,14 @@ def test_long_scan_with_restarted_numbers_and_a_lagging_port_is_not_split():
     assert_one_run_for_each_acquisition(simulation)
 
 
-def run_scan(acquisition_count, lags, misses_first_acquisition, max_waiting_bytes):
-    """An acquisition of ten frames starts every 0.2 s. Only the last port can miss the first one."""
+def run_scan(acquisition_count, lags, missed_index, max_waiting_bytes):
+    """An acquisition of ten frames starts every 0.2 s. The last port misses the one with `missed_index`."""
     simulation = Simulation(3)
     simulation.lags, simulation.tracker.matcher.max_waiting_bytes = lags, max_waiting_bytes
     acquisitions = [TrueAcquisition(1, 10, 0.18) for _ in range(acquisition_count)]
-    if misses_first_acquisition:
-        acquisitions[0].omitted, acquisitions[0].end_counts = {(2, index) for index in range(10)}, {2: 0}
+    if missed_index is not None:
+        missed = acquisitions[missed_index]
+        missed.omitted, missed.end_counts = {(2, index) for index in range(10)}, {2: 0}
     simulation.add_acquisitions(acquisitions)
     simulation.run()
     assert_nothing_is_mixed(simulation)
@@ -328,21 +329,21 @@ def run_scan(acquisition_count, lags, misses_first_acquisition, max_waiting_byte
     return simulation
 
 
-@pytest.mark.parametrize(("lag", "misses_first_acquisition"), [(0.3, False), (0.1, True)])
-def test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind(lag, misses_first_acquisition):
+@pytest.mark.parametrize(("lag", "missed_index"), [(0.3, None), (0.1, 0)])
+def test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind(lag, missed_index):
     """The last port delivers the same messages at the same times in both cases, until the scan ends."""
-    simulation = run_scan(30, [0, 0, lag], misses_first_acquisition, max_waiting_bytes=64 << 20)
+    simulation = run_scan(30, [0, 0, lag], missed_index, max_waiting_bytes=64 << 20)
     first_ports = [sorted(run.frames[0]) for run in simulation.runs if run.acquisition_indexes == {1}]
     assert sorted(first_ports) == [[0, 1], [2]]
 
 
 @pytest.mark.parametrize("max_waiting_bytes", [0, 512 << 20])
 def test_port_that_has_missed_an_acquisition_of_a_scan_and_leads_the_others_is_not_joined(max_waiting_bytes):
-    run_scan(20, [0.06, 0.06, 0], True, max_waiting_bytes)
+    run_scan(20, [0.09, 0.09, 0.02], 2, max_waiting_bytes)
 
 
 def test_acquisitions_that_have_waited_longer_than_the_silence_timeout_are_stored():
-    run_scan(80, [0, 0, 0], True, 1 << 30)
+    run_scan(80, [0, 0, 0], 0, 1 << 30)
 
 
 def test_header_with_an_outlying_number_creates_no_run():
