@@ -153,7 +153,7 @@ def test_export_has_results_once_a_file_is_written_into_it(client, tmp_path):
     (expected_statistics,) = follow_runs(client, [stage.name], Merger("P43212"), follow=False)
     export_frames(client, stage, tmp_path)
     archive = wedgeline.open_archive(tmp_path)
-    with pytest.raises(wedgeline.UnavailableError, match="`wedgeline export results` must add a file"):
+    with pytest.raises(wedgeline.IncompleteRunError, match="`wedgeline export results` must add a file"):
         list(follow_runs(archive, [stage.name], Merger("P43212"), follow=False))
     assert "has no results" in archive.get_run(stage.name).get_frame_table().warnings[-1]
     ResultExporter(client, stage, tmp_path / "all.stream", "crystfel").replace_file()

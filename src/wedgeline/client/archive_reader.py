@@ -9,7 +9,7 @@ from pathlib import Path
 
 from pyroaring import BitMap
 
-from wedgeline.errors import PreconditionError, UnavailableError, WedgelineError
+from wedgeline.errors import IncompleteRunError, PreconditionError, UnavailableError, WedgelineError
 from wedgeline.formats.export_layout import ExportLayout, read_marker
 from wedgeline.formats.file_version import describe_unmigrated_file
 from wedgeline.formats.link_stamp import list_record_paths
@@ -54,8 +54,8 @@ class DamagedDirectoryError(ArchiveReadError):
         return True
 
 
-class NoResultsError(UnavailableError):
-    """No result has been written to a directory that `open_archive` reads, so it does not show which ones exist."""
+class NoResultsError(IncompleteRunError):
+    """An export that `open_archive` reads has no file of results, so it does not show which ones exist."""
 
 
 def send_reports(registry: RegistryClient, reports: Iterable[control.ReportFiles]) -> None:

@@ -182,11 +182,12 @@ class ArchivedRun(ReadableRun):
         return cached[1]
 
     def _require_results(self) -> ArchivedResults:
-        results = self._get_results(self._get_snapshot())
-        if self.processor is not None and not results.is_written:
+        """An unfinished run may simply have no result yet, and its status shows that more are expected."""
+        results = self._get_results(snapshot := self._get_snapshot())
+        if self.processor is not None and snapshot.manifest.is_finished and not results.is_written:
             raise NoResultsError(
-                f"{self.path} has no results of run {self.name}: an archiver has yet to write them, or `wedgeline "
-                "export results` must add a file to this export"
+                f"{self.path} has no results of run {self.name}, because `wedgeline export frames` writes none; "
+                "`wedgeline export results` must add a file to that directory"
             )
         return results
 
@@ -198,18 +199,15 @@ class ArchivedRun(ReadableRun):
         return [results.entries[wedge_index]] if wedge_index in results.entries else []
 
     def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
-        after = convert_to_integer("after", after)
+        """While a directory is being copied, its batches appear in any order, so the cursor does not advance."""
+        after, listed_wedges = convert_to_integer("after", after), BitMap()
         while True:
             is_last_page = not follow or self.get_status().is_drained
-            try:
-                results = self._require_results()
-            except NoResultsError:
-                if is_last_page:
-                    raise
-            else:
-                entries = [entry for entry in results.entries.values() if entry.cursor > after]
-                after = entries[-1].cursor if entries else after
-                yield control.ResultList(entries, lost_count=len(results.lost_wedges))
+            results = self._require_results()
+            entries = [each for each in results.entries.values() if each.cursor > after]
+            entries = [each for each in entries if each.wedge_index not in listed_wedges]
+            listed_wedges.update(entry.wedge_index for entry in entries)
+            yield control.ResultList(entries, lost_count=len(results.lost_wedges) if is_last_page else 0)
             if is_last_page:
                 return
             time.sleep(POLL_INTERVAL)

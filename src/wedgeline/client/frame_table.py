@@ -7,8 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.protocol.groups import format_group_name
 
 NUMBER_COLUMN = "frame_number"
+FLOAT32_TOLERANCE = 1e-6  # The relative difference between a number and its nearest 32-bit float is below this.
 
 Column = np.ma.MaskedArray[Any, Any]
 
@@ -54,7 +56,7 @@ class FrameTable(Mapping[str, Column]):
             if name not in self._columns:
                 raise InvalidRequestError(self._describe_absent_column(name))
             is_unknown = np.ma.getmaskarray(column := self[name])
-            is_selected &= is_unknown if value is None else ~is_unknown & (column.data == value)
+            is_selected &= is_unknown if value is None else ~is_unknown & _match_value(name, column, value)
         return np.asarray(self[NUMBER_COLUMN].data[is_selected])
 
     def to_pandas(self) -> Any:
@@ -73,6 +75,24 @@ class FrameTable(Mapping[str, Column]):
             return pandas.array(np.where(np.ma.getmaskarray(column), np.array(None), column.data), "string")
 
         return pandas.DataFrame({name: convert_column(column) for name, column in self.items()})
+
+
+def _match_value(name: str, column: Column, value: object) -> NDArray[np.bool_]:
+    """Numbers match if they name one group, so 0.1 matches the 32-bit 0.1 of a timing system."""
+    value, is_text = value.item() if isinstance(value, np.generic) else value, column.dtype.kind == "O"
+    if not column.count():
+        return np.zeros(len(column), np.bool_)
+    if not isinstance(value, str if is_text else (int, float)):
+        expectation = "text" if is_text else "a boolean" if column.dtype.kind == "b" else "a number"
+        raise InvalidRequestError(
+            f"where[{name!r}] is {value!r:.200}, expected {expectation} like that column, or None"
+        )
+    if isinstance(value, float) and column.dtype.kind == "f":
+        candidates = np.unique(column.data[np.isclose(column.data, value, FLOAT32_TOLERANCE, 0)]).tolist()
+        return np.isin(
+            column.data, [each for each in candidates if format_group_name(each) == format_group_name(value)]
+        )
+    return np.asarray(column.data == value)
 
 
 def _are_columns_equal(first: Column, second: Column) -> bool:

@@ -109,8 +109,10 @@ class _RunCursor:
             raise StorageError(f"cannot merge run {self.run.name} on this host: {error}") from None
 
     def _list_new_entries(self) -> None:
-        entries = self.run.list_accepted_results(after=self._cursor)
-        self._pending_entries.update((entry.wedge_index, entry) for entry in entries)
+        """A result that was lost can return with an earlier cursor, as when its file is copied into an archive."""
+        entries = self.run.list_accepted_results(after=0 if self._lost_wedges else self._cursor)
+        new_entries = (entry for entry in entries if entry.wedge_index not in self._read_wedges)
+        self._pending_entries.update((entry.wedge_index, entry) for entry in new_entries)
         self._cursor = entries[-1].cursor if entries else self._cursor
 
     def _list_moved_entries(self) -> None:

@@ -16,8 +16,9 @@ from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError, UnavailableError
 from wedgeline.formats.cbor import replace_map_entries
 from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ExportedResult
-from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
 from wedgeline.formats.wedge_file import FrameStub
 from wedgeline.merging import Merger, follow_runs
 from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
@@ -77,6 +78,13 @@ def flip_byte(path, offset):
     data[offset] ^= 0xFF
     path.unlink()
     path.write_bytes(data)
+
+
+def find_batch(directory, wedge_index):
+    paths, creation_time = directory.layout.list_batch_paths(), directory.descriptor.creation_time
+    return next(
+        path for path in paths if ResultBatches([path], creation_time).list_entries()[0].wedge_index == wedge_index
+    )
 
 
 def collect_until_error(values, error_type, pattern):
@@ -157,6 +165,17 @@ def test_table_keeps_unknown_values_apart(tmp_path):
     assert open_run(directory).get_frame_table([]).row_count == 0
 
 
+def test_find_frames_matches_a_32_bit_number_and_refuses_another_type(directory):
+    directory.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"delay": [float(np.float32(0.1)), 0.1, 0.2]}))})
+    table = open_run(directory).get_frame_table()
+    assert (
+        table.find_frames({"delay": 0.1}).tolist() == table.find_frames({"delay": np.float32(0.1)}).tolist() == [0, 1]
+    )
+    for where in ({"laser.on": "True"}, {"frame_state": 1}, {"delay": [0.1]}, {"absent": 1}):
+        with pytest.raises(InvalidRequestError, match=next(iter(where))):
+            table.find_frames(where)
+
+
 def test_discarded_frame_is_skipped_by_iteration_and_refused_by_name(tmp_path):
     add_wedge(directory := create_empty_run(tmp_path / "run"), 0, stub_frames=[2])
     write_manifest(directory, frame_count=3, discarded_frames=[(2, 2)], accepted_wedges=[(0, 0)])
@@ -168,7 +187,7 @@ def test_discarded_frame_is_skipped_by_iteration_and_refused_by_name(tmp_path):
 
 def test_table_reads_no_pixel_and_a_corrupt_pixel_costs_only_its_frame(directory):
     expected_table, path = open_run(directory).get_frame_table(), directory.layout.get_wedge_path(1)
-    chunk = bytes(wedgeline.formats.stream_v2.parse_image(create_frame(4)).get_channel().chunk)
+    chunk = bytes(parse_image(create_frame(4)).get_channel().chunk)
     flip_byte(path, path.read_bytes().index(chunk) + len(chunk) - 1)
     run = open_run(directory)
     assert run.get_frame_table() == expected_table
@@ -198,11 +217,7 @@ def test_unusable_wedge_file_is_an_error_or_is_marked(directory, tmp_path, damag
 
 @pytest.mark.parametrize("damage", ["absent", "payload"])
 def test_lost_result_is_an_error_or_is_marked(directory, tmp_path, damage):
-    (path,) = (
-        each
-        for each in directory.layout.list_batch_paths()
-        if b'"wedge_index":1' in each.read_bytes().replace(b" ", b"")
-    )
+    path = find_batch(directory, 1)
     path.unlink() if damage == "absent" else flip_byte(path, 100)
     run = open_run(directory)
     results = collect_until_error(run.iter_results(), UnavailableError, "wedges? 1 ")
@@ -227,8 +242,7 @@ def test_joined_file_supplies_the_results_of_lost_batches(directory):
 def test_growing_directory_is_marked_and_followed(tmp_path, monkeypatch):
     directory = create_empty_run(tmp_path / "run")
     run = open_run(directory)
-    with pytest.raises(UnavailableError, match="has no results of run run"):
-        list(run.iter_results())
+    assert list(run.iter_results()) == [] and not run.get_status().is_finished
     add_wedge(directory, 0)  # The manifest does not know these frames yet.
     table = run.get_frame_table()
     assert table.row_count == 3 and table.warnings == ["run run is not finished, so it may have further frames"]
@@ -237,6 +251,19 @@ def test_growing_directory_is_marked_and_followed(tmp_path, monkeypatch):
     write_manifest(directory, frame_count=6, accepted_wedges=[(0, 1)])
     monkeypatch.setattr("wedgeline.client.archived_run.POLL_INTERVAL", 0)
     assert [result.wedge_index for result in results] == [1] and run.get_status().is_complete
+
+
+def test_following_merge_takes_a_batch_that_is_copied_after_a_later_one(directory, tmp_path, monkeypatch):
+    monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
+    write_manifest(directory, is_finished=False)
+    find_batch(directory, 0).rename(tmp_path / "batch")
+    reports = follow_runs(wedgeline.open_archive(directory.path), ["run"], Merger("P43212"))
+    assert next(reports).runs["run"].lost_wedges == [0]
+    (tmp_path / "batch").rename(directory.layout.batch_directory / "copied.batch")
+    write_manifest(directory)
+    statistics = list(reports)[-1]
+    assert (statistics.total.crystal_count, statistics.runs["run"].lost_wedges) == (6, [])
 
 
 def test_damaged_manifest_fails_the_listing_but_not_the_other_runs(directory):
