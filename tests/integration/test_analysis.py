@@ -44,6 +44,7 @@ STATUS_FIELDS = [
     "lost_result_wedges",
     "counters",
     "labels",
+    "label_version",
 ]
 
 
@@ -186,3 +187,16 @@ def test_group_export_uses_the_values_that_were_added_since_the_last_one(client,
     assert exporter.follow_run(allow_incomplete=False).chunk_count == 3
     run.add_frame_metadata(0, {"laser_on": [False]})
     assert run.get_result(0).groups == {"False": [0, 2], "True": [1, 3]}
+
+
+def test_cost_of_a_long_range_depends_on_the_saved_frames(client, monkeypatch):
+    run, numbers = client.create_run("sparse", None), [3, 200_000, 200_000_000]
+    with run.open_sender() as sender:
+        for number in numbers:
+            sender.send_frame(number, b"frame")
+        sender.flush()
+        monkeypatch.setattr(run, "_call", call := Mock(wraps=run._call))
+        assert [frame.number for frame in run.iter_frames(range(10**12))] == numbers
+    assert [frame.number for frame in run.iter_frames(range(10**12))] == numbers
+    pages = [each.args[0] for each in call.call_args_list if getattr(each.args[0], "frame_count", 0) > 1]
+    assert [page.first_frame for page in pages] == [0, 200_000, 200_000_000] * 2

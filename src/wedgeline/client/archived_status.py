@@ -31,6 +31,7 @@ class ArchivedRunStatus:
         self.wedge_size = descriptor.wedge_size
         self.creation_time = descriptor.creation_time
         self.labels = dict(manifest.get_labels())
+        self.label_version = manifest.label_version
         self.is_finished = manifest.is_finished
         self.finish_reason = manifest.finish_reason
         self.frame_count = manifest.frame_count if manifest.is_finished else None

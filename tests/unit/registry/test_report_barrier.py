@@ -3,6 +3,7 @@ from pyroaring import BitMap
 
 from tests.unit.registry.harness import create_rows
 from wedgeline.protocol import control
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import unpack_rows
 from wedgeline.protocol.status import WedgeState
@@ -38,6 +39,13 @@ def test_read_waits_only_for_the_sender_of_its_partition(admin, run, sender):
     sender.open_session(run, Partition(1, 2))
     reply = admin.call(control.GetFrameTable(run.run_id, 0, 1))
     assert (reply.table, reply.has_all_reports) == (b"", False)
+
+
+def test_reader_may_skip_to_the_next_saved_frame_only_if_no_frame_is_unreported(admin, run, sender):
+    sender.report_frames(sender.open_session(run, Partition(1, 2)), [1, 900_001])
+    assert admin.call(control.GetFrameTable(run.run_id, 0, 1)).next_frame is None
+    for first_frame, next_frame in ((0, 1), (1, 900_001), (900_001, MAX_FRAME_COUNT)):
+        assert admin.call(control.GetFrameTable(run.run_id, first_frame, 1, False)).next_frame == next_frame
 
 
 def test_read_gets_the_frames_of_a_paused_sender_from_sealing(harness, admin, run, sender):

@@ -70,12 +70,16 @@ class RunQueries:
                 return Topic(TopicKind.REPORT, frame_set.frame_set_id)
             is_current = not request_reports(call, frame_set, frame_set.active_sessions.values())
             is_current = is_current and not self._sealer.find_unrestored_repeats(frame_set)
+        next_frame, saved = None, frame_set.saved
+        if is_current or not (request.awaits_reports and frame_set.active_sessions):
+            next_frame = saved.next_set_bit(stop) if saved and stop <= saved.max() else limits.MAX_FRAME_COUNT
         return control.FrameTable(
             (frame_set.get_pinned_rows if request.is_for_repeats else frame_set.get_rows)(numbers).tobytes(),
             frame_set.record.stripe_size,
             is_current,
             locate_archived_frames(self._state, frame_set, numbers),
             self._encode_final_losses(call, frame_set, numbers),
+            next_frame,
         )
 
     def _encode_final_losses(self, call: PendingCall, frame_set: FrameSet, numbers: BitMap) -> bytes | None:
