@@ -2,7 +2,6 @@
 
 import json
 import secrets
-import shutil
 
 import h5py
 import numpy as np
@@ -10,7 +9,7 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
-from tests.support.monitoring import UNSAFE_TEXT, create_unique_run, start_command
+from tests.support.monitoring import UNSAFE_TEXT, create_unique_run, run_json_command, start_command
 from tests.support.registry_loss import destroy_registry, export_cluster, open_directory
 from wedgeline.archive.importing import import_run
 
@@ -36,6 +35,25 @@ def read_labels(path):
     return labels
 
 
+def test_commands_set_show_and_select_labels_as_text(shared_cluster, client):
+    name = f"run-{secrets.token_hex(4)}"
+    options = "--frames", 1, "--frame-size", 1000, "--label", f"scan={name}", "--label", "old=1"
+    run_cli("simulate", name, *options, cluster=shared_cluster)
+    other_run = create_unique_run(client, labels={"scan": name, "a": "7"})
+    assignments = [f"{key}={value}" for key, value in TEXT_LABELS.items()]
+    reply = run_json_command("run", "label", name, *assignments, "--remove", "old", cluster=shared_cluster)
+    assert reply["labels"] == client.get_run(name).get_labels() == {**TEXT_LABELS, "scan": name}
+
+    selection = "--where", f"scan={name}", "--where", "a=007"
+    (status,) = run_json_command("run", "list", *selection, cluster=shared_cluster.worker_config_path)["runs"]
+    assert (status["name"], status["labels"]) == (name, reply["labels"])
+    for arguments in (("run", "list", *selection), ("status", name)):
+        output = run_cli(*arguments, cluster=shared_cluster).stdout
+        assert "a=007 b=1e3 c=true 'd=溶菌酶 Å'" in output
+        assert "\x1b" not in output
+    assert [run.name for run in client.list_runs(where={"scan": name})] == [name, other_run.name]
+
+
 def test_only_the_operator_changes_labels(shared_cluster, client):
     run = create_unique_run(client, labels={"sample": "a"})
     with wedgeline.connect(shared_cluster.worker_config_path) as worker_client:
@@ -59,18 +77,20 @@ def test_change_reaches_the_archive_and_outlasts_a_backup_an_old_dump_and_the_re
         run = create_image_run(client, "run", labels={"sample": "wrong"}, stages=[wedgeline.Stage("index", "index")])
         for processor in ("run", "index"):
             client.claim_wedge(processor, timeout=60, lease_duration=600).commit(b"result")
-        with start_command("archive", archive, "--slots", 1, config_path=cluster.config_path):
+        with start_command("archive", archive, "--slots", 1, config_path=cluster.config_path) as archiver:
             wait_until(lambda: run.get_status().is_archived)
-            shutil.copytree(archive, tmp_path / "backup")
+            layouts = [open_directory(archive / name).layout for name in ("run", "run.index")]
+            backup = {path: path.read_bytes() for path in (layout.list_manifest_paths()[0] for layout in layouts)}
             run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
             labels = run.set_labels({"sample": "007", **TEXT_LABELS})
             stage_labels = client.get_run("run.index").set_labels({"a": None, "program": "xgandalf"})
             wait_until(lambda: run.get_status().is_archived)
+            archiver.terminate()
+            archiver.wait(120)
         assert (read_labels(archive / "run"), read_labels(archive / "run.index")) == (labels, stage_labels)
 
-        for path in (tmp_path / "backup").glob("*/*_manifests/*.json"):
-            shutil.copy(path, archive / path.relative_to(tmp_path / "backup"))
-        assert len(open_directory(archive / "run").layout.list_manifest_paths()) == 2
+        for path, payload in backup.items():
+            path.write_bytes(payload)
         assert import_run(client, archive / "run", "imported").get_labels() == labels
         assert client.get_run("imported.index").get_labels() == stage_labels
 

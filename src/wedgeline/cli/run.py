@@ -104,6 +104,38 @@ def list_runs(
     print_table(header, rows)
 
 
+@app.command(name="label")
+def label_run(
+    run: RunName,
+    /,
+    *labels: str,
+    remove: Sequence[str] = (),
+    json: JsonFlag = False,
+    timeout: Timeout = DEFAULT_TIMEOUT,
+    cluster: ClusterFile = None,
+) -> None:
+    """Set or remove labels of a run, and print all its labels. Its stages and reprocessed runs inherit them.
+
+    Parameters
+    ----------
+    labels
+        KEY=VALUE, such as sample=lysozyme. VALUE is text. Other labels stay.
+    remove
+        KEY: a label to remove. Repeatable.
+    """
+    values = parse_labels("LABELS", labels)
+    if conflicting_keys := values.keys() & remove:
+        raise InvalidRequestError(f"the label {min(conflicting_keys)!r} is both set and removed; give it once")
+    changes = {**values, **dict.fromkeys(remove)}
+    with Client(load_config(cluster)) as client:
+        named_run = client.get_run(run, timeout)
+        current_labels = named_run.set_labels(changes, timeout) if changes else named_run.get_labels(timeout)
+    if json:
+        print_json({"labels": current_labels})
+    else:
+        print(f"run {run} has {escape_text(format_labels(current_labels)) or 'no labels'}")
+
+
 @app.command(name="finish")
 def finish_run(
     run: RunName,
