@@ -37,6 +37,7 @@ COMMANDS = {
     "migrate": ("migrate:migrate_directory", "Upgrade an archive or an export of an earlier version in place."),
     "merge": ("merge:merge_runs", "Merge CrystFEL or DIALS results, and show completeness and CC1/2 as they grow."),
     "dashboard": ("dashboard:serve_dashboard", "Serve a live read-only web page."),
+    "api": ("api:serve_api", "Serve the HTTP API, with which a control system sets the next run and gets results."),
     "qualify": ("qualify:app", "Measure the capacity of a cluster, or run a fault scenario and check every promise."),
 }
 

@@ -1,0 +1,44 @@
+"""Waits for the result of a run. It polls, so a waiting request holds neither a thread nor state in the registry."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from fastapi.concurrency import run_in_threadpool
+
+from wedgeline.api.backend import Backend
+from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.protocol.limits import validate_name
+from wedgeline.protocol.status import RunStatus
+
+MIN_POLL_INTERVAL, MAX_POLL_INTERVAL = 0.02, 0.25
+POLL_INTERVAL_SHARE = 0.02  # Within those limits, the interval is this share of the time that has passed.
+
+
+class WaitTimeoutError(WedgelineError):
+    """The run did not get its result within the `wait` of the request."""
+
+
+def has_final_result(status: RunStatus) -> bool:
+    """Return whether the run and its stages are drained, and `is_complete` and the groups are current for each."""
+    statuses = status, *status.stage_statuses
+    return all(each.is_drained and each.are_copies_counted and not each.are_groups_lagging for each in statuses)
+
+
+async def wait_for_result(
+    backend: Backend, name: str, timeout: float, is_disconnected: Callable[[], Awaitable[bool]]
+) -> RunStatus:
+    """Return the status once `has_final_result`. The wait goes on while the registry or the gateway is down."""
+    validate_name("run name", name)
+    start_time = time.monotonic()
+    while True:
+        try:
+            status = await run_in_threadpool(backend.find_run_status, name)
+            if status and has_final_result(status):
+                return status
+            cause = status.summary if status else "its series has not started, or the registry has yet to create it"
+        except UnavailableError as error:
+            cause = str(error)
+        if (seconds := time.monotonic() - start_time) >= timeout or await is_disconnected():
+            raise WaitTimeoutError(f"run {name} has no final result after {timeout:g} s: {cause}")
+        await asyncio.sleep(min(max(seconds * POLL_INTERVAL_SHARE, MIN_POLL_INTERVAL), MAX_POLL_INTERVAL))

@@ -1,0 +1,174 @@
+"""An ophyd-async device for `wedgeline api`, and a step for Bluesky's scans. It needs the extra `bluesky`."""
+
+import itertools
+import os
+import secrets
+from collections.abc import Callable, Mapping, Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+from wedgeline.api.token_file import read_token
+from wedgeline.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    PreconditionError,
+    RunNotFoundError,
+    UnavailableError,
+    WedgelineError,
+)
+
+try:
+    import httpx
+    from bluesky import plan_stubs
+    from bluesky.protocols import Readable
+    from bluesky.utils import MsgGenerator
+    from ophyd_async.core import (
+        AsyncStatus,
+        StandardReadable,
+        StandardReadableFormat,
+        soft_signal_r_and_setter,
+    )
+except ModuleNotFoundError as error:
+    raise ModuleNotFoundError(f"{error}; run `pip install 'wedgeline[bluesky]'`", name=error.name) from None
+
+__all__ = ["Pipeline"]
+
+DEFAULT_RESULT_TIMEOUT = 600.0
+REQUEST_TIMEOUT = 60.0  # The API answers well within this time, also if the registry or the gateway is down.
+ERROR_TYPES: dict[int, type[WedgelineError]] = {
+    401: AuthenticationError,
+    404: RunNotFoundError,
+    409: PreconditionError,
+    413: InvalidRequestError,
+    422: InvalidRequestError,
+}
+
+
+class Pipeline(StandardReadable):
+    """`prepare` sets the next run, `trigger` waits for its final result, and `read` returns its name and counts.
+
+    The device does not operate the detector, which must start exactly one series after each `prepare`. `trigger` fails
+    after `result_timeout` seconds. A run without a name gets `PREFIX-DATE-TIME-RANDOM-NUMBER` from `run_prefix`.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        token_file: str | os.PathLike[str],
+        *,
+        run_prefix: str = "scan",
+        result_timeout: float = DEFAULT_RESULT_TIMEOUT,
+        name: str = "",
+    ) -> None:
+        self._url, self._token_path = url, Path(token_file).expanduser()
+        self._ssl_context = httpx.create_ssl_context()  # Each request would otherwise load the certificates again.
+        self.run_prefix, self.result_timeout = run_prefix, result_timeout
+        self._prepared_name: str | None = None  # No `trigger` has returned the result of this run yet.
+        self._restart_names()
+        with self.add_children_as_readables():
+            self.run_name, self._set_run_name = soft_signal_r_and_setter(str)
+            self.frame_count, self._set_frame_count = soft_signal_r_and_setter(int)
+            self.missing_frame_count, self._set_missing_frame_count = soft_signal_r_and_setter(int)
+            self.processed_frame_count, self._set_processed_frame_count = soft_signal_r_and_setter(int)
+            self.crystal_count, self._set_crystal_count = soft_signal_r_and_setter(int)
+            self.is_complete, self._set_is_complete = soft_signal_r_and_setter(bool)
+        with self.add_children_as_readables(StandardReadableFormat.HINTED_SIGNAL):
+            self.hit_count, self._set_hit_count = soft_signal_r_and_setter(int)
+        super().__init__(name)
+
+    @AsyncStatus.wrap
+    async def stage(self) -> None:
+        self._restart_names()
+        await super().stage()
+
+    @AsyncStatus.wrap
+    async def unstage(self) -> None:
+        """Withdraw the settings of a plan that has ended before their series, so that no later series gets them."""
+        await super().unstage()
+        await self._withdraw_settings()
+
+    @AsyncStatus.wrap
+    async def prepare(self, value: Mapping[str, Any]) -> None:
+        """Send `value` as the body of `PUT /next-run`. The detector may be armed once the status is done."""
+        await self._withdraw_settings()  # A plan that resumes after a pause repeats its last `prepare`.
+        settings = {"name": f"{self.run_prefix}-{self._scan_id}-{next(self._run_numbers):04}", **value}
+        self._prepared_name = settings["name"]
+        try:
+            status = await self._call_api("PUT", "/next-run", json=settings)
+        except UnavailableError:  # The gateway may hold the settings, so `unstage` withdraws them.
+            raise
+        except Exception:
+            self._prepared_name = None
+            raise
+        for warning in status["warnings"]:
+            self.log.warning(warning)
+
+    @AsyncStatus.wrap
+    async def trigger(self) -> None:
+        """Wait for the final result of the prepared run, and of its stages."""
+        if (name := self._prepared_name) is None:
+            raise PreconditionError(
+                f"{self.name} has no prepared run; give the scan `per_step={self.name}.create_step()`, "
+                "or call `prepare` before each trigger"
+            )
+        status = await self._call_api("GET", f"/runs/{quote(name, safe='')}", wait=self.result_timeout)
+        if self._prepared_name != name:  # The plan was paused, and has prepared another run since.
+            return
+        self._prepared_name, statuses = None, [status, *status["stage_statuses"]]
+        self._set_run_name(status["name"])
+        self._set_frame_count(status["saved_frame_count"])
+        self._set_missing_frame_count(status["missing_frame_count"])
+        self._set_processed_frame_count(status["completed_frame_count"])
+        self._set_hit_count(status["counters"].get("hits", status["hit_frame_count"]))
+        self._set_crystal_count(max(each["counters"].get("crystals", 0) for each in statuses))
+        self._set_is_complete(all(each["is_complete"] for each in statuses))
+
+    def create_step(self, **settings: Any) -> Callable[..., MsgGenerator[None]]:
+        """Return a `per_step` for Bluesky's step scans, which takes one run with `settings` at each point.
+
+        The name and the position of each motor are added to the labels. This device must be among the detectors.
+        """
+
+        def take_step(
+            detectors: Sequence[Readable[Any]], step: Mapping[Any, Any], pos_cache: dict[Any, Any]
+        ) -> MsgGenerator[None]:
+            if self not in detectors:
+                raise InvalidRequestError(f"the detectors of the scan lack {self.name}; add it to their list")
+            yield from plan_stubs.move_per_step(step, pos_cache)
+            labels = {motor.name: _format_position(position) for motor, position in step.items()}
+            yield from plan_stubs.prepare(self, settings | {"labels": labels | settings.get("labels", {})}, wait=True)
+            yield from plan_stubs.trigger_and_read([*detectors, *step])
+
+        return take_step
+
+    def _restart_names(self) -> None:
+        self._scan_id = f"{datetime.now():%Y%m%d-%H%M%S}-{secrets.token_hex(2)}"
+        self._run_numbers = itertools.count(1)
+
+    async def _withdraw_settings(self) -> None:
+        if (name := self._prepared_name) is not None:
+            await self._call_api("DELETE", "/next-run", name=name)
+            self._prepared_name = None
+
+    async def _call_api(self, method: str, path: str, json: object = None, **parameters: Any) -> Any:
+        headers = {"Authorization": f"Bearer {read_token(self._token_path)}"}
+        timeout = REQUEST_TIMEOUT + parameters.get("wait", 0)
+        try:  # Without `trust_env`, a proxy that the environment names never gets the token.
+            async with httpx.AsyncClient(base_url=self._url, verify=self._ssl_context, trust_env=False) as client:
+                response = await client.request(
+                    method, path, json=json, params=parameters, headers=headers, timeout=timeout
+                )
+        except httpx.TransportError as error:
+            raise UnavailableError(f"the API at {self._url} did not answer: {error!r}") from None
+        if response.is_success:
+            return response.json()
+        is_json = response.headers.get("content-type") == "application/json"
+        detail = response.json().get("detail") if is_json else f"the status is {response.status_code}"
+        raise ERROR_TYPES.get(response.status_code, UnavailableError)(f"{method} {path} failed: {detail}")
+
+
+def _format_position(position: object) -> str:
+    """Twelve digits drop the rounding error of a computed position, such as 0.30000000000000004."""
+    return f"{position:.12g}" if isinstance(position, float) else str(position)

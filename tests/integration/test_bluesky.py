@@ -1,0 +1,93 @@
+"""Plans of a real RunEngine, with a scripted detector, a gateway, the API and a worker."""
+
+import asyncio
+
+import pytest
+from bluesky import RunEngine, plan_stubs, plans
+from bluesky.preprocessors import stage_wrapper
+from bluesky.utils import FailedStatus, RunEngineInterrupted
+from ophyd_async.core import AsyncStatus, StandardReadable, init_devices, soft_signal_rw
+
+from tests.support.api import RESULT_TIMEOUT, create_name, run_beamline, run_peakfinder
+from tests.support.gateway import create_series
+from wedgeline.bluesky import Pipeline
+from wedgeline.errors import InvalidRequestError, PreconditionError
+
+FRAME_COUNT = 12
+
+
+class SeriesDetector(StandardReadable):
+    """Each trigger sends one series, whose hit rate is the value of `position`."""
+
+    def __init__(self, stream, position, name=""):
+        self._stream, self._get_hit_rate, self.sent_series = stream, position.get_value, []
+        super().__init__(name)
+
+    @AsyncStatus.wrap
+    async def trigger(self):
+        self.sent_series.append(create_series(FRAME_COUNT, shape=(256, 256), hit_rate=await self._get_hit_rate()))
+        await asyncio.to_thread(self._stream.send_series, self.sent_series[-1])
+
+
+@pytest.fixture(scope="module")
+def beamline(shared_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("beamline")
+    with run_peakfinder(shared_cluster, directory), run_beamline(shared_cluster, directory) as beamline:
+        yield beamline
+
+
+@pytest.fixture
+def session(beamline):
+    """Return a RunEngine, the data of its events, a motor, a detector and the device."""
+    (stream, _, api), engine, events = beamline, RunEngine(context_managers=[]), []
+    engine.subscribe(lambda _, event: events.append(event["data"]), "event")
+    with init_devices(timeout=RESULT_TIMEOUT):
+        position = soft_signal_rw(float)
+        detector = SeriesDetector(stream, position)
+        pipeline = Pipeline(api.url, api.token_path, run_prefix="raster", result_timeout=RESULT_TIMEOUT)
+    return engine, events, position, detector, pipeline
+
+
+def test_scan_takes_one_labelled_run_at_each_point(session, client):
+    engine, events, position, detector, pipeline = session
+    step = pipeline.create_step(processor="peakfinder", labels={"sample": (sample := create_name())})
+    engine(plans.scan([detector, pipeline], position, 0, 0.9, 4, per_step=step))
+    runs = client.list_runs(where={"sample": sample})
+    assert [run.get_labels()["position"] for run in runs] == ["0", "0.3", "0.6", "0.9"]
+    assert [run.metadata["series_unique_id"] for run in runs] == [
+        each.series_unique_id for each in detector.sent_series
+    ]
+    assert [event["pipeline-run_name"] for event in events] == [run.name for run in runs]
+    assert runs[0].name.startswith("raster-") and runs[3].name.endswith("-0004")
+    expected_hit_counts = [sum(map(series.is_hit, range(FRAME_COUNT))) for series in detector.sent_series]
+    assert [event["pipeline-hit_count"] for event in events] == expected_hit_counts != [0] * 4
+    assert {(event["pipeline-frame_count"], event["pipeline-processed_frame_count"]) for event in events} == {(12, 12)}
+
+
+def test_refused_settings_end_the_scan_before_the_detector_is_triggered(session):
+    engine, events, position, detector, pipeline = session
+    step = pipeline.create_step(geometry={"distance": 150})
+    with pytest.raises(FailedStatus) as failure:
+        engine(plans.list_scan([detector, pipeline], position, [0], per_step=step))
+    assert isinstance(failure.value.__cause__, InvalidRequestError) and "150 meters" in str(failure.value.__cause__)
+    with pytest.raises(FailedStatus) as failure:
+        engine(plans.count([pipeline]))
+    assert isinstance(failure.value.__cause__, PreconditionError) and "has no prepared run" in str(
+        failure.value.__cause__
+    )
+    assert not events and not detector.sent_series
+
+
+def test_resumed_plan_prepares_a_new_run_and_its_end_withdraws_that(session, beamline):
+    (engine, _, _, _, pipeline), (_, _, api) = session, beamline
+
+    def prepare_and_pause():
+        yield from plan_stubs.checkpoint()
+        yield from plan_stubs.prepare(pipeline, {}, wait=True)
+        yield from plan_stubs.pause()
+
+    with pytest.raises(RunEngineInterrupted):
+        engine(stage_wrapper(prepare_and_pause(), [pipeline]))
+    assert (first := api.get_next_run())["state"] == "ready"
+    engine.resume()
+    assert (second := api.get_next_run())["state"] == "discarded" and second["name"] != first["name"]

@@ -1,0 +1,141 @@
+"""`PUT /next-run`, from the API through a real gateway to the run."""
+
+import pytest
+
+from tests.support import wait_until
+from tests.support.api import ApiProcess, allocate_control_address, create_name, run_beamline
+from tests.support.gateway import Detector, assert_images, create_series, manage_gateways
+from tests.support.sls import ScriptedPorts
+from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
+
+
+@pytest.fixture(scope="module")
+def beamline(shared_cluster, tmp_path_factory):
+    with run_beamline(shared_cluster, tmp_path_factory.mktemp("beamline"), "--label", "proposal=0042") as beamline:
+        yield beamline
+
+
+def wait_for_frames(client, name, frame_count):
+    run = wait_until(lambda: next((run for run in client.list_runs() if run.name == name), None))
+    wait_until(lambda: run.get_status().saved_frame_count == frame_count)
+    return run
+
+
+def test_settings_apply_to_one_series(beamline, client):
+    (detector, gateway, api), name = beamline, create_name()
+    settings = {
+        "labels": {"sample": "007"},
+        "processor": "finder",
+        "stages": {"index": "indexer", "check": "checker"},
+        "group_by": ["laser_on", "delay"],
+        "geometry": {"distance": 0.25, "beam_center": [10, 11]},
+        "metadata": {"id": 1 << 63},
+        "attachments": {"cell": "a = 79 Å"},
+    }
+    api.set_next_run(name, labels={"replaced": "yes"})
+    assert api.set_next_run(name, **settings)["state"] == api.call("GET", "/state")["state"] == "ready"
+    assert "its series has not started" in api.call("GET", f"/runs/{name}", 504, params={"wait": 0.01})
+    assert f"still holds the settings of run {name}" in api.set_next_run(create_name(), 409)
+    detector.send_series(series := create_series(3, series_id=1))
+    detector.send_series(create_series(2, series_id=2))
+    run = wait_for_frames(client, name, 3)
+    assert_images(run, series, range(3))
+    assert api.wait_for_next_run("created")["run_name"] == name
+    assert (run.processor, run.get_labels()) == ("finder", {"proposal": "0042", "sample": "007"})
+    assert (run.info.group_by, run.metadata["id"]) == (["laser_on", "delay"], 1 << 63)
+    assert run.metadata["detector_geometry"] == {"distance": 0.12, "beam_center": [24, 16]}
+    for each in (run, *(client.get_run(f"{name}.{stage}") for stage in settings["stages"])):
+        geometry = each.image_format.geometry
+        assert (geometry.distance, geometry.beam_center, geometry.wavelength) == (0.25, (10, 11), 1)
+        assert each.attachments["cell"] == "a = 79 Å".encode()
+    later_run = wait_for_frames(client, f"{gateway.prefix}-2", 2)
+    assert (later_run.processor, later_run.get_labels()) == (gateway.prefix, {"proposal": "0042"})
+    assert later_run.image_format.geometry.distance == 0.12 and not later_run.info.stage_names
+
+
+def test_refused_and_withdrawn_settings_reach_no_series(beamline, client):
+    (detector, gateway, api), name = beamline, create_name()
+    assert "distance is 150 meters" in api.set_next_run(name, 422, geometry={"distance": 150})
+    assert "unknown field `label`" in api.set_next_run(name, 422, label={"sample": "a"})
+    assert "got `int` - at `$.labels" in api.set_next_run(name, 422, labels={"delay": 5})
+    api.set_next_run(name)
+    assert api.call("DELETE", "/next-run") == {"withdrawn": name}
+    assert "they were withdrawn" in api.wait_for_result(name, 409)
+    detector.send_series(create_series(1, series_id=3))
+    wait_for_frames(client, f"{gateway.prefix}-3", 1)
+
+
+def test_taken_name_is_refused(beamline, client):
+    (_, _, api), name = beamline, create_name()
+    client.create_run(f"{name}.index", None)
+
+    def put_settings(name, stages):
+        """Repeat the request while the registry is too slow for the check of the names."""
+        response = api.http.put("/next-run", json={"name": name, "stages": stages})
+        if response.status_code == 200:
+            assert response.json()["warnings"] and api.call("DELETE", "/next-run") == {"withdrawn": name}
+        return response.status_code == 409 and response.json()["detail"]
+
+    assert f"run {name}.index already exists" in wait_until(lambda: put_settings(f"{name}.index", {}))
+    assert f"run {name}.index already exists" in wait_until(lambda: put_settings(name, {"index": "indexer"}))
+
+
+def test_name_that_is_taken_after_the_request_fails_the_wait(beamline, client):
+    (detector, _, api), name = beamline, create_name()
+    api.set_next_run(name)
+    client.create_run(name, None).finish(0)
+    detector.send_series(create_series(2, series_id=4))
+    assert f"the series is stored as run {name}.2" in api.wait_for_result(name, 409)
+    wait_for_frames(client, f"{name}.2", 2)
+
+
+def test_geometry_that_does_not_fit_the_series_costs_no_frame_and_fails_the_wait(beamline, client):
+    (detector, _, api), name = beamline, create_name()
+    api.set_next_run(name, geometry={"distance": 0.2})
+    series = create_series(2, series_id=5)
+    detector.send_messages(series.encode_start(goniometer={"two_theta": {"start": 10.0, "increment": 0.0}}))
+    detector.send_images(series, range(2))
+    assert "the requested distance could not be applied" in api.wait_for_result(name, 409)
+    assert wait_for_frames(client, name, 2).processor is None
+
+
+def test_restarts_give_no_series_the_wrong_settings(shared_cluster, client, tmp_path):
+    address, (resumed_name, lost_name, discarded_name) = allocate_control_address(), (create_name() for _ in range(3))
+    with Detector() as detector, Detector() as other_endpoint, manage_gateways(tmp_path) as start_gateway:
+        options = detector.endpoint, other_endpoint.endpoint, "--control", address
+        gateway = start_gateway(shared_cluster, *options)
+        with ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            api.set_next_run(resumed_name, labels={"sample": "first"})
+        with ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            assert api.call("GET", "/state")["state"] == "ready"
+            series = create_series(2)
+            detector.send_messages(series.encode_start(), series.encode_image(0))
+            run = wait_for_frames(client, resumed_name, 1)
+            api.set_next_run(lost_name)
+            gateway.stop()
+            assert api.call("GET", "/state")["state"] == "unavailable"
+            assert f"the gateway at {address} did not answer" in api.set_next_run(lost_name, 503)
+            start_gateway(shared_cluster, *options, prefix=gateway.prefix)
+            assert "a restart of the gateway loses the settings" in api.wait_for_result(lost_name, 404)
+            api.set_next_run(discarded_name, labels={"sample": "second"})
+            other_endpoint.send_messages(series.encode_start(), series.encode_image(1))
+            assert f"continues run {resumed_name}" in api.wait_for_result(discarded_name, 409)
+            wait_for_frames(client, resumed_name, 2)
+    assert run.get_labels() == {"sample": "first"}
+
+
+def test_settings_apply_to_one_acquisition_of_a_jungfrau(shared_cluster, client, tmp_path):
+    address, name = allocate_control_address(), create_name()
+    geometry_path = JungfrauModel(JungfrauSettings(module_count=1)).write_geometry_file(tmp_path)
+    with ScriptedPorts((1, 1), 512) as ports, manage_gateways(tmp_path) as start_gateway:
+        options = "--protocol", "sls", *ports.endpoints, "--geometry", geometry_path, "--control", address
+        gateway = start_gateway(shared_cluster, *options, "--reorder-timeout", "60s")
+        ports.wait_for_subscriptions(ports.endpoints)
+        with ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            api.set_next_run(name, labels={"sample": "007"}, stages={"index": "indexer"}, geometry={"distance": 0.25})
+            ports.send_acquisition(range(101, 103), armed_count=2)
+            ports.send_acquisition(range(103, 104), armed_count=1)
+            run, later_run = wait_for_frames(client, name, 2), wait_for_frames(client, f"{gateway.prefix}-103", 1)
+    assert (run.get_labels(), run.info.stage_names, later_run.get_labels()) == ({"sample": "007"}, ["index"], {})
+    geometry, default_geometry = run.image_format.geometry, later_run.image_format.geometry
+    assert geometry.distance == 0.25 != default_geometry.distance and geometry.modules == default_geometry.modules
