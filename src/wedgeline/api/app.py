@@ -71,8 +71,7 @@ def create_app(backend: Backend, token: str) -> FastAPI:
     app = FastAPI(
         title="wedgeline",
         version=importlib.metadata.version("wedgeline"),
-        docs_url=None,  # These pages load scripts from another site, and cannot send the token.
-        redoc_url=None,
+        openapi_url=None,  # This also omits FastAPI's pages, which load scripts from another site.
         redirect_slashes=False,
         generate_unique_id_function=lambda route: route.name,
         exception_handlers={errors.WedgelineError: _report_error, RequestValidationError: _report_invalid_parameter},
@@ -85,5 +84,5 @@ def create_app(backend: Backend, token: str) -> FastAPI:
         "components": {"schemas": COMPONENT_SCHEMAS, "securitySchemes": security_schemes},
         "security": [{"token": []}],
     }
-    app.openapi = lambda: document  # type: ignore[method-assign]
+    app.add_route("/openapi.json", lambda _: JSONResponse(document), ["GET"])
     return app
