@@ -11,7 +11,8 @@ DEPENDENCY_TESTS := tests/unit/formats tests/unit/gateway tests/unit/merging tes
 	tests/compatibility/test_stored_data.py tests/integration/test_cluster_commands.py \
 	tests/integration/test_etcd_tls.py tests/integration/test_export_frames.py tests/integration/test_gateway.py \
 	tests/integration/test_images.py tests/integration/test_interpreters.py tests/integration/test_main_job.py \
-	tests/integration/test_merge.py tests/integration/test_observability.py tests/integration/test_status_commands.py
+	tests/integration/test_merge.py tests/integration/test_observability.py tests/integration/test_status_commands.py \
+	tests/integration/test_api.py tests/integration/test_bluesky.py
 
 .PHONY: demo install test test-faults test-lowest mutations lint benchmark lock
 

@@ -1,8 +1,10 @@
 """An ophyd-async device for `wedgeline api`, and a step for Bluesky's scans. It needs the extra `bluesky`."""
 
+import asyncio
 import itertools
 import os
 import secrets
+import time
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
@@ -37,6 +39,7 @@ __all__ = ["Pipeline"]
 
 DEFAULT_RESULT_TIMEOUT = 600.0
 REQUEST_TIMEOUT = 60.0  # The API answers well within this time, also if the registry or the gateway is down.
+RETRY_DELAY = 0.5
 ERROR_TYPES: dict[int, type[WedgelineError]] = {
     401: AuthenticationError,
     404: RunNotFoundError,
@@ -113,8 +116,12 @@ class Pipeline(StandardReadable):
                 f"{self.name} has no prepared run; give the scan `per_step={self.name}.create_step()`, "
                 "or call `prepare` before each trigger"
             )
-        status = await self._call_api("GET", f"/runs/{quote(name, safe='')}", wait=self.result_timeout)
-        if self._prepared_name != name:  # The plan was paused, and has prepared another run since.
+        try:
+            status = await self._wait_for_result(name)
+        except WedgelineError:
+            if self._prepared_name == name:
+                raise
+        if self._prepared_name != name:  # The plan has ended, or has prepared another run after a pause.
             return
         self._prepared_name, statuses = None, [status, *status["stage_statuses"]]
         self._set_run_name(status["name"])
@@ -126,13 +133,13 @@ class Pipeline(StandardReadable):
         self._set_is_complete(all(each["is_complete"] for each in statuses))
 
     def create_step(self, **settings: Any) -> Callable[..., MsgGenerator[None]]:
-        """Return a `per_step` for Bluesky's step scans, which takes one run with `settings` at each point.
+        """Return a `per_step` for step scans, or a `per_shot` for `count`, which takes a run with `settings` each time.
 
         The name and the position of each motor are added to the labels. This device must be among the detectors.
         """
 
         def take_step(
-            detectors: Sequence[Readable[Any]], step: Mapping[Any, Any], pos_cache: dict[Any, Any]
+            detectors: Sequence[Readable[Any]], step: Mapping[Any, Any] = {}, pos_cache: Any = None
         ) -> MsgGenerator[None]:
             if self not in detectors:
                 raise InvalidRequestError(f"the detectors of the scan lack {self.name}; add it to their list")
@@ -148,9 +155,21 @@ class Pipeline(StandardReadable):
         self._run_numbers = itertools.count(1)
 
     async def _withdraw_settings(self) -> None:
-        if (name := self._prepared_name) is not None:
+        name, self._prepared_name = self._prepared_name, None
+        if name is not None:
             await self._call_api("DELETE", "/next-run", name=name)
-            self._prepared_name = None
+
+    async def _wait_for_result(self, name: str) -> Any:
+        """The wait goes on through a restart of the API."""
+        deadline = time.monotonic() + self.result_timeout
+        while True:
+            try:
+                seconds = max(deadline - time.monotonic(), RETRY_DELAY)
+                return await self._call_api("GET", f"/runs/{quote(name, safe='')}", wait=round(seconds, 1))
+            except UnavailableError:
+                if time.monotonic() + RETRY_DELAY >= deadline or self._prepared_name != name:
+                    raise
+            await asyncio.sleep(RETRY_DELAY)
 
     async def _call_api(self, method: str, path: str, json: object = None, **parameters: Any) -> Any:
         headers = {"Authorization": f"Bearer {read_token(self._token_path)}"}

@@ -1,6 +1,7 @@
 """Plans of a real RunEngine, with a scripted detector, a gateway, the API and a worker."""
 
 import asyncio
+import contextlib
 
 import pytest
 from bluesky import RunEngine, plan_stubs, plans
@@ -8,7 +9,8 @@ from bluesky.preprocessors import stage_wrapper
 from bluesky.utils import FailedStatus, RunEngineInterrupted
 from ophyd_async.core import AsyncStatus, StandardReadable, init_devices, soft_signal_rw
 
-from tests.support.api import RESULT_TIMEOUT, create_name, run_beamline, run_peakfinder
+from tests.support import allocate_port
+from tests.support.api import RESULT_TIMEOUT, ApiProcess, create_name, run_beamline, run_peakfinder
 from tests.support.gateway import create_series
 from wedgeline.bluesky import Pipeline
 from wedgeline.errors import InvalidRequestError, PreconditionError
@@ -21,11 +23,13 @@ class SeriesDetector(StandardReadable):
 
     def __init__(self, stream, position, name=""):
         self._stream, self._get_hit_rate, self.sent_series = stream, position.get_value, []
+        self.before_series = lambda: None
         super().__init__(name)
 
     @AsyncStatus.wrap
     async def trigger(self):
         self.sent_series.append(create_series(FRAME_COUNT, shape=(256, 256), hit_rate=await self._get_hit_rate()))
+        await asyncio.to_thread(self.before_series)
         await asyncio.to_thread(self._stream.send_series, self.sent_series[-1])
 
 
@@ -62,6 +66,25 @@ def test_scan_takes_one_labelled_run_at_each_point(session, client):
     expected_hit_counts = [sum(map(series.is_hit, range(FRAME_COUNT))) for series in detector.sent_series]
     assert [event["pipeline-hit_count"] for event in events] == expected_hit_counts != [0] * 4
     assert {(event["pipeline-frame_count"], event["pipeline-processed_frame_count"]) for event in events} == {(12, 12)}
+
+
+def test_count_waits_through_a_restart_of_the_api(session, beamline, shared_cluster, tmp_path):
+    (engine, events, _, detector, _), (_, gateway, _), port = session, beamline, allocate_port()
+    options = "--gateway", gateway.process.args[gateway.process.args.index("--control") + 1]
+    with contextlib.ExitStack() as stack:
+        api = stack.enter_context(ApiProcess(shared_cluster, tmp_path, *options, port=port))
+
+        def restart_api():
+            api.process.terminate()
+            assert api.process.wait(120) == 0
+            stack.enter_context(ApiProcess(shared_cluster, tmp_path, *options, port=port))
+
+        detector.before_series = restart_api
+        with init_devices(timeout=RESULT_TIMEOUT):
+            pipeline = Pipeline(api.url, api.token_path, result_timeout=RESULT_TIMEOUT)
+        engine(plans.count([pipeline, detector], per_shot=pipeline.create_step(processor="peakfinder")))
+    assert [event["pipeline-processed_frame_count"] for event in events] == [FRAME_COUNT]
+    assert "Traceback" not in api.log_path.read_text()
 
 
 def test_refused_settings_end_the_scan_before_the_detector_is_triggered(session):

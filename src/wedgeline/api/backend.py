@@ -51,6 +51,7 @@ class Backend:
         self._client = Client(config)
         self._credential = config.load_credential()
         self._lock = threading.Lock()
+        self.is_stopping = False  # The command sets this when it gets a signal.
 
     def close(self) -> None:
         self._client.close()

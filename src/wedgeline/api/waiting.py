@@ -39,6 +39,8 @@ async def wait_for_result(
             cause = status.summary if status else "its series has not started, or the registry has yet to create it"
         except UnavailableError as error:
             cause = str(error)
+        if backend.is_stopping:
+            raise UnavailableError("the API is stopping; repeat the request when it has restarted")
         if (seconds := time.monotonic() - start_time) >= timeout or await is_disconnected():
             raise WaitTimeoutError(f"run {name} has no final result after {timeout:g} s: {cause}")
         await asyncio.sleep(min(max(seconds * POLL_INTERVAL_SHARE, MIN_POLL_INTERVAL), MAX_POLL_INTERVAL))

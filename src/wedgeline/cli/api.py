@@ -7,6 +7,7 @@ import secrets
 import signal
 import socket
 from pathlib import Path
+from types import FrameType
 
 from wedgeline.api.backend import Backend
 from wedgeline.api.token_file import read_token
@@ -29,7 +30,7 @@ from wedgeline.transport.connection import describe_error
 logger = logging.getLogger(__name__)
 
 TOKEN_FILE_NAME = "api.token"
-SHUTDOWN_TIMEOUT = 1  # A stop then ends the requests that wait for a result.
+SHUTDOWN_TIMEOUT = 60  # A stop waits this many seconds for the requests that are in progress.
 
 
 def serve_api(
@@ -83,7 +84,13 @@ def serve_api(
             ws="none",
             timeout_graceful_shutdown=SHUTDOWN_TIMEOUT,
         )
-        server = uvicorn.Server(server_config)
+
+        class Server(uvicorn.Server):
+            def handle_exit(self, sig: int, frame: FrameType | None) -> None:
+                backend.is_stopping = True  # This ends the requests that wait for a result.
+                super().handle_exit(sig, frame)
+
+        server = Server(server_config)
         for signal_number in (signal.SIGTERM, signal.SIGINT):  # Uvicorn passes the signal on to these when it is done.
             signal.signal(signal_number, server.handle_exit)
         url = f"http://{format_address(host, server_socket.getsockname()[1])}"
