@@ -66,6 +66,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [migration](decisions/migration.md): Old archives and exports are converted once
 - [mutations](decisions/mutations.md): Mutations: evidence that the checks can fail
 - [native-sender](decisions/native-sender.md): Native threads in the sender
+- [next-run-hand-over](decisions/next-run-hand-over.md): The gateway holds the next run's settings, and the API holds nothing
 - [one-history-per-registry-id](decisions/one-history-per-registry-id.md): One registry id has one history
 - [optional-frames](decisions/optional-frames.md): Gaps are made optional, and only a result excludes them
 - [packing](decisions/packing.md): Packing

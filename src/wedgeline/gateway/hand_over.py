@@ -14,17 +14,14 @@ Rules:
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from wedgeline.errors import PreconditionError, RunExistsError
 from wedgeline.gateway.earlier_runs import FIRST_RECEIVED_ID_KEY
+from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.next_run import NextRun, NextRunStatus
-
-if TYPE_CHECKING:
-    from wedgeline.gateway.series import DetectorSeries
 
 logger = logging.getLogger(__name__)
 
@@ -103,10 +100,10 @@ class NextRunSlot:
         return held.record.status
 
     def take_settings(
-        self, series: "DetectorSeries", list_open_series: Callable[[], list["DetectorSeries"]]
+        self, series: DetectorSeries, list_open_series: Callable[[], list[DetectorSeries]]
     ) -> HandOver | None:
         """Return the settings of `series`, if it has any. Call once for each series, before its writer starts."""
-        if series.start and (unique_id := series.start.metadata.get("unconverted_part_of")):
+        if series.start and (unique_id := series.start.metadata.get(UNCONVERTED_PART_KEY)):
             return next((each.hand_over for each in list_open_series() if each.key.series_unique_id == unique_id), None)
         if (held := self._held) is None or not self._is_candidate(series):
             return None
@@ -120,6 +117,6 @@ class NextRunSlot:
         self._held, held.record.status = None, replace(held.record.status, state="started")
         return held
 
-    def _is_candidate(self, series: "DetectorSeries") -> bool:
+    def _is_candidate(self, series: DetectorSeries) -> bool:
         is_only_end = series.ended_connections and not series.received_ids and series.start_fingerprint is None
         return series.first_message_time > self._acceptance_time and not is_only_end

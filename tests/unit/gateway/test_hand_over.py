@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from tests.support.gateway import create_series
+from tests.unit.gateway.sls_simulation import TIMEOUT, Simulation, TrueAcquisition
 from wedgeline.client.stage import Stage
 from wedgeline.errors import InvalidRequestError, PreconditionError, RunExistsError
 from wedgeline.formats.stream_v2 import parse_start
@@ -90,6 +91,13 @@ def test_series_keeps_the_settings_while_its_start_message_lags_behind_a_later_s
     leader.add_start(2, connection=1)
     leader.add_start(1)
     assert leader.names == {1: "point", 2: None}
+
+
+def test_acquisition_that_waits_for_a_port_keeps_the_time_of_its_first_piece():
+    simulation = Simulation(2)
+    simulation.add_acquisitions([TrueAcquisition(101, 5, pause=2, omitted={(1, index) for index in range(5)})])
+    (run,) = simulation.run()
+    assert 2 <= run.series.first_message_time < 2 + TIMEOUT / 2
 
 
 def test_end_message_of_an_earlier_series_leaves_the_settings(leader):

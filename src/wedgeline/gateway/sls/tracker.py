@@ -295,6 +295,7 @@ class AcquisitionTracker:
     def _open_series(self, acquisition: Acquisition) -> None:
         info, key, start, armed_count, calibration, describe_unconverted_part = self._describe(acquisition)
         series = self._create_series(key, start, armed_count)
+        series.first_message_time = min(member.arrival_time for member in acquisition.members.values())
         self._has_new_series |= start is not None
         names = self._list_assemblers(acquisition.number) or [NO_ASSEMBLER]
         floors = {name: 0 for name in names if name != NO_ASSEMBLER}
