@@ -74,6 +74,7 @@ class ControlServer:
                     return next_run.NextRunReply(slot.get_status(request.name))
             case next_run.GetGatewayState():
                 with gateway.lock_next_run() as (slot, _):
+                    self._refuse_if_stopping()
                     metrics = gateway.get_metrics()
                     return next_run.GatewayState(
                         list(gateway.settings.endpoints),
@@ -83,6 +84,11 @@ class ControlServer:
                         slot.get_latest_status(),
                     )
 
+    def _refuse_if_stopping(self) -> None:
+        """A gateway that saves its buffer reads no further series, so it must not be reported as ready."""
+        if self._gateway.is_stopping:
+            raise UnavailableError("the gateway is stopping; repeat the request when its successor has started")
+
     def _set_next_run(self, next_run_json: bytes) -> next_run.NextRunStatus:
         request, gateway = decode_json_body(next_run_json, next_run.NextRun), self._gateway
         hand_over = create_hand_over(request, gateway.settings, self._has_geometry_file)
@@ -91,8 +97,7 @@ class ControlServer:
             earlier_status = slot.get_status(request.name)
         status = hand_over.record.status = self._check_names(hand_over, earlier_status)
         with gateway.lock_next_run() as (slot, now):
-            if gateway.is_stopping:
-                raise UnavailableError("the gateway is stopping; repeat the request when its successor has started")
+            self._refuse_if_stopping()
             if slot.get_status(request.name) != earlier_status:  # A series has arrived during the check.
                 raise RunExistsError(f"a series has already taken the name {request.name}; choose another name")
             slot.hold_settings(hand_over, now)
