@@ -96,7 +96,8 @@ def test_geometry_that_does_not_fit_the_series_costs_no_frame_and_fails_the_wait
     detector.send_messages(series.encode_start(goniometer={"two_theta": {"start": 10.0, "increment": 0.0}}))
     detector.send_images(series, range(2))
     assert "the requested distance could not be applied" in api.wait_for_result(name, 409)
-    assert wait_for_frames(client, name, 2).processor is None
+    status = wait_for_frames(client, name, 2).get_status()
+    assert status.processor is None and "No geometry" in [finding.title for finding in status.findings]
 
 
 def test_restarts_give_no_series_the_wrong_settings(shared_cluster, client, tmp_path):

@@ -1,4 +1,4 @@
-"""The faults that the gateway of a JUNGFRAU knows when it creates a run, and records in the run's metadata."""
+"""The faults that a gateway knows when it creates a run, and records in the run's metadata."""
 
 import msgspec
 
@@ -15,4 +15,4 @@ def decode_acquisition_facts(metadata_json: bytes) -> AcquisitionFacts:
         facts = msgspec.json.decode(metadata_json, type=AcquisitionFacts)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return AcquisitionFacts()
-    return facts if facts.source == "sls" else AcquisitionFacts()
+    return facts if facts.source in ("stream-v2", "sls") else AcquisitionFacts()
