@@ -398,8 +398,8 @@ def check_acquisition(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield Finding(Health.WARNING, "Earlier frames lost", detail)
     if run.geometry_error:
         detail = (
-            f"the run is stored without a geometry: {shorten_reason(run.geometry_error)}; correct the gateway's "
-            "--geometry file, and reprocess this run with `run.reprocess(geometry=...)`"
+            f"the run lacks the geometry that the gateway was given: {shorten_reason(run.geometry_error)}; correct "
+            "that geometry, and reprocess this run with `run.reprocess(geometry=...)`"
         )
         yield Finding(Health.WARNING, "No geometry", detail)
 
