@@ -14,6 +14,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [archive-rebuild](decisions/archive-rebuild.md): Rebuilding the archive: identity, files and generations
 - [archiver-cost](decisions/archiver-cost.md): What the archiver costs for a byte, a wedge and a run
 - [archiving](decisions/archiving.md): Archiving, release and retention of hits
+- [autoscaling](decisions/autoscaling.md): Slurm jobs that follow the backlog
 - [capacity](decisions/capacity.md): Measuring capacity
 - [checkpoints](decisions/checkpoints.md): Checkpoints, and lost parts
 - [cluster-export](decisions/cluster-export.md): Exporting and purging the records of a lost registry
@@ -124,6 +125,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 - [archive-weaknesses](measurements/archive-weaknesses.md): The weaknesses that the check of 0.3.0 left
 - [assumptions](measurements/assumptions.md): Assumptions about other software
+- [autoscaling-on-slurm](measurements/autoscaling-on-slurm.md): The autoscaler against a real Slurm
 - [baseline](measurements/baseline.md): Baseline
 - [bugs-found-by-checks](measurements/bugs-found-by-checks.md): Bugs found by checks
 - [code-review-0.3](measurements/code-review-0.3.md): An independent review of the size of the source after 0.2.0
