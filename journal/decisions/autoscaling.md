@@ -2,6 +2,7 @@
 
 Scientists added and killed workers by hand, although status told them how many were needed. `wedgeline autoscale` closes that loop.
 [The measurements](../measurements/autoscaling-on-slurm.md) have the figures from a real Slurm.
+The rejected options of the next two tables were reasoned through, and not built.
 
 ## No job is doubled
 
@@ -61,9 +62,9 @@ A job has one slot, and waits 10 to 20 s in the queue. Each cell has the *revers
 
 The first design was a delay of 60 s without a margin. It oscillated even under a steady load, because the estimate's noise moves the maximum of a window by a job or two.
 The margin alone removes that. Only the delay helps against long bursts, where it also shortens the 99th percentile of a wedge's wait, from 34 s to 3 s in the last column.
-Together they cost 8 to 15 points of utilization. Five minutes would be a long time to hold nodes after the last run, so no demand at all ends the jobs after 60 s.
+Together they cost 12 to 15 points of utilization against the first design. Five minutes would be a long time to hold nodes after the last run, so no demand at all ends the jobs after 60 s.
 
-Random bursts still cause about one reversal an hour, when a burst exceeds all those of the last five minutes. No finite window avoids that.
+Random bursts still cause one or two reversals an hour, when a burst exceeds all those of the last five minutes. No finite window avoids that.
 
 ## Not done
 
