@@ -387,6 +387,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [scan-with-a-lagging-port](bugs/gateway/scan-with-a-lagging-port.md): A scan with restarted numbers was split by a lagging port, and could be mixed by one that had missed an acquisition
 - [second-address-loses-start](bugs/gateway/second-address-loses-start.md): A late image cost the next series its start message
 - [series-across-an-outage](bugs/gateway/series-across-an-outage.md): A series across the start or the end of an outage
+- [short-run-without-its-calibration](bugs/gateway/short-run-without-its-calibration.md): The directory of a short JUNGFRAU run lacked its calibration
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk

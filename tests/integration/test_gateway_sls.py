@@ -12,7 +12,7 @@ from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import list_gaps, manage_gateways
 from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
 from wedgeline.dashboard.preview import PreviewService
-from wedgeline.errors import InvalidRequestError
+from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
@@ -157,7 +157,6 @@ def test_scan_stores_its_calibration_once_and_again_after_a_deletion(start_gatew
         runs["5"].reprocess(f"{gateway.prefix}-again", "processor", metadata={"photon_energy_kev": 20})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not follow calibration_run")
 def test_export_of_a_short_run_has_its_calibration(start_gateway, client, shared_cluster, tmp_path):
     write_calibration(path := tmp_path / "detector.calibration", 322)
     with ScriptedPorts((1, 1), 512) as ports:
@@ -171,6 +170,11 @@ def test_export_of_a_short_run_has_its_calibration(start_gateway, client, shared
     exported_paths = list(tmp_path.glob(f"export/**/{CALIBRATION_ATTACHMENT}"))
     assert exported_paths, f"the export names {run.metadata['calibration_run']}, but has no {CALIBRATION_ATTACHMENT}"
     assert exported_paths[0].read_bytes() == path.read_bytes()
+    run_cli("run", "import", tmp_path / "export", "--name", f"{run.name}-imported", cluster=shared_cluster)
+    assert client.get_run(f"{run.name}-imported").attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()
+    holder = client.get_run(run.metadata["calibration_run"])
+    with pytest.raises(PreconditionError, match="it holds the calibration of run"):
+        holder.delete()
 
 
 def test_frames_after_a_change_of_the_readout_mode_are_stored(start_gateway, client, tmp_path):

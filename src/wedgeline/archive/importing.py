@@ -15,6 +15,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import get_frame_extent
+from wedgeline.archive.shared_calibration import get_calibration_run_name, read_shared_calibration
 from wedgeline.client.added_metadata import ChunkStore
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -28,11 +29,12 @@ from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
+from wedgeline.jungfrau.attachments import split_calibration
 from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import MAX_CALL_CHUNK_COUNT
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import Payload, format_numbers
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, format_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 logger = logging.getLogger(__name__)
@@ -185,11 +187,17 @@ def _find_run_name(path: Path, name: str | None) -> str:
     return name
 
 
-def _read_run_files(directory: RunDirectory, omissions: list[str]) -> tuple[dict[str, bytes], Manifest]:
+def _read_run_files(directory: RunDirectory, omissions: list[str]) -> tuple[dict[str, Payload], Manifest]:
     """Return the attachments and the manifest. Add what is absent or damaged to `omissions`."""
-    attachments, manifest = directory.read_attachments(), directory.read_manifest()
+    attachments: dict[str, Payload] = {**directory.read_attachments()}
+    manifest = directory.read_manifest()
     assert manifest is not None
     omissions += [f"attachment {name}" for name in directory.descriptor.attachments if name not in attachments]
+    if get_calibration_run_name(directory.descriptor):  # The new run gets it as an attachment of its own.
+        if (calibration := read_shared_calibration(directory)) is None:
+            omissions.append(f"attachment {CALIBRATION_ATTACHMENT}")
+        else:
+            attachments |= split_calibration(calibration)
     if not (manifest.generation or manifest.frame_count or manifest.is_finished or manifest.is_frame_count_uncertain):
         omissions.append(  # This manifest only claims the directory.
             f"the count and the exclusions of {directory.descriptor.name} (its export is unfinished; repeat it)"

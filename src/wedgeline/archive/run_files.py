@@ -12,6 +12,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.losses import iter_readable
 from wedgeline.archive.run_directory import DerivedFiles, RunDirectory
+from wedgeline.archive.shared_calibration import update_shared_calibration
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.archive.wedges import LocationFilter, WedgeExporter, WedgeOutcome
 from wedgeline.client.added_metadata import ChunkStore
@@ -26,9 +27,17 @@ from wedgeline.formats.result_batch import create_entry
 from wedgeline.formats.result_file import ExportedResult, ResultFile
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.jungfrau.attachments import list_calibration_parts
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
-from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, decode_bitmap, split_object_id
+from wedgeline.protocol.records import (
+    CALIBRATION_ATTACHMENT,
+    ObjectPointer,
+    RecordSet,
+    Series,
+    decode_bitmap,
+    split_object_id,
+)
 from wedgeline.protocol.status import Gap, RunStatus
 
 UNREADABLE_REASON = "no receiver and no archive file returned a valid copy"
@@ -109,7 +118,14 @@ class RunFiles:
         for name, payload in self._fetch_attachments(self.run.info, absent_names.copy()):
             self.directory.add_attachment(name, payload)
             absent_names.remove(name)
+        if not update_shared_calibration(self.directory, self._iter_calibrations):
+            absent_names.append(CALIBRATION_ATTACHMENT)
         self.lost_attachments = absent_names
+
+    def _iter_calibrations(self, run_name: str) -> Iterator[bytes]:
+        with contextlib.suppress(RunNotFoundError):
+            info = self._client.get_run(run_name).info
+            yield b"".join(part for _, part in self._fetch_attachments(info, list_calibration_parts(info.attachments)))
 
     def update_added_metadata(self) -> bool:
         """Write the chunks of added metadata that are absent or damaged. Return False if one of them is lost."""

@@ -15,6 +15,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, sync_ancestors
+from wedgeline.archive.shared_calibration import update_shared_calibration
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.cluster import probes
 from wedgeline.cluster_export.added_metadata import export_chunks
@@ -37,8 +38,10 @@ from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.jungfrau.attachments import list_calibration_parts
 from wedgeline.protocol.gaps import get_interval_numbers, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT
 from wedgeline.protocol.tables import RecordArray, get_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
@@ -173,11 +176,12 @@ class _RegistryExporter:
     dump: DumpReader | None
     report: ClusterExport
     deleted_run_ids: set[int] = field(default_factory=set)
+    frame_sets: list[FrameSetEntry] = field(default_factory=list)
 
     def export_runs(self, directories: Sequence[RunDirectory]) -> None:
         dumped_runs, tombstones = (self.dump.list_descriptors(), self.dump.tombstones) if self.dump else ((), ())
         catalog = read_catalog(self.source, directories, dumped_runs, tombstones)
-        self.deleted_run_ids = catalog.deleted_run_ids
+        self.deleted_run_ids, self.frame_sets = catalog.deleted_run_ids, catalog.frame_sets
         for entry in catalog.frame_sets:
             try:
                 self._export_frame_set(entry)
@@ -247,6 +251,19 @@ class _RegistryExporter:
         for problem in problems:
             self.source.problems[f"run {entry.descriptors[0].name} is not exported in full: {problem}"] = None
 
+    def _update_calibration(self, directory: RunDirectory) -> list[str]:
+        """Add the calibration that the run names as its `calibration_run`. Return its file name if it is lost."""
+        return [] if update_shared_calibration(directory, self._iter_calibrations) else [CALIBRATION_ATTACHMENT]
+
+    def _iter_calibrations(self, run_name: str) -> Iterator[bytes]:
+        """An attachment that was released is only in the directory that the archive has for its run."""
+        for entry in self.frame_sets:
+            for descriptor in (each for each in entry.descriptors if each.name == run_name):
+                pointers, names = descriptor.to_run_info().attachments, list_calibration_parts(descriptor.attachments)
+                objects = ObjectExporter(self.source, descriptor.run_id, [self.root])
+                parts = directory.read_attachments() if (directory := entry.find_directory(descriptor)) else {}
+                yield b"".join(parts.get(name) or objects.read_object(pointers[name]) or b"" for name in names)
+
     def _write_frames(
         self,
         directory: RunDirectory,
@@ -300,6 +317,8 @@ class _RegistryExporter:
     ) -> None:
         """Write the manifest and the derived files, and add the run to the report."""
         descriptor, history = directory.descriptor, LinkHistory()
+        lost_attachments = sorted(descriptor.attachments.keys() - directory.read_attachments().keys())
+        lost_attachments += self._update_calibration(directory)
         found.frames, found.stub_frames = _scan_frames(directory, history)
         manifest = create_manifest(descriptor, own, shared, found)
         old = directory.read_manifest()
@@ -322,7 +341,7 @@ class _RegistryExporter:
                 gaps=derived.master.gaps,
                 excluded_frames=manifest.excluded_frames,
                 conflicting_frames=list_intervals(found.conflicting_frames),
-                lost_attachments=sorted(descriptor.attachments.keys() - directory.read_attachments().keys()),
+                lost_attachments=lost_attachments,
                 lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - result_wedges),
                 is_unnamed=is_unnamed(descriptor),
                 is_deleted=descriptor.run_id in self.deleted_run_ids,

@@ -31,6 +31,7 @@ from wedgeline.errors import ProtocolError
 
 START_ATTACHMENT = "start.cbor"
 CALIBRATION_ATTACHMENT = "jungfrau.calibration"  # With it, workers convert raw JUNGFRAU values to photon counts.
+CALIBRATION_RUN_PREFIX = "calibration-"  # The name of the run that holds the calibration of a scan starts with this.
 ID_COUNTER_BITS = 32
 DESCRIPTOR_ORIGIN = 0
 

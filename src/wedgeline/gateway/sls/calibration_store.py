@@ -12,9 +12,8 @@ from collections.abc import Callable
 from wedgeline.client.client import Client
 from wedgeline.errors import RunNotFoundError, WedgelineError
 from wedgeline.gateway.sls.detector_files import LoadedCalibration
-from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT
-from wedgeline.protocol.limits import MAX_OBJECT_SIZE
-from wedgeline.protocol.records import Payload
+from wedgeline.jungfrau.attachments import split_calibration
+from wedgeline.protocol.records import CALIBRATION_RUN_PREFIX
 
 logger = logging.getLogger(__name__)
 
@@ -23,17 +22,7 @@ SCAN_RUN_COUNT = 3  # This many short runs with one calibration make a scan.
 
 
 def get_run_name(calibration: LoadedCalibration) -> str:
-    return f"calibration-{calibration.checksum:016x}"
-
-
-def split_calibration(payload: bytes) -> dict[str, Payload]:
-    """Return the attachments that hold a calibration file. The parts of a large one are numbered from 1."""
-    if len(payload) <= MAX_OBJECT_SIZE:
-        return {CALIBRATION_ATTACHMENT: payload}
-    return {
-        f"{CALIBRATION_ATTACHMENT}.{number}": memoryview(payload)[offset : offset + MAX_OBJECT_SIZE]
-        for number, offset in enumerate(range(0, len(payload), MAX_OBJECT_SIZE), 1)
-    }
+    return f"{CALIBRATION_RUN_PREFIX}{calibration.checksum:016x}"
 
 
 class CalibrationStore(threading.Thread):

@@ -27,12 +27,13 @@ from wedgeline.gateway.earlier_runs import (
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
-from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name, split_calibration
+from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name
 from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile, validate_geometry_shape
 from wedgeline.gateway.sls.matching import Acquisition
 from wedgeline.gateway.sls.messages import AcquisitionInfo
 from wedgeline.gateway.sls.tracker import Description
 from wedgeline.gateway.user_data import is_store_only
+from wedgeline.jungfrau.attachments import split_calibration
 from wedgeline.jungfrau.calibration import Calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, RAW_DTYPE, get_photon_energy
 from wedgeline.protocol.records import Payload, compute_checksum, format_ranges

@@ -1,4 +1,4 @@
-"""The faults that a gateway knows when it creates a run, and records in the run's metadata."""
+"""The facts that a gateway knows when it creates a run, and records in the run's metadata."""
 
 import msgspec
 
@@ -7,6 +7,7 @@ class AcquisitionFacts(msgspec.Struct, frozen=True):
     source: str = ""
     skipped_frame_numbers: tuple[int, int] | None = None
     geometry_error: str | None = None
+    calibration_run: str | None = None  # The run with this name holds the calibration, in place of an attachment.
 
 
 def decode_acquisition_facts(metadata_json: bytes) -> AcquisitionFacts:

@@ -17,7 +17,13 @@ from pyroaring import BitMap
 from wedgeline.errors import PreconditionError
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.protocol import control
-from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap, format_numbers
+from wedgeline.protocol.records import (
+    CALIBRATION_ATTACHMENT,
+    CALIBRATION_RUN_PREFIX,
+    ID_COUNTER_BITS,
+    decode_bitmap,
+    format_numbers,
+)
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.run import Run
@@ -102,8 +108,17 @@ class Deleter:
         return run.info.metadata_json not in (b"", b"{}", *(other_run.info.metadata_json for other_run in other_runs))
 
     def _require_no_obstacle(self, run: Run) -> None:
-        if obstacle := self._guard.find_obstacle(run.frame_set, None) or self._find_unlinked_frames(run):
+        obstacle = self._guard.find_obstacle(run.frame_set, None) or self._find_unlinked_frames(run)
+        if obstacle := obstacle or self._find_calibration_user(run):
             raise PreconditionError(f"run {run.info.name} is not deleted without --force: {obstacle}")
+
+    def _find_calibration_user(self, run: Run) -> str | None:
+        """The exports of a scan's runs read their calibration from its run. Only such a run causes a pass over all."""
+        for other in self._state.runs.values() if run.info.name.startswith(CALIBRATION_RUN_PREFIX) else ():
+            is_attached = any(name.startswith(CALIBRATION_ATTACHMENT) for name in other.info.attachments)
+            if other.acquisition_facts.calibration_run == run.info.name and not is_attached:
+                return f"it holds the calibration of run {other.info.name}; delete it after the runs that name it"
+        return None
 
     def _find_unlinked_frames(self, run: Run) -> str | None:
         """The user may remove the directory of a deleted run, so the runs that stay need links to its files first."""
