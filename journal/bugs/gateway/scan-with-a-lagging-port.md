@@ -14,10 +14,11 @@ and every lag was below half a pause. The earlier random schedules had at most f
 | Scans | Before: whole, split, lost pieces, mixed | After |
 |---|---|---|
 | A port lags | 27, 32, 9, 0 | 61, 7, 0, 0. The seven exceed the limit of 512 pieces |
-| A port misses an acquisition | 0, 29, 2, 21 | 0, 51, 0, 1 |
+| A port misses an acquisition | 0, 29, 2, 21 | 0, 52, 0, 0 |
 
 - **Mixed.** A port that had missed an acquisition, and led the others by the length of one, had their count for a moment in each cycle, and was joined to the previous acquisition. The stated limit did not cover that.
-  Two sequences of a running burst must now have started closer to each other than to a later one. The one remaining scan mixed the gateway's very first acquisition, before any restart of the numbering had shown. `docs/guarantees.md` states both bounds.
+  Two sequences of a running burst must now have started closer to each other than to a later one. That left one mixed scan: a gateway's very first sequences were joined as soon as both had ended,
+  before a restart of the numbering could show. Unless they ran at the same time, they now wait until no port has started one for a second.
 - **Lost.** With restarted numbers every pending sequence overlaps every acquisition, so the frames of the majority awaited the separated port for the whole scan. After `--silence-timeout`, which is 8 s in the simulation, the 33rd such run closed the oldest
   with its pieces. An acquisition that is over now awaits only a sequence with its own index. Its silence also counts from its opening at the earliest.
 - **Slow.** The first version compared each young sequence with all 1,000 waiting ones, and a simulated scan of 125 acquisitions on eight ports did not end within 100 s on a loaded machine. With an index by burst and position, a call takes 2 ms of CPU time (median), and at most 50 ms.
@@ -39,5 +40,5 @@ The same pair of worlds, with d between -T and 0, shows that no rule can both jo
 
 **Tests.** `tests/unit/gateway/test_sls_schedules.py::test_long_scan_with_restarted_numbers_and_a_lagging_port_is_not_split`,
 `tests/unit/gateway/test_sls_schedules.py::test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind`,
-`tests/unit/gateway/test_sls_schedules.py::test_port_that_has_missed_an_acquisition_of_a_scan_and_leads_the_others_is_not_joined` and
+`tests/unit/gateway/test_sls_schedules.py::test_leading_port_that_has_missed_an_acquisition_of_a_scan_is_not_joined` and
 `tests/unit/gateway/test_sls_schedules.py::test_acquisitions_that_have_waited_longer_than_the_silence_timeout_are_stored`.

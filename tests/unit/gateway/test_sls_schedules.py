@@ -337,9 +337,9 @@ def test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind(lag, 
     assert sorted(first_ports) == [[0, 1], [2]]
 
 
-@pytest.mark.parametrize("max_waiting_bytes", [0, 512 << 20])
-def test_port_that_has_missed_an_acquisition_of_a_scan_and_leads_the_others_is_not_joined(max_waiting_bytes):
-    run_scan(20, [0.09, 0.09, 0.02], 2, max_waiting_bytes)
+@pytest.mark.parametrize(("missed_index", "max_waiting_bytes"), [(0, 0), (2, 0), (2, 512 << 20)])
+def test_leading_port_that_has_missed_an_acquisition_of_a_scan_is_not_joined(missed_index, max_waiting_bytes):
+    run_scan(20, [0.09, 0.09, 0.02], missed_index, max_waiting_bytes)
 
 
 def test_acquisitions_that_have_waited_longer_than_the_silence_timeout_are_stored():

@@ -34,6 +34,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from wedgeline.gateway.messages import ConnectionEnded
+from wedgeline.gateway.settings import DEFAULT_REORDER_TIMEOUT
 from wedgeline.gateway.sls.header import COLUMN_COUNT, Layout
 from wedgeline.gateway.sls.messages import (
     MIN_OVERFLOW_FRAME_COUNT,
@@ -398,7 +399,9 @@ class SequenceMatcher:
             return are_simultaneous and all(each.is_running and each.is_long for each in (first, second))
         # Each is the first sequence of its port, and nothing suggests that the numbering restarts.
         are_level = first.is_running and second.is_running and first.last_frame_number == second.last_frame_number
-        return are_simultaneous or are_level or (first.has_ended and second.has_ended)
+        # A port that has missed an acquisition can end the next one before the others have started it.
+        is_burst_quiet = now - burst.last_start_time >= DEFAULT_REORDER_TIMEOUT
+        return are_simultaneous or are_level or (first.has_ended and second.has_ended and is_burst_quiet)
 
     def _accepts_sequence(self, acquisition: Acquisition, sequence: Sequence, now: float, is_final: bool) -> bool:
         if sequence.start.origin > acquisition.last_frame_number or not acquisition.has_space_for(sequence):
