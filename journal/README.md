@@ -60,6 +60,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [jungfrau-calibration](decisions/jungfrau-calibration.md): A JUNGFRAU's counts are int16, and a raw run is converted by attaching a calibration
 - [jungfrau-conversion](decisions/jungfrau-conversion.md): One kernel converts JUNGFRAU pixels as the encoder asks for them
 - [jungfrau-gateway](decisions/jungfrau-gateway.md): A JUNGFRAU's ports through readers and assemblers
+- [jungfrau-shedding](decisions/jungfrau-shedding.md): Overloaded JUNGFRAU readers shed a prefix of each period
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
 - [master-file-guards](decisions/master-file-guards.md): Each source of the master file has a guard
@@ -352,6 +353,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 ## Bugs: gateway
 
 - [blocked-attachment-file](bugs/gateway/blocked-attachment-file.md): One blocked `--attach` file cost later series every attachment
+- [blocked-readers-left-status-ok](bugs/gateway/blocked-readers-left-status-ok.md): Status stayed `ok` while a JUNGFRAU's images were dropped
 - [blocked-writers-stop-new-series](bugs/gateway/blocked-writers-stop-new-series.md): Writers that waited for the registry stopped new series
 - [command-line-continuation](bugs/gateway/command-line-continuation.md): A line continuation in `--command` became an argument
 - [continuation-angle](bugs/gateway/continuation-angle.md): A continuation was exported with the angle and time of image 0
@@ -379,6 +381,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
+- [pieces-queued-for-a-lost-host](bugs/gateway/pieces-queued-for-a-lost-host.md): Readers kept the pieces for a lost host's assemblers for five minutes
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series

@@ -35,6 +35,7 @@ RATE_STEP = 0.05
 PROBE_FRAME_COUNT = 10_000
 REHEARSAL_INTERVAL = 30
 REBOOT_SECONDS = 5
+THROTTLE_DIRECTORY = Path(__file__).with_name("throttle")
 
 app = cyclopts.App(default_parameter=cyclopts.Parameter(consume_multiple=True))
 
@@ -71,7 +72,7 @@ def run_trial(host, client, rate, seconds, start_time, title="", kills_process=F
 
 
 @contextlib.contextmanager
-def start_single_host(directory, module_count, slot_count, assembler_count, discards_frames):
+def start_single_host(directory, module_count, slot_count, assembler_count, discards_frames, gateway_options=()):
     """Yield the host, its cluster and a client, after a short acquisition that warms up every process."""
     command = discarding_receiver.COMMAND if discards_frames else None
     with contextlib.ExitStack() as stack:
@@ -90,6 +91,7 @@ def start_single_host(directory, module_count, slot_count, assembler_count, disc
             ports=ports,
             slot_count=slot_count,
             assembler_count=assembler_count,
+            gateway_options=list(gateway_options),
             discards_frames=discards_frames,
         )
         host = stack.enter_context(Host(plan, LOOPBACK, cluster.config_path, cluster.directory))
@@ -147,6 +149,34 @@ def find_rate(
             best_rate, rate = rate * holds, rate - RATE_STEP * probe_rate
     share = f", {best_rate / probe_rate:.0%} of the probe's {probe_rate:.0f}" if probe_rate else ""
     print(f"holds: {best_rate:.0f} frames/s{share}")
+
+
+@app.command(name="overload")
+def measure_overload(
+    *,
+    directory: Path = Path("/var/tmp"),
+    capacities: Sequence[float] = (0.94, 0.95, 0.96, 2, 2, 2),
+    rate: float = 400,
+    seconds: float = 100,
+    slots: int = 6,
+    buffer: str = "1GiB",
+    reader_cores: int | None = None,
+):
+    """Limit each port's reader to its `capacities` times `rate`, and count the whole frames of one acquisition.
+
+    With `reader_cores`, the readers share that many CPUs, which no other process of the benchmark uses.
+    """
+    os.environ["READER_RATE_LIMITS"] = " ".join(str(capacity * rate) for capacity in capacities)
+    os.environ["PYTHONPATH"] = os.pathsep.join([str(THROTTLE_DIRECTORY), *filter(None, [os.getenv("PYTHONPATH")])])
+    with start_single_host(directory, len(capacities), slots, None, True, ["--buffer", buffer]) as (host, _, client):
+        cpus = sorted(os.sched_getaffinity(0))
+        for role, pids in host.list_pids().items() if reader_cores else ():
+            for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()):
+                with contextlib.suppress(ProcessLookupError):
+                    role_cpus = cpus[:reader_cores] if role == "readers" else cpus[reader_cores:]
+                    os.sched_setaffinity(int(task.name), role_cpus)
+        run_trial(host, client, rate, seconds, time.time() + START_DELAY)
+        print(f"late pieces: {sum(event['piece_count'] for event in host.list_gateway_events('late_pieces'))}")
 
 
 @app.command(name="faults")

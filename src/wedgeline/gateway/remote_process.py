@@ -41,8 +41,12 @@ class RemoteProcess(threading.Thread, abc.ABC, Generic[_Message]):
         self._released_keys: deque[int] = deque()
 
     @property
+    def is_responsive(self) -> bool:
+        return time.monotonic() < self._available_deadline
+
+    @property
     def is_available(self) -> bool:
-        return self._can_send and time.monotonic() < self._available_deadline
+        return self._can_send and self.is_responsive
 
     def set_membership(self, membership: Membership) -> None:
         if membership is not self._membership:

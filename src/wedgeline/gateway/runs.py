@@ -25,6 +25,7 @@ Rules:
 import contextlib
 import logging
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
@@ -87,6 +88,7 @@ class _Destination:
     recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
     stored_incomplete_count: int = 0  # The run had this many incomplete frames when it was resumed.
     recorded_incomplete_count: int = 0  # This writer has reported this many more.
+    overload_call: "Future[control.Reply] | None" = None  # This is the latest report of overloaded readers.
     is_resumed: bool = False
     is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
     is_mark_requested: bool = False  # The client repeats that request until the registry answers.
@@ -238,6 +240,14 @@ class SeriesRuns:
             main.recorded_incomplete_count, total_count = count, main.stored_incomplete_count + count
             request = control.RecordSeriesFacts(main.run.info.run_id, incomplete_frame_count=total_count)
             self.client.registry.start_call(request)
+
+    def report_overload(self, reader_count: int) -> None:
+        """The report replaces the previous one, so that none accumulate in an outage of the registry. Thread-safe."""
+        if main := self._main:
+            if main.overload_call:
+                main.overload_call.cancel()
+            request = control.RecordSeriesFacts(main.run.info.run_id, overloaded_reader_count=reader_count)
+            main.overload_call = self.client.registry.start_call(request)
 
     def mark_unordered_run(self) -> None:
         """Record in the registry that the run is unordered, if it is.

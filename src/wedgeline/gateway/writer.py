@@ -40,7 +40,8 @@ PROBE_TIMEOUT = 1.0  # The finish of a closed series is stored on the receivers 
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 DROP_REASON = (
-    f"the gateway's buffer was full, a reader or an assembler ended, or the image was over {MAX_FRAME_SIZE >> 20} MiB"
+    "the gateway's buffer was full, its readers were behind the detector, a reader or an assembler ended, "
+    f"or the image was over {MAX_FRAME_SIZE >> 20} MiB"
 )
 RESET_REASON = "the image was saved before the registry was reset; `wedgeline export cluster` recovers it"
 SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
@@ -108,6 +109,11 @@ class SeriesWriter:
                 # That thread may not have run since the wedge broke.
                 sender.report_gaps(queue.missing_frames - self._reported_drops, DROP_REASON)
         return any(sender.shed_frames(byte_count) for sender in self._runs.list_senders())
+
+    def report_overload(self, reader_count: int) -> None:
+        """Tell the registry, without waiting, that `reader_count` readers are behind the detector. Thread-safe."""
+        if not self.series.is_closed:
+            self._runs.report_overload(reader_count)
 
     def may_write_run(self, run: Run) -> bool:
         """Return whether this series has `run`, or may yet resume it, given that their ids match. Thread-safe."""

@@ -21,6 +21,7 @@ class Sample(NamedTuple):
     frame_extent: int
     sender_extent: int  # This extent covers the frames that open senders have accepted, saved or not.
     saved_frame_count: int
+    incomplete_frame_count: int
     ready_wedge_count: int
     failing_wedge_count: int
     completed_wedge_count: int
@@ -166,6 +167,13 @@ class RunHistory:
             and sample.sender_extent > latest.frame_extent
             for sample in self._samples
         )
+
+    def compute_incomplete_share(self, latest: Sample) -> float:
+        """Return the share of the frames of the last `RECENT_SECONDS` that lack rows."""
+        start_time = latest.sample_time - RECENT_SECONDS
+        first = next((sample for sample in self._samples if sample.sample_time >= start_time), latest)
+        count = latest.incomplete_frame_count - first.incomplete_frame_count
+        return count / max(latest.saved_frame_count - first.saved_frame_count, count, 1)
 
     def compute_recent_counters(self, latest: Sample) -> tuple[dict[str, int], int]:
         """Return the counters and the frame count of the results of the last `RECENT_SECONDS` that had any."""

@@ -15,6 +15,7 @@ def compute_status_metrics(cluster: ClusterStatus) -> dict[str, float]:
         "problems": len(cluster.problems),
         "workers": cluster.worker_count,
         "runs_losing_frames": sum(run.is_losing_frames for run in cluster.runs),
+        "runs_with_overloaded_gateway": sum(bool(run.overloaded_reader_count) for run in cluster.runs),
         "free_frame_bytes": cluster.free_frame_bytes,
         "seconds_until_full": math.inf if cluster.seconds_until_full is None else cluster.seconds_until_full,
         "archive_backlog_frames": cluster.archive.backlog_frame_count if cluster.archive else 0,

@@ -363,7 +363,8 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"missing; `{format_reprocess_command(run)}` processes every saved frame"
         )
         yield Finding(Health.WARNING, "Frames not processed", detail)
-    if run.incomplete_frame_count > INCOMPLETE_WARNING_SHARE * run.saved_frame_count:
+    is_losing_rows = run.recent_incomplete_share > INCOMPLETE_WARNING_SHARE
+    if is_losing_rows or run.incomplete_frame_count > INCOMPLETE_WARNING_SHARE * run.saved_frame_count:
         detail = (
             f"rows are lost and masked in {format_count(run.incomplete_frame_count, 'frame')}; check that the gateway "
             "is connected to every port, and that slsReceiver loses no packets"
@@ -384,6 +385,16 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         frames = _format_frames(run.overdue_frame_count, run.overdue_frames)
         detail = f"the sender has saved later frames but not {frames}; a wedge cannot be processed while it lacks one"
         yield _create_blocker(Health.WARNING, "Frames missing", detail)
+
+
+def check_gateway_load(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    if run.overloaded_reader_count:
+        detail = (
+            f"the gateway has {format_count(run.overloaded_reader_count, 'reader')} behind the detector or not "
+            "answering, so images are being dropped or soon will be; check its processes and the log event "
+            "`reader_full`, and lower the frame rate or add gateway hosts"
+        )
+        yield Finding(Health.WARNING, "Gateway overloaded", detail, needs_action=True)
 
 
 def check_acquisition(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
@@ -445,6 +456,7 @@ RULES = (
     check_lost_data,
     check_archived_objects,
     check_sender,
+    check_gateway_load,
     check_gaps,
     check_acquisition,
     check_failures,

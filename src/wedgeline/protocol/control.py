@@ -421,6 +421,8 @@ class RecordSeriesFacts(Message, frozen=True):
     series_dates: Annotated[list[Text], msgspec.Meta(max_length=2)] = []
     # This many frames lack rows, which are masked. The count replaces only a lower one.
     incomplete_frame_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_FRAME_COUNT)] = 0
+    # This many readers are behind the detector. Only this fact is transient: it is not stored, and expires after 10 s.
+    overloaded_reader_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_FRAME_COUNT)] = 0
 
 
 class SetPriority(Message, frozen=True):

@@ -162,6 +162,9 @@ class RunStatus(msgspec.Struct, kw_only=True):
     is_sender_blocked: bool = False  # A sender has had frames for 3 s, in which none was saved.
     is_sender_cut_off: bool = False  # Receivers hear from a sender, but the registry does not.
     is_losing_frames: bool = False  # Frames were given up in the last 10 s.
+    # This many readers of the gateway were behind the detector, or did not answer, in the last 10 s of an open run.
+    overloaded_reader_count: int = 0
+    recent_incomplete_share: float = 0.0  # This share of the frames of the last 10 s lacks rows.
     is_partition_missing: bool = False  # Frames are overdue or missing whose sender has failed or has not started.
     lost_sender_count: int = 0  # This counts the senders that ended without closing, and have no successor.
     # This counts the senders that are connected but have not reported for 10 s, as after SIGSTOP.

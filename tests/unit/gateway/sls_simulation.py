@@ -19,7 +19,7 @@ from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import FrameCollector
 from wedgeline.gateway.sls.header import Header, ImageReceived
 from wedgeline.gateway.sls.port import PortState
-from wedgeline.gateway.sls.tracker import AcquisitionTracker, Description
+from wedgeline.gateway.sls.tracker import AcquisitionTracker, Description, compute_unresponsive_timeout
 
 TIMEOUT = 1.0
 SILENCE_TIMEOUT = 8.0
@@ -54,12 +54,14 @@ class StoredRun:
 
 
 class Simulation:
-    def __init__(self, port_count, assembler_count=2, seed=0, max_lag=0.0):
+    def __init__(self, port_count, assembler_count=2, seed=0, max_lag=0.0, assembler_piece_limit=1 << 30):
+        self._assembler_piece_limit = assembler_piece_limit
         self._random, self._max_lag, self._port_count = random.Random(seed), max_lag, port_count
         self.now, self._queue, self._order = 0.0, [], itertools.count()
         self._link_times = defaultdict(float)
         self.lags = [self._random.uniform(0, max_lag) for _ in range(port_count)]
         settings = GatewaySettings(endpoints=["tcp://a:1"], processor="p", silence_timeout=SILENCE_TIMEOUT)
+        self._unresponsive_timeout = compute_unresponsive_timeout(settings)
         self._buffer = ImageBuffer(1 << 40, lambda _: False)
         self.tracker = AcquisitionTracker(
             settings,
@@ -126,16 +128,15 @@ class Simulation:
         del self._collectors[name := next(iter(self._collectors))]
         availabilities = {name: False} | dict.fromkeys(self._collectors, True)
         self.schedule(self.now + TIMEOUT, self.tracker.set_assemblers, availabilities)
+        if self._unresponsive_timeout < link_timeout:
+            time = self.now + self._unresponsive_timeout
+            self.schedule(time, self.tracker.set_assemblers, availabilities, frozenset([name]))
         self.schedule(self.now + link_timeout, self._update_assemblers)
 
     def set_availability(self, index, is_available):
         """Report an assembler to the leader as silent, or as available again. It keeps working."""
         availabilities = dict.fromkeys(self._collectors, True)
         self.tracker.set_assemblers(availabilities | {list(availabilities)[index]: is_available})
-
-    def shed_frames(self):
-        for message, (port, reader) in itertools.product(self.tracker.shed_frames(), self._readers.items()):
-            self._send(("leader", port), reader.shed_frames, message)
 
     def insert_end(self, port):
         self._receive_message(port, None, None)
@@ -200,7 +201,7 @@ class Simulation:
         self._routes[port] = self.tracker.list_routes()
 
     def _start_assembler(self):
-        self._collectors[f"assembler-{next(self._order)}"] = FrameCollector(TIMEOUT, 1 << 30)
+        self._collectors[f"assembler-{next(self._order)}"] = FrameCollector(TIMEOUT, self._assembler_piece_limit)
         self._update_assemblers()
 
     def _update_assemblers(self):

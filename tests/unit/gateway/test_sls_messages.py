@@ -18,13 +18,10 @@ from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.messages import (
     AcquisitionInfo,
-    AssignSegment,
     Piece,
     SetAcquisitions,
     SetCalibration,
-    ShedFrames,
 )
-from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.sls.reader import Reader
 from wedgeline.gateway.user_data import is_store_only
 from wedgeline.jungfrau.calibration import Calibration, encode_calibration
@@ -113,27 +110,6 @@ def test_size_limit_emits_the_oldest_frame_and_its_late_piece_is_counted():
     assert (collector.has_frames, collector.discarded_count) == (False, 3)
 
 
-def test_reader_is_overloaded_only_after_its_port_has_overflowed_and_then_sheds_the_named_frames():
-    port = PortState(lambda event: None)
-    port.size_limit = 8
-
-    def add_images(frame_numbers):
-        for number in frame_numbers:
-            port.add_image(ImageReceived(parse_header(encode_header(LAYOUT, 0, number, origin=1)), b"x"))
-
-    add_images([*range(1, 7), 8])  # One omitted frame is no overflow.
-    assert not port.is_overloaded
-    add_images([500])
-    assert port.is_overloaded
-    port.shed_frames(ShedFrames(0, 500, 502))
-    add_images(range(501, 504))
-    for index in range(3):
-        port.assign_segment(AssignSegment(index, INFO, 1))
-    assert [image.image_id for image in iter(port.take_image, None)] == [0, 1, 2, 3, 4, 5, 7, 499, 502]
-    assert (port.is_overloaded, port.waiting_bytes, port.discarded_count) == (False, 0, 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blocked reader only logs reader_full")
 def test_blocked_reader_reports_its_full_queue_to_the_leader(monkeypatch):
     """Status can show the overload only if the leader can distinguish a blocked reader from one with free space."""
 

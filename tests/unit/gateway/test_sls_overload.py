@@ -5,7 +5,8 @@ from collections import deque
 import pytest
 
 from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
-from wedgeline.gateway.sls.tracker import is_shedding_needed
+from wedgeline.gateway.sls.messages import ReaderOverloaded, StartShedding
+from wedgeline.gateway.sls.shedding import RECOVERY_SECONDS, REPORTED_SAMPLE_COUNT, LoadShedder, compute_period_size
 
 PERIOD = 0.002
 HIGH_WATER_MARK = 100
@@ -18,17 +19,26 @@ class OverloadSimulation(Simulation):
     Like a PUB socket, a port's queue drops images from when it is full until it is half empty.
     """
 
-    def __init__(self, capacities):
-        super().__init__(len(capacities))
+    def __init__(self, capacities, high_water_mark=HIGH_WATER_MARK, reader_size_limit=READER_SIZE_LIMIT, **options):
+        super().__init__(len(capacities), **options)
+        self._high_water_mark, self.shed_counts = high_water_mark, [0] * len(capacities)
+        self._disconnected_ports = set()
+        self.stalls = {}  # The reader of each of these ports encodes nothing between two times.
         self._backlogs, self._full_ports = [deque() for _ in capacities], set()
         for port, capacity in enumerate(capacities):
-            self._readers[port].size_limit = READER_SIZE_LIMIT
+            self._readers[port].size_limit = reader_size_limit
             self.schedule(0, self._encode_image, port, PERIOD / capacity)
 
+    def disconnect_port(self, port):
+        self._disconnected_ports.add(port)
+        self._readers[port].add_disconnection()
+
     def _receive_message(self, port, index, header):
-        if len(backlog := self._backlogs[port]) >= HIGH_WATER_MARK:
+        if port in self._disconnected_ports:
+            return
+        if len(backlog := self._backlogs[port]) >= self._high_water_mark:
             self._full_ports.add(port)
-        elif 2 * len(backlog) <= HIGH_WATER_MARK:
+        elif 2 * len(backlog) <= self._high_water_mark:
             self._full_ports.discard(port)
         if header is None or port not in self._full_ports:
             backlog.append((index, header))
@@ -36,28 +46,68 @@ class OverloadSimulation(Simulation):
     def _send_pieces(self, port, reader):
         """Only `_encode_image` takes images, at the reader's rate."""
 
+    def _read_message(self, port):
+        message, shedder = self._backlogs[port].popleft(), self._readers[port].shedder
+        if shedder.is_socket_sample_due():
+            shedder.record_socket_sample(bool(self._backlogs[port]))
+        super()._receive_message(port, *message)
+
     def _encode_image(self, port, interval):
         reader, backlog = self._readers[port], self._backlogs[port]
         while backlog and reader.waiting_bytes <= reader.size_limit:
-            super()._receive_message(port, *backlog.popleft())
-        if image := reader.take_image():
+            self._read_message(port)
+        start_time, stop_time = self.stalls.get(port, (0, 0))
+        if not start_time <= self.now < stop_time and (image := reader.take_image()):
             self._route_piece(port, reader, image)
         if self.now <= self.end_time + 1 or backlog or reader.has_images:
             self.schedule(self.now + interval, self._encode_image, port, interval)
 
     def _tick(self):
         super()._tick()
-        if is_shedding_needed([reader.is_overloaded for reader in self._readers.values()]):
-            self.shed_frames()
+        for collector in self._collectors.values():
+            while collector.late_ports:
+                port = collector.late_ports.pop()
+                self._send(("leader", port), self._readers[port].shedder.record_late_pieces)
+        for port, reader in self._readers.items():
+            for message in reader.shedder.collect_messages(reader.occupancy, self.now):
+                if isinstance(message, StartShedding):
+                    for other_port, other in self._readers.items():
+                        self._send(("leader", other_port), other.shedder.start_shedding, has_time=True)
+                else:
+                    self.shed_counts[port] += message.shed_count
+
+    def count_frames(self, frame_count):
+        """Run one acquisition. Return the numbers of whole frames and of incomplete ones."""
+        self.add_acquisitions([TrueAcquisition(1, frame_count, period=PERIOD)])
+        (run,) = self.run()
+        whole_count = sum(len(pieces) == len(self._readers) for pieces in run.frames.values())
+        return whole_count, len(run.frames) - whole_count
+
+
+class SlowReceiveSimulation(OverloadSimulation):
+    """A reader encodes each image before it reads the next one, so its backlog is in its socket, and not in its queue.
+
+    A piece that is shed takes `receive_share` of the time of an encoded one.
+    """
+
+    def __init__(self, capacities, receive_share):
+        super().__init__(capacities, high_water_mark=300, reader_size_limit=1000)
+        self._receive_share = receive_share
+
+    def _encode_image(self, port, interval):
+        reader, backlog = self._readers[port], self._backlogs[port]
+        if backlog:
+            self._read_message(port)
+        images = list(iter(reader.take_image, None))
+        for image in images:
+            self._route_piece(port, reader, image)
+        if self.now <= self.end_time + 1 or backlog or reader.has_images:
+            delay = interval if images else interval * self._receive_share
+            self.schedule(self.now + delay, self._encode_image, port, interval)
 
 
 def count_frames(capacities, frame_count):
-    """Return the numbers of whole frames and of incomplete ones."""
-    simulation = OverloadSimulation(capacities)
-    simulation.add_acquisitions([TrueAcquisition(1, frame_count, period=PERIOD)])
-    (run,) = simulation.run()
-    whole_count = sum(len(pieces) == len(capacities) for pieces in run.frames.values())
-    return whole_count, len(run.frames) - whole_count
+    return OverloadSimulation(capacities).count_frames(frame_count)
 
 
 def test_readers_that_are_faster_than_the_detector_lose_no_frame():
@@ -70,7 +120,81 @@ def test_one_slow_reader_costs_only_its_own_pieces():
     assert 0 < incomplete_count <= 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shedding starts only when most ports have overflowed")
 def test_slight_overload_of_half_the_ports_costs_about_its_share_of_the_frames():
     whole_count, _ = count_frames([0.94, 0.95, 0.96, 1.05, 1.05, 1.05], 10_000)
     assert whole_count >= 9100  # The slowest reader can take 9,400.
+
+
+@pytest.mark.parametrize("slowest_capacity", [0.7, 0.94])
+def test_overload_of_every_port_costs_about_the_share_of_the_slowest_reader(slowest_capacity):
+    capacities = [slowest_capacity + 0.01 * index for index in range(4)]
+    whole_count, incomplete_count = OverloadSimulation(capacities, high_water_mark=200).count_frames(10_000)
+    assert whole_count >= 10_000 * (slowest_capacity - 0.04)
+    assert incomplete_count < 1000  # The other frames are gaps.
+
+
+def test_backlog_in_the_socket_starts_shedding():
+    whole_count, _ = SlowReceiveSimulation([0.85, 0.87, 0.89, 1.05], receive_share=0.3).count_frames(15_000)
+    assert whole_count >= 11_000  # The slowest reader can receive every image, and encode 11,780.
+
+
+def test_reader_that_shedding_cannot_help_sheds_half_of_its_pieces_at_most():
+    simulation = SlowReceiveSimulation([0.8, 1.05], receive_share=1)
+    simulation.count_frames(10_000)
+    assert 0 < simulation.shed_counts[0] <= 5000
+    assert simulation.shed_counts[1] == 0
+
+
+def test_standing_backlog_in_the_socket_is_reported_only_while_images_arrive():
+    shedder = LoadShedder()
+    for sample_count, expected_messages in ((REPORTED_SAMPLE_COUNT - 1, []), (1, [ReaderOverloaded(0)]), (0, [])):
+        for _ in range(sample_count):
+            shedder.record_socket_sample(has_backlog=True)
+            shedder.record_image(0, 0.0)
+        assert shedder.collect_messages(0.0, 0.0) == expected_messages
+
+
+def test_lag_that_makes_an_assembler_evict_frames_starts_shedding():
+    """No queue of slsReceiver overflows. Without shedding, every piece of a slow port is late from frame 1,600 on."""
+    simulation = OverloadSimulation([0.94, 0.95, 1.05, 1.05], high_water_mark=1000, assembler_piece_limit=150)
+    whole_count, _ = simulation.count_frames(6000)
+    assert whole_count >= 5200  # The slowest reader can take 5,640.
+    assert simulation.shed_counts[2:] == [0, 0]
+
+
+def test_one_stall_of_every_reader_starts_no_shedding():
+    simulation = OverloadSimulation([1.05] * 3)
+    simulation.stalls = dict.fromkeys(range(3), (0.5, 0.9))
+    whole_count, _ = simulation.count_frames(2000)
+    assert whole_count < 2000
+    assert simulation.shed_counts == [0, 0, 0]
+
+
+@pytest.mark.parametrize("fault", ["dead", "hung"])
+def test_dead_or_hung_port_makes_no_other_port_shed(fault):
+    """The other readers have a backlog at the start of a period, which they can encode without a loss."""
+    simulation = OverloadSimulation([1.05] * 3, assembler_piece_limit=150)
+    simulation.stalls = dict.fromkeys((1, 2), (2.0, 2.15))
+    if fault == "hung":
+        simulation.stalls[0] = 0.5, 5.0  # This is past the end of the acquisition.
+    else:
+        simulation.schedule(0.5, simulation.disconnect_port, 0)
+    simulation.count_frames(2000)
+    assert simulation.shed_counts[1:] == [0, 0]
+    assert sum({1, 2} <= pieces.keys() for pieces in simulation.runs[0].frames.values()) == 2000
+
+
+def test_reader_stops_shedding_once_it_has_not_been_behind_for_the_recovery_time():
+    shedder = LoadShedder()
+    shedder.start_shedding(0.0)
+    assert shedder.collect_messages(0.5, RECOVERY_SECONDS) == []
+    assert shedder.collect_messages(0.0, 1.5 * RECOVERY_SECONDS) == []
+    decisions = [shedder.shed_piece(0, image_id, occupancy) for image_id, occupancy in enumerate([1, 0.3, 0.2, 1])]
+    assert decisions == [True, True, False, False]
+    assert shedder.collect_messages(0.0, 2 * RECOVERY_SECONDS) == [ReaderOverloaded(shed_count=2)]
+    assert not shedder.shed_piece(0, shedder.period_size, 1)
+
+
+@pytest.mark.parametrize(("wedge_size", "period_size"), [(1, 500), (100, 500), (300, 300), (1000, 500)])
+def test_period_starts_with_a_wedge(wedge_size, period_size):
+    assert compute_period_size(wedge_size) == period_size

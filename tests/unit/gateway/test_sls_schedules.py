@@ -222,15 +222,6 @@ def test_route_leaves_and_returns_to_an_assembler_without_splitting_a_frame():
     assert [len({names[first_id + offset] for offset in range(100)}) for first_id in (1000, 2000, 2900)] == [2, 1, 2]
 
 
-def test_shed_frames_are_whole_wedges_on_every_port_and_count_as_dropped():
-    simulation = Simulation(3, max_lag=0.05)
-    simulation.add_acquisitions([TrueAcquisition(1, 800)])
-    simulation.schedule(0.4, simulation.shed_frames)
-    (run,) = simulation.run()
-    assert list(run.series.queue.missing_frames) == list(range(400, 600))
-    assert [len(pieces) for pieces in run.frames.values()] == [3] * 600
-
-
 def test_frames_past_the_armed_count_continue_the_run_after_a_pause():
     simulation = Simulation(2)
     simulation.add_acquisitions([TrueAcquisition(1, 6, 0, period=2, armed_count=2, omitted={(0, 3)})])
@@ -417,12 +408,7 @@ def test_image_after_a_loss_is_stored_with_its_frame_before_the_next_trigger():
     assert [len(run.frames[image_id]) for image_id in range(3)] == [3, 2, 3]
 
 
-QUEUED_PIECES_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the stripes of a silent assembler move only when its link ends"
-)
-
-
-@pytest.mark.parametrize("link_timeout", [2, pytest.param(300, marks=QUEUED_PIECES_XFAIL)])
+@pytest.mark.parametrize("link_timeout", [2, 300])
 def test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout(link_timeout):
     simulation = Simulation(2)
     simulation.add_acquisitions([TrueAcquisition(1, 100, period=0.02, armed_count=100)])

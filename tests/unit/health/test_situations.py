@@ -41,6 +41,30 @@ def finish_with_gaps(beamline):
     beamline.advance_time(6)
 
 
+def overload_gateway(beamline):
+    beamline.start_healthy_run(expected_frame_count=60_000)
+    beamline.admin.call(control.RecordSeriesFacts(beamline.run.run_id, overloaded_reader_count=2))
+    beamline.advance_time(2)
+
+
+def end_gateway_overload(beamline):
+    overload_gateway(beamline)
+    beamline.advance_time(9)
+
+
+def lose_rows_late_in_a_run(beamline):
+    """The incomplete frames are less than 1% of the run."""
+    beamline.start_healthy_run(expected_frame_count=60_000)
+    beamline.advance_time(30)
+    beamline.admin.call(control.RecordSeriesFacts(beamline.run.run_id, incomplete_frame_count=30))
+    beamline.advance_time(2)
+
+
+def end_loss_of_rows(beamline):
+    lose_rows_late_in_a_run(beamline)
+    beamline.advance_time(10)
+
+
 def hang_processor(beamline):
     beamline.start_healthy_run(expected_frame_count=60_000)
     beamline.get_duration = lambda grant: 1000
@@ -197,6 +221,10 @@ SITUATIONS = [
     (refuse_frames, "critical", True, r"Losing frames: 50 frames \(600-649\) not saved: the buffer is full"),
     (finish_right_after_a_loss, "critical", True, "Losing frames: .*`wedgeline run exclude run --gaps`"),
     (finish_with_gaps, "warning", False, "Finished with gaps: .*`wedgeline run exclude run --gaps`"),
+    (overload_gateway, "warning", True, "Gateway overloaded: the gateway has 2 readers behind the detector"),
+    (end_gateway_overload, "ok", False, "Keeping up"),
+    (lose_rows_late_in_a_run, "warning", False, "Incomplete frames: rows are lost and masked in 30 frames"),
+    (end_loss_of_rows, "ok", False, "Keeping up: .*30 incomplete frames"),
     (hang_processor, "critical", True, "Stalled: .*wedge 6 .*the processor hangs"),
     (hang_from_the_start, "warning", False, "No result yet: .*wedge 0 .*the processor hangs"),
     (hang_from_the_start_for_minutes, "warning", True, "Stalled: .*wedge 0 .*the processor hangs"),
@@ -230,7 +258,8 @@ def test_situation(beamline, create_situation, health, has_problems, pattern):
     assert (indicators.describe_space(cluster).value == "now") == (create_situation is fill_disks)
     assert ("start workers" in text) == (create_situation is preempt_every_worker)
     assert not re.search(r"add \d|\b1 (wedge|frame|record|failure)s", text)
-    assert bool(run.eta_seconds) == (health == "ok" and not run.is_drained)
+    is_progressing = health == "ok" or create_situation in (overload_gateway, lose_rows_late_in_a_run)
+    assert bool(run.eta_seconds) == (is_progressing and not run.is_drained)
 
 
 def test_repair_is_not_said_to_lack_space_while_one_failure_domain_is_writable(beamline):

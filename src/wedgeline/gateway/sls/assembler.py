@@ -45,7 +45,7 @@ class Assembler:
         self._collector = FrameCollector(0.0, 0)  # The leader's `Start` replaces it.
         self._clock, self._now = RunningClock(), 0.0
         self._piece_time = 0.0  # The latest piece arrived at this time.
-        self._start = messages.Start(0.0, 0)
+        self._start = messages.Start(0.0, 0, 0)
         self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._answers.put(True)
         self._is_started = threading.Event()
@@ -77,6 +77,10 @@ class Assembler:
 
     def _report_status(self) -> None:
         self._leader.send_message(link.ReaderStatus(can_send=self._holder.can_send))
+        with self._lock:
+            if late_ports := self._collector.late_ports:
+                self._leader.send_message(messages.PortsLate(sorted(late_ports)))
+                late_ports.clear()
         time.sleep(STATUS_INTERVAL)
 
     def _handle_message(self, message: messages.LinkMessage) -> None:

@@ -5,7 +5,7 @@ Rules:
   acquisition, is discarded and counted.
 - A frame awaits a port until that port's watermark is past it, or until the port has been silent, and the frame has
   existed, for `timeout`. So a port that lags is awaited, and one that is dead delays each frame by `timeout`.
-- While the waiting frames exceed `size_limit`, the oldest is emitted with the pieces that it has.
+- While the waiting frames exceed `size_limit`, the oldest is *evicted*: emitted with the pieces that it has.
 - Pieces with different nonzero bunch ids are of different pulses. A frame keeps those of the most common one.
 - The *floor* of an acquisition is the image id below which nothing is awaited. The leader takes the absent frames below
   the floors of all assemblers for gaps.
@@ -37,6 +37,7 @@ class _Acquisition:
     activity_times: list[float]
     frames: dict[int, tuple[float, Frame]] = field(default_factory=dict)  # Each has the time of its first piece.
     emitted_ids: BitMap = field(default_factory=BitMap)
+    evicted_ids: BitMap = field(default_factory=BitMap)
     extents: deque[tuple[float, int]] = field(default_factory=deque)  # The leader announced each at that time.
     awaited_ports: list[int] = field(default_factory=list)  # The leader knows that these are not silent.
     expired_extent: int = 0  # The leader announced this extent at least `timeout` ago.
@@ -52,6 +53,7 @@ class FrameCollector:
         self.emitted_bytes = 0
         self.has_whole_stripe = False  # One of `emitted_frames` has completed its stripe.
         self.discarded_count = 0  # The caller resets the count.
+        self.late_ports: set[int] = set()  # These have delivered pieces of evicted frames. The caller clears the set.
 
     @property
     def has_frames(self) -> bool:
@@ -66,6 +68,8 @@ class FrameCollector:
         acquisition, image_id = self._record_activity(piece, now), piece.image_id
         if acquisition is None or image_id in acquisition.emitted_ids:
             self.discarded_count += 1
+            if acquisition and image_id in acquisition.evicted_ids:
+                self.late_ports.add(piece.port_index)
             return
         if (entry := acquisition.frames.get(image_id)) is None:
             entry = acquisition.frames[image_id] = now, Frame(piece.acquisition, image_id, {})
@@ -78,7 +82,8 @@ class FrameCollector:
             self._emit_frame(acquisition, image_id)
         while self._waiting_bytes > self._size_limit:
             oldest = next(acquisition for acquisition in self._acquisitions.values() if acquisition.frames)
-            self._emit_frame(oldest, next(iter(oldest.frames)))
+            oldest.evicted_ids.add(evicted_id := next(iter(oldest.frames)))
+            self._emit_frame(oldest, evicted_id)
 
     def add_watermark(self, watermark: Watermark, now: float) -> None:
         if acquisition := self._record_activity(watermark, now):

@@ -75,10 +75,20 @@ class PiecesDiscarded(Message, frozen=True):
     count: int
 
 
-class OverloadChanged(Message, frozen=True):
-    """A reader is overloaded while its queue is over half full, once slsReceiver has dropped images of its port."""
+class ReaderOverloaded(Message, frozen=True):
+    """Since its previous report, the reader has let images queue in slsReceiver, or has shed `shed_count` pieces."""
 
-    is_overloaded: bool
+    shed_count: int
+
+
+class PortsLate(Message, frozen=True):
+    """Pieces of these ports arrived after an assembler had evicted their frames. The leader tells their readers."""
+
+    port_indexes: list[int]
+
+
+class StartShedding(Message, frozen=True):
+    """A reader sends it, and the leader forwards it to all. `shedding.py` has the rules."""
 
 
 class JoinAsAssembler(Message, frozen=True):
@@ -104,6 +114,7 @@ class AssemblerLeaving(Message, frozen=True):
 class Start(Message, frozen=True):
     timeout: float  # A port that is silent for this many seconds is not awaited.
     transit_limit: int  # Each queue of pieces has at most this many bytes.
+    shedding_period_size: int
 
 
 class SetCalibration(Message, frozen=True):
@@ -132,14 +143,6 @@ class RejectSegment(Message, frozen=True):
     error: str
 
 
-class ShedFrames(Message, frozen=True):
-    """Discard the pieces of these frames as they arrive."""
-
-    acquisition_number: int
-    first_id: int
-    stop_id: int
-
-
 class SetAcquisitions(Message, frozen=True):
     # Each open acquisition has the image id after its highest one, and the ports that are known not to be silent.
     acquisitions: list[tuple[AcquisitionInfo, int, list[int]]]
@@ -151,8 +154,9 @@ LinkMessage = (
     | PortEvent
     | MessageRejected
     | PiecesDiscarded
-    | OverloadChanged
-    | ShedFrames
+    | ReaderOverloaded
+    | PortsLate
+    | StartShedding
     | JoinAsAssembler
     | FramesAssembled
     | AssemblerLeaving

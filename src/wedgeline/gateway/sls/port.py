@@ -4,9 +4,6 @@ Rules:
 - Only the leader decides to which acquisition a segment belongs. Its images wait for that, and those of other segments
   do not.
 - Pieces are compressed by several threads, and so leave out of order. A watermark covers only those that have left.
-- Each port's queue in slsReceiver overflows at other frames, so overload would leave few frames whole. The leader
-  therefore names frames that all readers discard. It does so only after such an overflow, because a sender that waits
-  for the reader loses nothing.
 """
 
 import itertools
@@ -15,11 +12,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from pyroaring import BitMap
-
 from wedgeline.gateway.messages import ConnectionEnded
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.header import Header, ImageReceived
+from wedgeline.gateway.sls.shedding import LoadShedder
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
 
@@ -56,19 +52,15 @@ class PortState:
         self.discarded_count = 0  # These pieces have not been reported yet.
         self.waiting_bytes = 0
         self.size_limit = 0  # The caller reads no further image while `waiting_bytes` exceeds it.
-        self.shed_ids: dict[int, BitMap] = {}  # The keys are acquisition numbers. The caller removes closed ones.
-        self._has_overflowed = False  # The port has skipped frames while this reader was behind.
+        self.shedder = LoadShedder()
 
     @property
     def has_images(self) -> bool:
         return any(segment.waiting_images or segment.unsent_ids for segment in list(self._segments.values()))
 
     @property
-    def is_overloaded(self) -> bool:
-        return self._has_overflowed and 2 * self.waiting_bytes > self.size_limit
-
-    def shed_frames(self, message: messages.ShedFrames) -> None:
-        self.shed_ids.setdefault(message.acquisition_number, BitMap()).add_range(message.first_id, message.stop_id)
+    def occupancy(self) -> float:
+        return self.waiting_bytes / self.size_limit if self.size_limit else 0.0
 
     def list_calibration_ids(self) -> set[int | None]:
         assignments = filter(None, (segment.assignment for segment in self._segments.values()))
@@ -76,9 +68,8 @@ class PortState:
 
     def add_image(self, image: ImageReceived) -> None:
         header, segment = image.header, self._current
+        skipped_count = header.frame_number - segment.last_frame_number - 1 if segment else 0
         if segment is None or not _is_successor(header, segment):
-            if segment and header.frame_number > segment.last_frame_number + messages.MIN_OVERFLOW_FRAME_COUNT:
-                self._has_overflowed |= 2 * self.waiting_bytes > self.size_limit
             self.interrupt_segment()
             self._segments[index := next(self._indexes)] = self._current = segment = Segment(header, 0)
             self._reported_frame_number = header.frame_number
@@ -87,6 +78,7 @@ class PortState:
         if header.frame_number == segment.first_header.frame_number + 1:  # The leader may be holding the first image.
             self.report_progress()
         self.waiting_bytes += len(image.pixels)
+        self.shedder.record_image(skipped_count, self.occupancy)
         segment.waiting_images.append(image)
         self._queue_images(segment)
 
@@ -163,7 +155,7 @@ class PortState:
             if header.frame_number < segment.assignment.min_frame_number or image_id >= MAX_FRAME_COUNT:
                 self.waiting_bytes -= len(pixels)
                 self.discarded_count += 1
-            elif image_id in self.shed_ids.get(info.number, ()):
+            elif self.shedder.shed_piece(info.number, image_id, self.occupancy):
                 self.waiting_bytes -= len(pixels)
             else:
                 segment.unsent_ids.add(image_id)

@@ -2,7 +2,7 @@
 
 One thread receives, `ENCODER_THREAD_COUNT` threads compress, and each assembler has a thread that sends to it. Each
 queue between them is bounded, and a full one stops the stage before it. slsReceiver then queues images up to its
-high-water mark, and drops further ones.
+high-water mark, and drops further ones. If that persists, the reader sheds pieces by the rules of `shedding.py`.
 """
 
 import logging
@@ -35,6 +35,7 @@ WARNING_INTERVAL = 5.0
 # A watermark travels with pieces if it can. Alone, it would cost each pair of a reader and an assembler two wake-ups.
 MAX_WATERMARK_DELAY = 0.25
 QUEUE_SHARE = 1 / 4  # The queue of one assembler holds at most this share of the transit limit.
+OVERLOAD_MESSAGE = "the reader is behind the detector: it sheds images, or slsReceiver queues and then drops them"
 
 
 class _OutgoingPiece(NamedTuple):
@@ -50,6 +51,7 @@ class _Outlet:
         self.address = address
         self.pieces: deque[_OutgoingPiece] = deque()
         self.size = 0
+        self.batch: list[_OutgoingPiece] = []  # These pieces are being sent, and no other outlet has taken them.
         self.watermarks: dict[int, messages.Watermark] = {}
         self.has_work = threading.Condition(lock)
         self.connection: Connection | None = None
@@ -78,7 +80,7 @@ class Reader:
         self._outlets: dict[str, _Outlet] = {}
         self._routes: dict[int, messages.Route] = {}
         self._watermark_delay = self._status_time = self._next_warning_time = 0.0
-        self._is_overloaded = self._is_stopping = False
+        self._is_stopping = False
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -107,13 +109,11 @@ class Reader:
             self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
         with self._lock:
             self._port.report_progress()
-            if self._port.waiting_bytes > self._port.size_limit and now >= self._next_warning_time:
-                self._next_warning_time = now + WARNING_INTERVAL
-                message = "the reader's queue is full, so slsReceiver queues further images, and then drops them"
-                logger.warning(message, extra={"event": "reader_full", "endpoint": self._source.endpoint})
-            if self._port.is_overloaded != self._is_overloaded:
-                self._is_overloaded = self._port.is_overloaded
-                self._leader.send_message(messages.OverloadChanged(self._is_overloaded))
+            for message in self._port.shedder.collect_messages(self._port.occupancy, now):
+                self._leader.send_message(message)
+                if now >= self._next_warning_time:
+                    self._next_warning_time = now + WARNING_INTERVAL
+                    logger.warning(OVERLOAD_MESSAGE, extra={"event": "reader_full", "endpoint": self._source.endpoint})
             watermarks = {each.acquisition.number: each for each in self._port.collect_watermarks()}
             is_urgent = self._is_stopping or any(each.next_image_id == MAX_FRAME_COUNT for each in watermarks.values())
             for outlet in self._outlets.values():
@@ -128,6 +128,7 @@ class Reader:
             match message:
                 case messages.Start():
                     self._port.size_limit = message.transit_limit
+                    self._port.shedder.period_size = message.shedding_period_size
                     self._watermark_delay = min(message.timeout / 4, MAX_WATERMARK_DELAY)
                 case messages.SetCalibration():
                     self._encoder.add_calibration(message, self._port.list_calibration_ids())
@@ -140,8 +141,12 @@ class Reader:
                 case messages.RejectSegment():
                     self._leader.send_message(MessageRejected(self._port.remove_segment(message.index), message.error))
                     self._has_image_space.notify()
-                case messages.ShedFrames():
-                    self._port.shed_frames(message)
+                case messages.PortsLate():
+                    self._port.shedder.record_late_pieces()
+                case messages.StartShedding():
+                    self._port.shedder.start_shedding(time.monotonic())
+                    fields = {"event": "shedding_started", "endpoint": self._source.endpoint}
+                    logger.warning("a port loses images: this reader sheds pieces while it is behind", extra=fields)
                 case link.StopReading():
                     self.stop()
 
@@ -150,6 +155,9 @@ class Reader:
             for event in self._parser.parse_part(part):
                 with self._lock:
                     if isinstance(event, ImageReceived):
+                        if self._port.shedder.is_socket_sample_due():
+                            has_backlog = 2 * self._source.count_unread_bytes() > len(event.pixels)
+                            self._port.shedder.record_socket_sample(has_backlog)
                         self._port.add_image(event)
                         self._has_image.notify()
                         while self._port.waiting_bytes > self._port.size_limit:
@@ -188,14 +196,20 @@ class Reader:
         segment, info, image_id, header, pixels = image
         return _OutgoingPiece(segment, *self._encoder.encode_piece(info, image_id, header, pixels, scratch))
 
+    def _select_assembler(self, piece: messages.Piece) -> str | None:
+        """Return the name of the assembler that gets `piece`, or None if its acquisition is closed."""
+        route = self._routes.get(piece.acquisition.number)
+        return None if route is None else messages.select_assembler(route, piece.image_id)
+
     def _queue_piece(self, outgoing: _OutgoingPiece, may_exceed_limit: bool) -> bool:
         """Return False if the piece must wait for space, or for an assembler."""
         piece = outgoing.piece
-        if (route := self._routes.get(piece.acquisition.number)) is None:  # The acquisition is closed.
+        if (name := self._select_assembler(piece)) is None:
             self._port.release_image(outgoing.segment, piece.image_id)
             self._port.discarded_count += 1
             return True
-        outlet = self._outlets[name := messages.select_assembler(route, piece.image_id)]
+        outlet = self._outlets[name]
+        route = self._routes[piece.acquisition.number]
         # An assembler that the route is leaving gets a bounded number of further pieces, and must stop no others.
         is_full = outlet.size > self._port.size_limit * QUEUE_SHARE and name in route[-1][1]
         if is_full and not may_exceed_limit:
@@ -209,7 +223,6 @@ class Reader:
     def _apply_routes(self, message: messages.SetRoutes) -> None:
         """A route can name an assembler that has ended. Its outlet has no thread, and holds pieces for a successor."""
         self._routes = message.routes
-        self._port.shed_ids = {number: ids for number, ids in self._port.shed_ids.items() if number in self._routes}
         addresses = {
             address.name: LeaderAddress(address.host or self._leader_host, address.port, address.name)
             for address in message.assemblers
@@ -217,6 +230,9 @@ class Reader:
         names = set(addresses).union(*(names for route in self._routes.values() for _, names in route))
         queued_pieces = [outgoing for outlet in self._outlets.values() for outgoing in outlet.pieces]
         for name, outlet in list(self._outlets.items()):
+            # A send to a lost host can block for minutes, and its pieces would hold back the watermark.
+            queued_pieces += [each for each in outlet.batch if self._select_assembler(each.piece) not in (name, None)]
+            outlet.batch = [each for each in outlet.batch if self._select_assembler(each.piece) in (name, None)]
             outlet.pieces.clear()
             outlet.size = 0
             if name not in addresses:
@@ -229,7 +245,7 @@ class Reader:
             outlet = self._outlets[name] = _Outlet(addresses.get(name) or LeaderAddress("", 0), self._lock)
             if name in addresses:
                 threading.Thread(target=self._serve_outlet, args=[outlet], name="wedgeline-outlet", daemon=True).start()
-        for outgoing in queued_pieces:
+        for outgoing in sorted(queued_pieces, key=lambda each: (each.piece.acquisition.number, each.piece.image_id)):
             self._queue_piece(outgoing, may_exceed_limit=True)
         self._has_piece_space.notify_all()
 
@@ -261,6 +277,7 @@ class Reader:
                     return
                 batch = [outlet.pieces.popleft() for _ in range(min(len(outlet.pieces), messages.STRIPE_SIZE))]
                 message = messages.PieceBatch([each.piece for each in batch], list(outlet.watermarks.values()))
+                outlet.batch = batch
                 outlet.watermarks.clear()
                 outlet.send_time, outlet.is_due = time.monotonic(), len(outlet.pieces) >= messages.STRIPE_SIZE
                 outlet.size -= sum(piece.size for piece in message.pieces)
@@ -269,8 +286,9 @@ class Reader:
                 connection.send_message(message, [outgoing.blocks for outgoing in batch])
             finally:
                 with self._lock:
-                    for outgoing in batch:
+                    for outgoing in outlet.batch:
                         self._port.release_image(outgoing.segment, outgoing.piece.image_id)
+                    outlet.batch = []
 
 
 if __name__ == "__main__":

@@ -1,8 +1,8 @@
 """The leading gateway of a JUNGFRAU. It touches no pixel: every port has a reader process, also on this host."""
 
 import contextlib
-import itertools
 import logging
+import math
 import socket
 import threading
 from collections import Counter, defaultdict
@@ -24,7 +24,8 @@ from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
 from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
-from wedgeline.gateway.sls.tracker import AcquisitionTracker, is_shedding_needed
+from wedgeline.gateway.sls.shedding import compute_period_size
+from wedgeline.gateway.sls.tracker import AcquisitionTracker, compute_unresponsive_timeout
 from wedgeline.gateway.source import parse_endpoint
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges
@@ -36,6 +37,7 @@ TRANSIT_SHARE = 1 / 8  # The limit of a queue of pieces is this share of the buf
 TRANSIT_RANGE = (128 << 20, 1 << 30)
 ANNOUNCEMENT_INTERVAL = 0.1  # The assemblers need the extents only for their timeouts.
 MAX_LOGGED_RANGE_COUNT = 1000
+OVERLOAD_SECONDS = 2 * REPORT_INTERVAL  # A reader counts as overloaded for this long after it has said so.
 
 
 def _resolve_endpoint(endpoint: str) -> tuple[str, int] | str:
@@ -85,7 +87,10 @@ class LinkedProcess(RemoteProcess[messages.LinkMessage]):
         self.endpoint = ""
         self.address: messages.AssemblerAddress | None = None
         self.host = "", 0  # These are the name and the default buffer size of an assembler's host.
-        self.is_started = self.is_leaving = self.is_overloaded = False
+        self.is_started = self.is_leaving = False
+        self.port_index: int | None = None  # The latest segment of the reader has this port index.
+        self.response_time = 0.0  # The process was last heard from at this time.
+        self.overload_time = -math.inf  # The reader last sent `ReaderOverloaded` at this time.
         self.available_time = 0.0  # The process was last heard from, and could send, at this time.
         self.calibration_key: tuple[int, int] | None = None  # The reader has this calibration id and module index.
         self.acquisitions: messages.SetAcquisitions | None = None  # The assembler has this message.
@@ -131,6 +136,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         )
         self._lookup = threading.Thread(target=self._find_earlier_run, name="wedgeline-lookup", daemon=True)
         self._may_start_readers = False
+        self._shed_piece_count = self._overloaded_reader_count = 0
         self._reported_discard_count, self._next_loss_report_time, self._next_announcement_time = 0, 0.0, 0.0
 
     def accept_link(self, link_socket: socket.socket) -> None:
@@ -141,6 +147,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             "gateway_incomplete_frames_total": self._tracker.incomplete_frame_count,
             "gateway_missing_rows_total": self._tracker.missing_row_count,
             "gateway_late_pieces_total": self._tracker.discarded_piece_count,
+            "gateway_overloaded_readers": self._overloaded_reader_count,
+            "gateway_shed_pieces_total": self._shed_piece_count,
             "gateway_skipped_frame_numbers_total": self._describer.skipped_number_count,
             "gateway_assemblers": len(self._assemblers),
         }
@@ -157,8 +165,16 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                     self._tracker.discarded_piece_count += message.count
                 case MessageRejected():
                     self._record_rejection(process.endpoint, message)
-                case messages.OverloadChanged():
-                    process.is_overloaded = message.is_overloaded
+                case messages.ReaderOverloaded():
+                    process.overload_time = now
+                    self._shed_piece_count += message.shed_count
+                case messages.PortsLate():
+                    for reader in self._readers.values():
+                        if reader.port_index in message.port_indexes:
+                            reader.send_message(message)
+                case messages.StartShedding():
+                    for reader in self._readers.values():
+                        reader.send_message(message)
                 case messages.AssemblerLeaving():
                     process.is_leaving = True
                 case messages.JoinAsReader() | messages.JoinAsAssembler() if is_new:
@@ -207,7 +223,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         if self._is_stopping:
             raise UnavailableError("the leading gateway is stopping")
         if isinstance(message, messages.JoinAsAssembler):
-            process.address, process.available_time = message.address, now
+            process.address, process.available_time, process.response_time = message.address, now, now
             self._assemblers[message.address.name] = process
             process.host = message.host_name, message.host_buffer_size
             self._resize_buffer()
@@ -220,6 +236,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 self.remove_process(other)
                 threading.Thread(target=other.close, daemon=True).start()
             process.endpoint, self._readers[message.endpoint] = message.endpoint, process
+            process.response_time = now
             self._send_routes()
 
     def _resize_buffer(self) -> None:
@@ -233,7 +250,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         lowest, highest = TRANSIT_RANGE
         transit_limit = min(max(int(self._settings.buffer_bytes * TRANSIT_SHARE), lowest), highest)
         process.is_started, self._tracker.matcher.max_waiting_bytes = True, transit_limit // 2
-        process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit))
+        period_size = compute_period_size(self._settings.wedge_size)
+        process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit, period_size))
 
     def _add_frames(self, process: LinkedProcess, message: messages.FramesAssembled) -> None:
         frames: dict[int, list[tuple[int, ImagePayload, int]]] = defaultdict(list)
@@ -254,7 +272,11 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 assembler.available_time = now
             has_timed_out = now - assembler.available_time >= self._settings.reorder_timeout
             availabilities[name] = not (assembler.is_leaving or has_timed_out)
-        self._tracker.set_assemblers(availabilities)
+        deadline = now - compute_unresponsive_timeout(self._settings)
+        unresponsive_names = frozenset(
+            name for name, each in self._assemblers.items() if each.response_time <= deadline
+        )
+        self._tracker.set_assemblers(availabilities, unresponsive_names)
 
     def _send_routes(self) -> None:
         addresses = [assembler.address for assembler in self._assemblers.values() if assembler.address]
@@ -264,6 +286,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
 
     def _assign_segment(self, endpoint: str, port_index: int, assignment: messages.AssignSegment) -> None:
         reader, info = self._readers[endpoint], assignment.acquisition
+        reader.port_index = port_index
         if (tracked := self._tracker.open_acquisitions.get(info.number)) and (calibration := tracked.calibration):
             key = calibration.checksum, port_index // info.layout.ports_per_module
             if reader.calibration_key != key:
@@ -278,11 +301,11 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         for reader in self._readers.values():
             if self._may_start_readers and not reader.is_started:
                 self._start_process(reader)
+        for process in self._list_processes():
+            if process.is_responsive:
+                process.response_time = now
         self._update_assemblers(now)
         self._tracker.expire_timers(now)
-        if is_shedding_needed([reader.is_overloaded for reader in self._readers.values()]):
-            for message, reader in itertools.product(self._tracker.shed_frames(), self._readers.values()):
-                reader.send_message(message)
         if now >= self._next_announcement_time:
             self._next_announcement_time = now + min(ANNOUNCEMENT_INTERVAL, self._settings.reorder_timeout / 4)
             acquisitions = self._tracker.describe_acquisitions(now)
@@ -293,6 +316,16 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         if now >= self._next_loss_report_time:
             self._next_loss_report_time = now + REPORT_INTERVAL
             self._report_losses()
+            self._report_overload(now)
+
+    def _report_overload(self, now: float) -> None:
+        """A reader that does not answer reads nothing either, and cannot say so."""
+        self._overloaded_reader_count = sum(
+            now - reader.overload_time <= OVERLOAD_SECONDS or now - reader.response_time > OVERLOAD_SECONDS
+            for reader in self._readers.values()
+        )
+        for writer in self._pool.running if self._overloaded_reader_count else ():
+            writer.report_overload(self._overloaded_reader_count)
 
     def _report_losses(self) -> None:
         for tracked, image_ids in self._tracker.unreported_ids.items():

@@ -5,6 +5,8 @@ Rules:
   is leaving or is silent, the route changes only `ROUTE_LEAD` frames after the highest one that a reader has reported.
 - The stripes of an assembler that has ended move at once. A frame that was under way can then be assembled twice, in
   parts. The first part is stored, with the rest masked.
+- So do those of an *unresponsive* assembler: one that the leader has not heard from for long, but whose link has not
+  ended. It may be paused, and keeps the frames that it has. So it keeps its floor too.
 - An absent frame is a gap once it is below the floor of every assembler that has had a stripe of its acquisition.
 - A port is *past* an acquisition when it has delivered an end message or a later acquisition. The frame count is
   declared when every port that has delivered a piece is past it. If only some are, it is declared after `timeout` of
@@ -45,16 +47,17 @@ from wedgeline.units import format_duration
 
 STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
 ROUTE_LEAD = 1000  # This is 0.45 s at 2,200 frames/s. Readers report every 0.05 s.
-SHED_LEAD = 200  # Frames are shed from this many after the highest one that a reader has reported.
-MAX_SHED_SIZE = 200
 NO_ASSEMBLER = ""
 UNCONVERTED_GAP_REASON = "the calibration does not fit the frame, so it is stored raw in the run with -unconverted"
 CONVERTED_GAP_REASON = "the frame has no unconverted piece; see the run without -unconverted"
 
 
-def is_shedding_needed(overload_flags: list[bool]) -> bool:
-    """`overload_flags` has `is_overloaded` of each reader."""
-    return 2 * sum(overload_flags) > len(overload_flags)
+def compute_unresponsive_timeout(settings: GatewaySettings) -> float:
+    """Return the silence after which an assembler is unresponsive, in seconds.
+
+    The pieces that were queued for it then have the other half of `silence_timeout` to be stored before a finish.
+    """
+    return max(settings.silence_timeout / 2, settings.reorder_timeout)
 
 
 class Description(NamedTuple):
@@ -81,7 +84,6 @@ class TrackedAcquisition:
     skip_limit: int = 0
     unconverted_skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
-    shed_ids: BitMap = field(default_factory=BitMap)
     missing_row_count: int = 0
 
     @property
@@ -130,6 +132,7 @@ class AcquisitionTracker:
         self.open_acquisitions: dict[int, TrackedAcquisition] = {}  # The keys are acquisition numbers.
         self._stop_number, self._series_numbers = 0, itertools.count()
         self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
+        self._unresponsive_names: frozenset[str] = frozenset()
         self._has_new_series = False
         # These incomplete frames have not been logged yet. The caller clears the map.
         self.unreported_ids: dict[TrackedAcquisition, BitMap] = {}
@@ -160,34 +163,21 @@ class AcquisitionTracker:
         self.outlier_filter.remove_reader(endpoint, now)
         self.matcher.remove_reader(endpoint)
 
-    def set_assemblers(self, assemblers: dict[str, bool]) -> None:
+    def set_assemblers(self, assemblers: dict[str, bool], unresponsive_names: frozenset[str] = frozenset()) -> None:
         """`assemblers` maps the name of each live assembler to whether it can take new frames."""
-        if assemblers == self._assemblers:
+        if (assemblers, unresponsive_names) == (self._assemblers, self._unresponsive_names):
             return
-        self._assemblers = assemblers
+        self._assemblers, self._unresponsive_names = assemblers, unresponsive_names
         for tracked in self.open_acquisitions.values():
             self._update_route(tracked)
         self._send_routes()
 
-    def shed_frames(self) -> list[messages.ShedFrames]:
-        """Give up the next frames that no reader has had yet, in whole wedges. Return what the readers do not know."""
-        size = MAX_SHED_SIZE - MAX_SHED_SIZE % self._settings.wedge_size or MAX_SHED_SIZE
-        requests = []
-        for number, tracked in self.open_acquisitions.items():
-            first_id = -(-(tracked.extent + SHED_LEAD) // size) * size
-            if first_id not in tracked.shed_ids:
-                tracked.shed_ids.add_range(first_id, first_id + size)
-                requests.append(messages.ShedFrames(number, first_id, first_id + size))
-        return requests
-
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
         """Each frame has its image id, its image, and the number of its missing rows."""
         tracked, batch = self.open_acquisitions.get(number), ImageBatch([], [])
-        for image_id, image, missing_row_count in sorted(frames, key=lambda frame: frame[0]):
+        for image_id, image, _ in sorted(frames, key=lambda frame: frame[0]):
             if tracked is None or image_id in tracked.series.received_ids:
                 self.discarded_piece_count += 1  # The frame has at least one piece.
-                continue
-            if missing_row_count and image_id in tracked.shed_ids:  # Some readers had passed it when it was shed.
                 continue
             tracked.series.received_ids.add(image_id)
             batch.numbers.append(image_id)
@@ -316,7 +306,11 @@ class AcquisitionTracker:
 
     def _list_assemblers(self, number: int) -> list[str]:
         """Return the turns for new frames. Each acquisition starts at another assembler, so that short ones use all."""
-        names = [name for name, is_available in self._assemblers.items() if is_available] or [*self._assemblers]
+        names = (
+            [name for name, is_available in self._assemblers.items() if is_available]
+            or [name for name in self._assemblers if name not in self._unresponsive_names]
+            or [*self._assemblers]
+        )
         first_index = number % max(len(names), 1)
         return (names[first_index:] + names[:first_index]) * STRIPES_PER_ASSEMBLER
 
@@ -327,8 +321,10 @@ class AcquisitionTracker:
         tracked.floors = dict.fromkeys(names, 0) | tracked.floors
         successors, first_id = itertools.cycle(names), tracked.extent + ROUTE_LEAD
         first_id -= first_id % messages.STRIPE_SIZE
+        # An unresponsive assembler keeps its stripes while no other one can take them.
+        owner_names = self._assemblers.keys() - self._unresponsive_names.difference(names)
         route = [
-            (earlier_id, [name if name in self._assemblers else next(successors) for name in earlier_names])
+            (earlier_id, [name if name in owner_names else next(successors) for name in earlier_names])
             for earlier_id, earlier_names in tracked.route
             if earlier_id < first_id
         ]

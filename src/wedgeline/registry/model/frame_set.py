@@ -190,6 +190,8 @@ class FrameSet:
         self.chunks = ChunkLog(self.frame_set_id)
         self.version = 0  # The version rises with each change of the frames, the sessions or the frame count.
         self.failure_time = -math.inf  # The service time at which a sender last reported failed frames.
+        self.overloaded_reader_count = 0  # The gateway has reported this count at the service time `overload_time`.
+        self.overload_time = -math.inf
         self.last_frame_time = 0.0  # The service time of the last saved frame, or of the takeover if that is later.
         self.frame_rate = RateMeter()
         self.byte_rate = RateMeter()

@@ -164,7 +164,11 @@ class RunRequests:
         return control.Done()
 
     def record_series_facts(self, _: PendingCall, request: control.RecordSeriesFacts) -> control.Reply:
-        record = self._state.get_run(request.run_id).frame_set.record
+        frame_set = self._state.get_run(request.run_id).frame_set
+        if request.overloaded_reader_count:
+            frame_set.overloaded_reader_count = request.overloaded_reader_count
+            frame_set.overload_time = self._state.clock.service
+        record = frame_set.record
         record.has_unordered_frames |= request.has_unordered_frames
         record.incomplete_frame_count = max(record.incomplete_frame_count, request.incomplete_frame_count)
         record.series_dates = max(

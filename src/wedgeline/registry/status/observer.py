@@ -210,6 +210,7 @@ class Observer:
             frame_extent=run.frame_set.extent,
             sender_extent=max((record.frame_extent for record in run.frame_set.list_open_sessions()), default=0),
             saved_frame_count=len(run.frame_set.saved),
+            incomplete_frame_count=run.frame_set.record.incomplete_frame_count,
             ready_wedge_count=len(run.ready),
             failing_wedge_count=len(run.failing),
             completed_wedge_count=len(run.completed),
@@ -368,6 +369,9 @@ class Observer:
         status.overdue_frame_count = sum(len(gap_class.frames) for gap_class in overdue_classes)
         status.overdue_frames = list_gaps(overdue_classes, 0, LIST_LIMIT)
         status.is_sender_blocked = history.is_sender_blocked(self._create_sample(run))
+        status.recent_incomplete_share = history.compute_incomplete_share(self._create_sample(run))
+        if now - run.frame_set.overload_time < RECENT_SECONDS and not status.is_finished:
+            status.overloaded_reader_count = run.frame_set.overloaded_reader_count
         status.is_sender_cut_off = any(
             self._sessions.is_cut_off(self._sessions.active[session_id]) for session_id in run.frame_set.active_sessions
         )
