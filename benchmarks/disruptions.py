@@ -13,7 +13,7 @@ import wedgeline
 from benchmarks.harness import Stream, get_memory_bytes, list_pids
 from benchmarks.roofline import measure_disk
 from benchmarks.throughput import FRAME_SIZE, describe_open_loop
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 from wedgeline.synthetic.detector import Detector, Schedule
 
 

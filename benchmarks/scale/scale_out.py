@@ -20,8 +20,8 @@ import numpy as np
 import wedgeline
 from benchmarks.scale.host_group import HostGroup, wait_for_run
 from benchmarks.scale.raw_tcp import BlockTransport
+from wedgeline.audit.verification import verify_run
 from wedgeline.cli.partition import parse_partition
-from wedgeline.client.verification import verify_run
 from wedgeline.protocol.placement import Placement
 from wedgeline.synthetic.frames import FrameSettings, FrameSource
 

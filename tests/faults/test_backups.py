@@ -19,7 +19,7 @@ from tests.faults.test_archive_files import (
 from tests.faults.test_whole_directories import release_run
 from tests.support import run_cli, wait_until
 from wedgeline.archive import earlier_archives
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.wedge_file import iter_intact_frames
 from wedgeline.protocol import control

@@ -11,7 +11,7 @@ import pytest
 
 import wedgeline
 from tests.support import wait_until
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 
 FRAME_SIZE = 600_000
 

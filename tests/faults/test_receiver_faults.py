@@ -11,7 +11,7 @@ import pytest
 import wedgeline
 from tests.support import pad_result, run_cli, wait_until
 from tests.support.placement import pin_placement
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 from wedgeline.protocol import control
 
 FRAME_SIZE = 600_000  # One frame per stripe.

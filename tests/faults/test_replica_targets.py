@@ -16,7 +16,7 @@ from tests.faults.test_receiver_faults import (
 from tests.support import pad_result, run_cli, wait_until
 from tests.support.placement import pin_placement
 from wedgeline import connect
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 from wedgeline.errors import RunNotFoundError
 
 

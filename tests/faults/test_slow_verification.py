@@ -6,7 +6,7 @@ from tests.faults import test_archive
 from tests.faults.test_archive import WEDGE_SIZE, send_frames
 from tests.faults.test_archive_files import stop_archiver
 from tests.support import wait_until
-from wedgeline.client import export_audit, verification
+from wedgeline.audit import export_audit, verification
 from wedgeline.client.archive_reader import send_reports
 from wedgeline.protocol import control
 

@@ -18,7 +18,7 @@ from tests.faults.test_archive_files import (
 )
 from tests.support import run_cli, wait_until
 from tests.unit.formats.test_damaged_files import flip_bit
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.result_file import read_index
 from wedgeline.formats.wedge_file import read_stubs

@@ -12,8 +12,8 @@ from tests.support import run_cli
 from tests.support.export_slots import export_frames
 from wedgeline.archive.losses import LostRecords
 from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.archive_reader import ArchiveReadError, iter_archived_frames
-from wedgeline.client.export_audit import create_host_path
 from wedgeline.errors import PreconditionError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.result_file import get_index_path, read_index

@@ -16,7 +16,7 @@ from wedgeline.archive import results
 from wedgeline.archive.export import export_attachments
 from wedgeline.archive.losses import LostRecords
 from wedgeline.archive.results import ResultExporter
-from wedgeline.client.export_audit import ExportAudit
+from wedgeline.audit.export_audit import ExportAudit
 from wedgeline.errors import PreconditionError
 from wedgeline.formats.result_file import format_checksum, get_index_path, read_index
 

@@ -10,7 +10,7 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
-from wedgeline.client.verification import verify_run
+from wedgeline.audit.verification import verify_run
 from wedgeline.cluster import probes, python_installation
 from wedgeline.errors import ConfigurationError
 from wedgeline.receiver import interpreter

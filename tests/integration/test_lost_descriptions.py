@@ -9,7 +9,7 @@ from tests.integration.test_archive_directories import write_directory
 from tests.integration.test_deletion import create_run
 from wedgeline.archive.destination import Destination
 from wedgeline.archive.run_files import fetch_descriptor
-from wedgeline.client.export_audit import create_host_path
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.protocol import control
 
 

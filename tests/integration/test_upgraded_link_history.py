@@ -6,7 +6,7 @@ import wedgeline
 from tests.compatibility import stored_data
 from tests.compatibility.test_stored_data import start_restored_cluster
 from tests.compatibility.test_upgraded_cluster import OLD_FIXTURE_PATH
-from wedgeline.client.export_audit import create_host_path
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import decode_bitmap

@@ -4,7 +4,7 @@ from wedgeline.archive.destination import ExportDestination
 from wedgeline.archive.export import export_attachments
 from wedgeline.archive.jobs import Slot
 from wedgeline.archive.run_files import get_frame_extent
-from wedgeline.client.export_audit import create_host_path
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, create_directory
 from wedgeline.archive.write_once import NO_HARD_LINK_ERRNOS, publish_once, write_staged_file
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import create_host_path
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import MARKER_NAME, read_marker
 from wedgeline.formats.run_descriptor import RunDescriptor

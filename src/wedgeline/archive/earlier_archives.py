@@ -13,9 +13,9 @@ from typing import NoReturn
 
 from pyroaring import BitMap
 
+from wedgeline.audit.export_audit import ExportAudit
 from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import ExportAudit
 from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import WedgelineError

@@ -17,8 +17,8 @@ from wedgeline.archive.result_versions import update_result_versions
 from wedgeline.archive.run_directory import RunDirectory, create_directory
 from wedgeline.archive.run_files import UNREADABLE_REASON, RunFiles, fetch_descriptor, get_frame_extent
 from wedgeline.archive.wedges import WedgeOutcome
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import IncompleteRunError, UnavailableError, WedgelineError

@@ -31,9 +31,9 @@ from pyroaring import BitMap
 from wedgeline.archive.group_selection import GroupSelection, detect_format
 from wedgeline.archive.losses import OUTAGE_MESSAGE, LostRecords, iter_readable
 from wedgeline.archive.result_versions import restore_result_file, save_result_version
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.archive_reader import NoResultsError
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import create_host_path
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.client.sources import RunSource
 from wedgeline.errors import (

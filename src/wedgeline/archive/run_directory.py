@@ -33,7 +33,7 @@ from wedgeline.archive.write_once import (
     remove_unpublished_files,
     write_staged_file,
 )
-from wedgeline.client.export_audit import read_attachment, read_back_file
+from wedgeline.audit.export_audit import read_attachment, read_back_file
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
 from wedgeline.formats.added_metadata_files import encode_chunk_file, read_added_metadata, read_chunk_payloads
 from wedgeline.formats.export_layout import (

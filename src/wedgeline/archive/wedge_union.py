@@ -7,8 +7,8 @@ from pathlib import Path
 from pyroaring import BitMap
 
 from wedgeline.archive.write_once import FileVersion, get_file_version
+from wedgeline.audit.export_audit import read_back_file
 from wedgeline.client.archive_reader import restore_lost_rows
-from wedgeline.client.export_audit import read_back_file
 from wedgeline.formats.frame_metadata import MetadataTable
 from wedgeline.formats.nxmx import Channel
 from wedgeline.formats.wedge_file import FrameStub, WedgeContents, read_stubs

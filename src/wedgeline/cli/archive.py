@@ -10,8 +10,8 @@ from typing import Literal
 import wedgeline
 from wedgeline.archive.archiver import run_archiver
 from wedgeline.archive.pool import disable_blas_threads, resolve_process_count
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.cli.common import DEFAULT_TIMEOUT, ClusterFile
-from wedgeline.client.export_audit import create_host_path
 from wedgeline.config import load_config
 from wedgeline.migration.background import migrate_in_background
 from wedgeline.observability import configure_logging

@@ -5,10 +5,10 @@ import time
 
 from rich.console import Console
 
+from wedgeline.audit import verification
 from wedgeline.cli.common import DEFAULT_TIMEOUT, EXIT_FAILURE, ClusterFile, JsonFlag, Timeout, print_json
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.terminal import escape_text
-from wedgeline.client import verification
 from wedgeline.client.client import connect
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol.gaps import format_intervals

@@ -11,7 +11,7 @@ from wedgeline.cli.progress import show_progress
 from wedgeline.protocol.status import RunStatus
 
 if TYPE_CHECKING:
-    from wedgeline.client.export_audit import FileMapper
+    from wedgeline.audit.export_audit import FileMapper
 
 FILE_COST_SIZE = 4 << 20  # Opening a wedge file takes about as long as reading this many bytes.
 PARALLEL_SIZE = 1 << 30  # Below this cost in bytes, starting processes takes longer than it saves.

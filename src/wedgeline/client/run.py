@@ -38,7 +38,7 @@ from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.sender.api import DEFAULT_BUFFER_BYTES, OverflowPolicy, Sender
 
 if TYPE_CHECKING:
-    from wedgeline.client.export_audit import FileMapper
+    from wedgeline.audit.export_audit import FileMapper
     from wedgeline.formats.geometry import Geometry
 
 DIAGNOSIS_TIMEOUT = 2.0
@@ -244,7 +244,7 @@ class Run(RunReader):
         Without `force`, all of that is first read back from its recorded exports, and no sender may be open.
         `map_files` can be the `map` of a process pool, to read several wedge files at once.
         """
-        from wedgeline.client.export_audit import ExportAudit  # Imports h5py, which would slow the start of a worker.
+        from wedgeline.audit.export_audit import ExportAudit  # Imports h5py, which would slow the start of a worker.
 
         def try_deletion(audit: ExportAudit) -> bool:
             request = control.DeleteRun(self.info.run_id, force, None if force else audit.verify_contents())

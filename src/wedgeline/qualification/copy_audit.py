@@ -7,8 +7,8 @@ from collections.abc import Callable
 import msgspec
 
 from wedgeline import Run, RunNotFoundError, UnavailableError
+from wedgeline.audit.verification import VerificationReport
 from wedgeline.client.run_reader import PAGE_SIZE
-from wedgeline.client.verification import VerificationReport
 from wedgeline.cluster.local import WEDGELINE_COMMAND
 from wedgeline.config import load_config
 from wedgeline.protocol.control import FrameTable, GetFrameTable

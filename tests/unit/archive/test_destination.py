@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from wedgeline.archive.destination import Destination, check_file_system, open_archive
-from wedgeline.client.export_audit import create_host_path
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.protocol import control

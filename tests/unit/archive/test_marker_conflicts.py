@@ -3,7 +3,7 @@
 import pytest
 
 from wedgeline.archive.destination import Destination
-from wedgeline.client.export_audit import create_host_path
+from wedgeline.audit.export_audit import create_host_path
 from wedgeline.formats.export_layout import MARKER_NAME
 
 

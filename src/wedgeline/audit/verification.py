@@ -10,9 +10,9 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from wedgeline.audit.export_audit import ExportAudit
 from wedgeline.client.archive_reader import send_reports
 from wedgeline.client.client import Client
-from wedgeline.client.export_audit import ExportAudit
 from wedgeline.client.run import Run
 from wedgeline.protocol import control, data
 from wedgeline.protocol.gaps import list_intervals
