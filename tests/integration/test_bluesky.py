@@ -6,7 +6,7 @@ import contextlib
 import pytest
 from bluesky import RunEngine, plan_stubs, plans
 from bluesky.preprocessors import stage_wrapper
-from bluesky.utils import FailedStatus, RunEngineInterrupted
+from bluesky.utils import DuringTask, FailedStatus, RunEngineInterrupted
 from ophyd_async.core import AsyncStatus, StandardReadable, init_devices, soft_signal_rw
 
 from tests.support import allocate_port
@@ -42,14 +42,17 @@ def beamline(shared_cluster, tmp_path_factory):
 
 @pytest.fixture
 def session(beamline):
-    """Return a RunEngine, the data of its events, a motor, a detector and the device."""
-    (stream, _, api), engine, events = beamline, RunEngine(context_managers=[]), []
+    """Yield a RunEngine, the data of its events, a motor, a detector and the device."""
+    (stream, _, api), events = beamline, []
+    engine = RunEngine(context_managers=[], during_task=DuringTask())  # It then uses no signal handler and no GUI.
     engine.subscribe(lambda _, event: events.append(event["data"]), "event")
     with init_devices(timeout=RESULT_TIMEOUT):
         position = soft_signal_rw(float)
         detector = SeriesDetector(stream, position)
         pipeline = Pipeline(api.url, api.token_path, run_prefix="raster", result_timeout=RESULT_TIMEOUT)
-    return engine, events, position, detector, pipeline
+    yield engine, events, position, detector, pipeline
+    asyncio.run_coroutine_threadsafe(engine.loop.shutdown_default_executor(), engine.loop).result()
+    engine.loop.call_soon_threadsafe(engine.loop.stop)  # This ends its thread.
 
 
 def test_scan_takes_one_labelled_run_at_each_point(session, client):
