@@ -92,6 +92,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [result-completeness](decisions/result-completeness.md): Proving that a result is complete
 - [retention](decisions/retention.md): Giving up the last copy
 - [run-descriptors](decisions/run-descriptors.md): The creator of a run stores its descriptor
+- [run-status-fields](decisions/run-status-fields.md): `RunStatus` is grouped by topic, and stays flat
 - [scheduler](decisions/scheduler.md): One scheduler for a receiver's link and disk
 - [scripted-races](decisions/scripted-races.md): Scripts in place of pinned simulation seeds
 - [sealing-and-repair](decisions/sealing-and-repair.md): Sealing and repair

@@ -86,11 +86,10 @@ class WedgeEvent(msgspec.Struct, frozen=True):
 
 
 class RunStatus(msgspec.Struct, kw_only=True):
+    """The state of one run, by topic. The fields are flat, because each name is public, also in JSON."""
+
+    # --- Identity and settings ---
     name: str
-    health: Health = Health.OK
-    summary: str = ""
-    # There is at least one finding, and the worst is first. The first gives `health` and `summary`.
-    findings: list[Finding] = []
     processor: str | None  # The processor is None for a run that is only stored.
     fingerprint: str | None  # The first accepted result pins the fingerprint.
     priority: int
@@ -98,29 +97,112 @@ class RunStatus(msgspec.Struct, kw_only=True):
     label_version: int = 0  # It rises with each change of `labels`.
     wedge_size: int
     creation_time: float
+    is_paused: bool = False
+    pause_reason: str | None = None
+
+    # --- Health ---
+    health: Health = Health.OK
+    summary: str = ""
+    # There is at least one finding, and the worst is first. The first gives `health` and `summary`.
+    findings: list[Finding] = []
+    is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
+
+    # --- The finish ---
     is_finished: bool
     # A drained run is finished, no sender has frames to deliver, and every wedge of saved frames has its result.
     is_drained: bool
     # A complete run is drained, has no gap that is not excluded, and every frame and result is known to be readable.
     is_complete: bool
-    is_packed: bool
+    is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
     finish_reason: str | None
     # The count is None unless the run is finished. It is final unless `is_frame_count_uncertain`.
     frame_count: int | None
     expected_frame_count: int | None
+    is_frame_count_uncertain: bool = False  # Nobody has declared `frame_count`, or a sender has contradicted it.
+    # The frame count is uncertain and not final: a further sender opens the run again.
+    is_frame_count_provisional: bool = False
+    # This counts the expected frames after the last one that a sender had. `stopped_early` removes them.
+    untaken_frame_count: int = 0
+    # While an adoption is overdue, this names the receivers that have not answered or lack a disk. Otherwise it is
+    # None.
+    sealing_receivers: list[str] | None = None
+    unadopted_frame_count: int = 0  # The overdue adoption waits for this many frames, which lack two readable copies.
+    unadopted_frames: list[Gap] = []  # These are the first few ranges of the frames in `unadopted_frame_count`.
+
+    # --- Frames and gaps ---
     saved_frame_count: int
     saved_bytes: int
     missing_frame_count: int  # This counts the frames in all gaps.
     pending_frame_count: int  # This counts the frames in pending gaps.
     gap_count: int
     gaps: list[Gap]  # Only the first `gap_limit` gaps are listed.
+    # This counts the frames in gaps that are neither pending nor excluded. Each blocks its wedge.
+    blocking_frame_count: int = 0
+    blocking_frames: list[Gap] = []  # These are the first few ranges of the frames in `blocking_frame_count`.
+    overdue_frame_limit: int = 0  # A pending frame below this number has been overtaken for 3 s or more.
+    overdue_frame_count: int = 0
+    overdue_frames: list[Gap] = []  # These are the first few ranges of the frames in `overdue_frame_count`.
+
+    # --- Exclusions ---
+    excluded_frame_count: int = 0
+    # This counts the excluded frames that are not hits of the parent, or of the source run.
+    non_hit_frame_count: int = 0
+    excluded_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed. They include the optional gaps.
+    # This counts the frames of `blocking_frame_count` that `exclude_gaps` would make optional.
+    excludable_frame_count: int = 0
+    # This counts the frames that were excluded as gaps, and saved afterwards. Only a reprocessed run processes them.
+    late_frame_count: int = 0
+    late_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed.
+    skipped_wedge_count: int = 0  # This counts the wedges whose frames are all excluded. They get no result.
+
+    # --- Senders ---
+    sender_count: int
+    ingest_frames_per_second: float
+    ingest_bytes_per_second: float
+    # This and `seconds_since_result` count from a takeover at most, and are 0 once the run is drained.
+    seconds_since_frame: float = 0.0
+    is_sender_blocked: bool = False  # A sender has had frames for 3 s, in which none was saved.
+    is_sender_cut_off: bool = False  # Receivers hear from a sender, but the registry does not.
+    is_losing_frames: bool = False  # Frames were given up in the last 10 s.
+    has_partitions: bool = False  # The newest sender session of the run has only a share of the frames.
+    is_partition_missing: bool = False  # Frames are overdue or missing whose sender has failed or has not started.
+    lost_sender_count: int = 0  # This counts the senders that ended without closing, and have no successor.
+    # This counts the senders that are connected but have not reported for 10 s, as after SIGSTOP.
+    silent_sender_count: int = 0
+
+    # --- Facts that a gateway has recorded ---
+    has_unordered_frames: bool = False  # A gateway must pause the run if the ids of its series repeat.
+    series_dates: list[str] = []  # A gateway has recorded these. `control.RecordSeriesFacts` describes them.
+    incomplete_frame_count: int = 0  # A gateway has stored these frames with masked rows in place of lost ones.
+    recent_incomplete_share: float = 0.0  # This share of the frames of the last 10 s lacks rows.
+    # This many readers of the gateway were behind the detector, or did not answer, in the last 10 s of an open run.
+    overloaded_reader_count: int = 0
+    # The first and the last `frameNumber` that a JUNGFRAU's stream lacked directly before this acquisition.
+    skipped_frame_numbers: tuple[int, int] | None = None
+    geometry_error: str | None = None  # This says why a gateway has created the run without its `--geometry`.
+
+    # --- Copies and losses ---
+    are_copies_counted: bool = True  # This is False from a takeover until the counts of lost records are known.
+    # This counts the records that are too new to be in the counts of copies. Just after a takeover, it covers all
+    # records.
+    uncounted_record_count: int = 0
     under_replicated_frame_count: int
+    under_replicated_object_count: int  # Objects are results, attachments, descriptors and packed records.
     lost_frame_count: int
     # These frames were saved, but no reachable receiver holds a copy, or they were released and their archive file is
     # damaged or absent.
     lost_frames: list[Gap]
-    under_replicated_object_count: int  # Objects are results, attachments, descriptors and packed records.
+    required_lost_frame_count: int = 0  # This counts the lost frames that are not excluded.
     lost_object_count: int
+    lost_result_count: int = 0
+    # These are the first `gap_limit` wedges whose accepted result has no reachable copy.
+    lost_result_wedges: list[int] = []
+    # This counts the records that are neither lost nor excluded, but whose every copy may be on a disk whose reads
+    # hang.
+    hung_record_count: int = 0
+    is_packed: bool
+
+    # --- Wedges ---
     watermark: int
     wedge_count: int
     completed_wedge_count: int
@@ -128,119 +210,66 @@ class RunStatus(msgspec.Struct, kw_only=True):
     # This counts the wedges whose frames are all saved and that have no result, leased ones included.
     backlog_wedge_count: int
     leased_wedge_count: int
+    oldest_lease: LeaseStatus | None = None
     failing_wedge_count: int
     failing_wedges: list[FailingWedge]  # At most 100 wedges are listed.
-    sender_count: int
-    worker_count: int  # This counts the slots of this run's processor that hold a lease, wait for one or back off.
-    counters: dict[str, int]
-    ingest_frames_per_second: float
-    ingest_bytes_per_second: float
-    completed_wedges_per_second: float
-    backlog_wedges_per_second: float  # This rate is positive when the backlog grows.
-    mean_wedge_seconds: float | None
-    # The present ingest rate of all runs with this processor needs this many slots.
-    needed_worker_count: int | None = None
-    additional_worker_count: int = 0  # This many slots should be added while the backlog grows or has no worker.
-    busy_worker_count: int = 0  # This counts the slots of `worker_count` that hold a lease or back off, in any run.
-    read_share: float | None = None  # The processor waited for frames during this share of the time of recent wedges.
-    backlog_trend: Trend = Trend.STEADY
-    is_cost_measured: bool = False  # Enough wedges are done for their mean duration to be representative.
-    is_at_capacity: bool = False  # Wedges queue, and the estimates cannot tell whether the workers suffice.
-    oldest_lease: LeaseStatus | None = None
-    idle_seconds: float = 0.0  # The backlog has had no lease for this long.
-    # `seconds_since_frame` and `seconds_since_result` count from a takeover at most, and are 0 once the run is drained.
-    seconds_since_frame: float = 0.0
-    seconds_since_result: float = 0.0
     newly_failing_wedge_count: int = 0  # `failing_wedge_count` has grown by this much since the last result.
+    # This counts the released wedges without a result, while no worker can read the archive.
+    unreadable_wedge_count: int = 0
+    # This counts the wedges that are not granted, because one of their frames is unreachable.
+    unreachable_wedge_count: int = 0
+
+    # --- Results ---
+    counters: dict[str, int]
     # These counters cover the last 10 s that had results. They are empty after a takeover, and once the run is drained.
     recent_counters: dict[str, int] = {}
     recent_frame_count: int = 0  # This counts the frames of the results that `recent_counters` covers.
-    blocking_frames: list[Gap] = []  # These are the first few ranges of the frames in `blocking_frame_count`.
-    overdue_frame_limit: int = 0  # A pending frame below this number has been overtaken for 3 s or more.
-    overdue_frame_count: int = 0
-    overdue_frames: list[Gap] = []  # These are the first few ranges of the frames in `overdue_frame_count`.
-    is_sender_blocked: bool = False  # A sender has had frames for 3 s, in which none was saved.
-    is_sender_cut_off: bool = False  # Receivers hear from a sender, but the registry does not.
-    is_losing_frames: bool = False  # Frames were given up in the last 10 s.
-    # This many readers of the gateway were behind the detector, or did not answer, in the last 10 s of an open run.
-    overloaded_reader_count: int = 0
-    recent_incomplete_share: float = 0.0  # This share of the frames of the last 10 s lacks rows.
-    is_partition_missing: bool = False  # Frames are overdue or missing whose sender has failed or has not started.
-    lost_sender_count: int = 0  # This counts the senders that ended without closing, and have no successor.
-    # This counts the senders that are connected but have not reported for 10 s, as after SIGSTOP.
-    silent_sender_count: int = 0
-    has_partitions: bool = False  # The newest sender session of the run has only a share of the frames.
-    # While an adoption is overdue, this names the receivers that have not answered or lack a disk. Otherwise it is
-    # None.
-    sealing_receivers: list[str] | None = None
-    unadopted_frame_count: int = 0  # The overdue adoption waits for this many frames, which lack two readable copies.
-    unadopted_frames: list[Gap] = []  # These are the first few ranges of the frames in `unadopted_frame_count`.
-    are_copies_counted: bool = True  # This is False from a takeover until the counts of lost records are known.
-    required_lost_frame_count: int = 0  # This counts the lost frames that are not excluded.
-    # This counts the records that are neither lost nor excluded, but whose every copy may be on a disk whose reads
-    # hang.
-    hung_record_count: int = 0
-    is_recovering: bool = False  # The registry had an outage in the last 5 s, so the rates are not reliable.
+    hit_frame_count: int = 0  # This counts the frames that complete results mark as hits.
+    # This counts the results that are not known to account for every frame of their wedge.
+    unverified_result_count: int = 0
+    # This counts the results that mark no frames or may be incomplete. They permit no discard.
+    unmarked_wedge_count: int = 0
+
+    # --- Workers and their rates ---
+    worker_count: int  # This counts the slots of this run's processor that hold a lease, wait for one or back off.
+    busy_worker_count: int = 0  # This counts the slots of `worker_count` that hold a lease or back off, in any run.
+    # The present ingest rate of all runs with this processor needs this many slots.
+    needed_worker_count: int | None = None
+    additional_worker_count: int = 0  # This many slots should be added while the backlog grows or has no worker.
+    completed_wedges_per_second: float
+    backlog_wedges_per_second: float  # This rate is positive when the backlog grows.
+    backlog_trend: Trend = Trend.STEADY
+    mean_wedge_seconds: float | None
+    read_share: float | None = None  # The processor waited for frames during this share of the time of recent wedges.
+    is_cost_measured: bool = False  # Enough wedges are done for their mean duration to be representative.
+    is_at_capacity: bool = False  # Wedges queue, and the estimates cannot tell whether the workers suffice.
+    idle_seconds: float = 0.0  # The backlog has had no lease for this long.
+    seconds_since_result: float = 0.0
     eta_seconds: float | None
+
+    # --- Exports and the archive ---
     is_exported: bool  # Every saved frame is in a verified file, which a current master file lists.
-    # This counts the records that are too new to be in the counts of copies. Just after a takeover, it covers all
-    # records.
-    uncounted_record_count: int = 0
-    is_paused: bool = False
-    is_finish_pending: bool = False  # `finish` was called, and takes effect when every sender has ended.
-    pause_reason: str | None = None
-    has_unordered_frames: bool = False  # A gateway must pause the run if the ids of its series repeat.
-    series_dates: list[str] = []  # A gateway has recorded these. `control.RecordSeriesFacts` describes them.
-    incomplete_frame_count: int = 0  # A gateway has stored these frames with masked rows in place of lost ones.
-    # The first and the last `frameNumber` that a JUNGFRAU's stream lacked directly before this acquisition.
-    skipped_frame_numbers: tuple[int, int] | None = None
-    geometry_error: str | None = None  # This says why a gateway has created the run without its `--geometry`.
-    excluded_frame_count: int = 0
-    # This counts the excluded frames that are not hits of the parent, or of the source run.
-    non_hit_frame_count: int = 0
-    excluded_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed. They include the optional gaps.
-    # This counts the frames in gaps that are neither pending nor excluded. Each blocks its wedge.
-    blocking_frame_count: int = 0
-    # This counts the frames that were excluded as gaps, and saved afterwards. Only a reprocessed run processes them.
-    late_frame_count: int = 0
-    late_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed.
-    is_frame_count_uncertain: bool = False  # Nobody has declared `frame_count`, or a sender has contradicted it.
-    # The frame count is uncertain and not final: a further sender opens the run again.
-    is_frame_count_provisional: bool = False
-    # This counts the expected frames after the last one that a sender had. `stopped_early` removes them.
-    untaken_frame_count: int = 0
-    # This counts the frames of `blocking_frame_count` that `exclude_gaps` would make optional.
-    excludable_frame_count: int = 0
-    skipped_wedge_count: int = 0  # This counts the wedges whose frames are all excluded. They get no result.
-    lost_result_count: int = 0
-    # These are the first `gap_limit` wedges whose accepted result has no reachable copy.
-    lost_result_wedges: list[int] = []
     # The run and its stages are drained, and their archive files are current, results included.
     is_archived: bool = False
-    # The scrub cannot read this directory of an earlier archive, which holds the only copy of released frames.
-    unreadable_directory: str | None = None
-    lacks_archived_objects: bool = False  # The archive has lost the only copy of a result or attachment.
     archived_frame_count: int = 0  # This counts the frames that are in a verified file of `wedgeline archive`.
     # This counts the frames that are no longer on the receivers. Each is archived or discarded.
     released_frame_count: int = 0
     discarded_frame_count: int = 0  # This counts the frames that `--keep hits` has left out of the archive.
     # This counts the frames that were discarded before their wedge was processed. They count in rates, but in no group.
     omitted_non_hit_count: int = 0
-    hit_frame_count: int = 0  # This counts the frames that complete results mark as hits.
-    # This counts the results that are not known to account for every frame of their wedge.
-    unverified_result_count: int = 0
-    # This counts the results that mark no frames or may be incomplete. They permit no discard.
-    unmarked_wedge_count: int = 0
-    # This counts the released wedges without a result, while no worker can read the archive.
-    unreadable_wedge_count: int = 0
-    # This counts the wedges that are not granted, because one of their frames is unreachable.
-    unreachable_wedge_count: int = 0
+    # The scrub cannot read this directory of an earlier archive, which holds the only copy of released frames.
+    unreadable_directory: str | None = None
+    lacks_archived_objects: bool = False  # The archive has lost the only copy of a result or attachment.
+
+    # --- Groups ---
     group_by: GroupBy = None
     groups: dict[str, GroupStatus] = {}  # This maps a group name to its sums over the accepted results. See groups.py.
     added_metadata_keys: list[str] = []  # `add_frame_metadata` has stored a value for each of these keys.
     # The added metadata is still being joined with the results. Until then, frames count as having no value.
     are_groups_lagging: bool = False
     group_problem: str | None = None  # This says why that join cannot continue.
+
+    # --- Related runs ---
     parent: str | None = None  # If this run is a stage, this is the name of its parent, while the parent exists.
     # This names the oldest run over the same frames, if that is another run. A finish of that run finishes both.
     owner: str | None = None
