@@ -18,7 +18,7 @@ from wedgeline.archive.results import ResultExporter
 from wedgeline.merging import Merger, follow_runs
 from wedgeline.rpc import frame_headers
 
-SHAPE = (160, 160)  # Such an image is large enough for the receivers to omit its pixels.
+SHAPE = (264, 264)  # Such an image is large enough for the receivers to omit its pixels.
 WEDGE_SIZE = 4
 FRAME_COUNT = 11
 GAP = 6

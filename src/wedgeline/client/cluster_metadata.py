@@ -19,7 +19,7 @@ from wedgeline.protocol.control import FrameLocation
 from wedgeline.protocol.records import Row
 
 PAGE_ROW_COUNT = 50_000
-MIN_HEADER_READ_FRAME_SIZE = 32 << 10  # A smaller frame costs less to read whole than the two reads of its header.
+MIN_HEADER_READ_FRAME_SIZE = 128 << 10  # A smaller frame costs less to read whole than the two reads of its header.
 
 
 def collect_image_metadata(
