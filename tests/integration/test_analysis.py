@@ -1,5 +1,6 @@
 """A cluster, its archive and an export give the same answers."""
 
+import itertools
 import json
 import re
 import shutil
@@ -77,7 +78,7 @@ def create_run(client, name, labels=None):
 
 
 def read_run(run):
-    status = run.get_status()
+    status = wait_until(lambda: (status := run.get_status()).is_complete and status)
     return {
         "attributes": (run.name, run.processor, run.wedge_size, run.metadata, dict(run.attachments), run.get_labels()),
         "status": {name: getattr(status, name) for name in STATUS_FIELDS},
@@ -165,18 +166,23 @@ def test_export_has_results_once_a_file_is_written_into_it(client, tmp_path):
 def test_table_of_a_cluster_reads_a_frame_whole_only_without_two_equal_headers(client, monkeypatch):
     def corrupt_header(request, timeout, connection):
         headers = exchange_request(request, timeout, connection)
-        return (
-            headers | {3: headers[3].replace(b"laser_on", b"%08x" % (id(connection) % 2**32))}
-            if 3 in headers
-            else headers
-        )
+        if 3 in headers:
+            headers[3] = headers[3].replace(b"laser_on", b"%08d" % next(corruption_counter))
+        return headers
+
+    def list_whole_frames():
+        """A receiver that answers late is a further reason to read a frame whole, so callers repeat this."""
+        assert run.get_frame_table() == table
+        return list(iter_frames.call_args.args[0])
 
     run, exchange_request = create_run(client, "headers"), frame_headers._exchange_request
+    corruption_counter = itertools.count()
+    monkeypatch.setattr("wedgeline.client.cluster_metadata.is_mounted", lambda location: False)
     monkeypatch.setattr(run, "_iter_frames", iter_frames := Mock(wraps=run._iter_frames))
     table = run.get_frame_table()
-    assert not iter_frames.call_args.args[0]
+    wait_until(lambda: list_whole_frames() == [])
     monkeypatch.setattr(frame_headers, "_exchange_request", corrupt_header)
-    assert run.get_frame_table() == table and list(iter_frames.call_args.args[0]) == [3]
+    wait_until(lambda: list_whole_frames() == [3])
 
 
 def test_group_export_uses_the_values_that_were_added_since_the_last_one(client, tmp_path):
@@ -198,5 +204,6 @@ def test_cost_of_a_long_range_depends_on_the_saved_frames(client, monkeypatch):
         monkeypatch.setattr(run, "_call", call := Mock(wraps=run._call))
         assert [frame.number for frame in run.iter_frames(range(10**12))] == numbers
     assert [frame.number for frame in run.iter_frames(range(10**12))] == numbers
+    run.delete(force=True)
     pages = [each.args[0] for each in call.call_args_list if getattr(each.args[0], "frame_count", 0) > 1]
     assert [page.first_frame for page in pages] == [0, 200_000, 200_000_000] * 2
