@@ -4,14 +4,12 @@ import io
 import json
 import re
 import tarfile
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 from pyroaring import BitMap
 
-from wedgeline.archive.group_selection import select_group
 from wedgeline.client.grouping import find_metadata_value
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.dials import InvalidDialsOutputError, create_archive, validate_archive
@@ -88,10 +86,9 @@ def test_dials_archives_of_groups_share_no_file_name():
     names = ["light", "Light", "5 ps", "5/ps", "../é", "é" * 64, "é" * 63 + "a"]
     outcomes = dict.fromkeys(range(len(names)), "indexing_failed")
     payload = create_archive({"run_frames.json": json.dumps(outcomes).encode()})
-    entry = SimpleNamespace(groups={name: BitMap([index]).serialize() for index, name in enumerate(names)})
     file_names = ["run_frames.json"]
-    for name in names:
-        selection = select_group(SimpleNamespace(file_wedge_size=10), entry, payload, name, "dials")
+    for index, name in enumerate(names):
+        selection = select_experiments(payload, BitMap([index]), 10, name)
         with tarfile.open(fileobj=io.BytesIO(selection)) as archive:
             file_names += archive.getnames()
     assert len({name.lower() for name in file_names}) == len(names) + 1
