@@ -57,8 +57,13 @@ A value is permanent, so a column that mixes text and numbers is now refused, un
 | One call | 1.71 s | 1.34 s |
 | Until the groups are current | 5.24 s | 4.95 s |
 | The same call again | 4.49 s | 1.74 s |
+| 1,320 calls of 1,000 frames: median of the first and the last tenth, and maximum | Without a pause: 54 ms, 35 ms, 0.30 s | One a second: 89 ms, 44 ms, 0.79 s |
+| Then status with current groups | 81 ms, 69 ms, 3.54 s | 81 ms, 81 ms, 3.42 s |
 | The command | 29.2 s | 9.1 s |
 | Reading all values | 0.76 s | 0.70 s |
 
 The repeat compared each value in a Python loop, and now first compares whole lists: 0.14 CPU seconds. Parsing the file takes 4.1 CPU seconds, so most of the
 command's difference is probably the load. The tally's time is set by its budget for each tick, which keeps the coordinator answering.
+The maximum for status is presumably the first call, which starts the tally and so joins every result once; the benchmark does not record which call it was.
+
+Each run job derives `RUN_frame_metadata.csv` again to compare it with the file, which takes 1.5 CPU seconds for a full run with three keys.
