@@ -43,6 +43,7 @@ class ArchivedRunStatus:
         self.blocking_frame_count = len(gap_frames - excluded_frames)
         self.wedge_count = -(-manifest.frame_count // descriptor.wedge_size)
         self.completed_wedge_count = len(results.entries) + len(results.lost_wedges)
+        self.lost_result_count = len(results.lost_wedges)
         self.lost_result_wedges = list(results.lost_wedges)
         counters: Counter[str] = Counter()
         for entry in results.entries.values():

@@ -1,5 +1,6 @@
 """Refuses to merge two runs that have the same frames, because their crystals would count twice."""
 
+import itertools
 from collections import defaultdict
 
 from pyroaring import BitMap
@@ -7,9 +8,11 @@ from pyroaring import BitMap
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
+from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
 COMPARISON_MARGIN = 100  # Frames on each side of a wedge that are compared too, because a wedge can have only one.
+CONCURRENT_READ_COUNT = 32  # Frame 0 of this many runs is looked up at a time, because each takes a round trip.
 
 _Checksum = tuple[int, int]  # The size and the checksum of a frame.
 
@@ -28,7 +31,7 @@ class DuplicateDetector:
         # The key None is that of the runs whose frame 0 is absent, or has not been read yet.
         self._runs_by_first_frame: defaultdict[_Checksum | None, set[ReadableRun]] = defaultdict(set)
         self._first_frames: dict[ReadableRun, _Checksum] = {}
-        self._unread_runs: list[ReadableRun] = []
+        self._unread_runs: set[ReadableRun] = set()
         self._different_pairs: set[frozenset[ReadableRun]] = set()
         self._common_checksums: defaultdict[frozenset[ReadableRun], set[_Checksum]] = defaultdict(set)
 
@@ -37,16 +40,14 @@ class DuplicateDetector:
             raise self._create_error(other, run)
         self._runs_by_frame_set[key] = run
         self._runs_by_first_frame[None].add(run)
-        self._unread_runs.append(run)
+        self._unread_runs.add(run)
 
     def validate_wedge(self, run: ReadableRun, wedge_index: int) -> None:
         if len(self._runs_by_frame_set) == 1:
             return
         if run not in self._first_frames:
-            self._unread_runs.append(run)
-        while self._unread_runs:
-            self._read_first_frame(self._unread_runs[-1])
-            self._unread_runs.pop()
+            self._unread_runs.add(run)
+        self._index_unread_runs()
         if first_frame := self._first_frames.get(run):
             other_runs = self._runs_by_first_frame[first_frame] | self._runs_by_first_frame[None]
         else:
@@ -68,11 +69,19 @@ class DuplicateDetector:
             if len(self._common_checksums[pair]) > 1:  # One repeated payload, such as a blank image, proves nothing.
                 raise self._create_error(other, run)
 
-    def _read_first_frame(self, run: ReadableRun) -> None:
-        if run not in self._first_frames and (checksum := _fetch_checksums(run, range(1)).get(0)):
-            self._first_frames[run] = checksum
-            self._runs_by_first_frame[None].remove(run)
-            self._runs_by_first_frame[checksum].add(run)
+    def _index_unread_runs(self) -> None:
+        runs, executor = list(self._unread_runs), DaemonExecutor(CONCURRENT_READ_COUNT, "wedgeline-merge")
+        try:
+            for run, checksums in zip(
+                runs, executor.map(_fetch_checksums, runs, itertools.repeat(range(1))), strict=True
+            ):
+                self._unread_runs.remove(run)
+                if checksum := checksums.get(0):
+                    self._first_frames[run] = checksum
+                    self._runs_by_first_frame[None].remove(run)
+                    self._runs_by_first_frame[checksum].add(run)
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
 
     def _create_error(self, first: ReadableRun, second: ReadableRun) -> InvalidRequestError:
         return InvalidRequestError(

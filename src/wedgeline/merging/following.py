@@ -1,13 +1,16 @@
 """Feeds the accepted results of runs to a `Merger`. It holds no lease and writes nothing, so it can be killed."""
 
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING
 
 import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.losses import LostRecords, iter_readable
 from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.client.client import Client
 from wedgeline.client.readable_run import ReadableRun, Result
 from wedgeline.client.result_groups import Groups, ResultGrouper
 from wedgeline.client.sources import RunSource
@@ -19,9 +22,15 @@ from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgr
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.groups import normalize_group_by
 from wedgeline.protocol.records import format_numbers
+from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
+if TYPE_CHECKING:
+    from wedgeline.client.archived_status import ArchivedRunStatus
+    from wedgeline.protocol.status import RunStatus
+
 POLL_INTERVAL = 0.5
+CONCURRENT_POLL_COUNT = 32  # A poll takes several round trips to the registry, so those of many runs overlap.
 BACKLOG_REPORT_INTERVAL = 2.0  # Seconds of merging between two reports while results are waiting.
 HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. A million crystals give under 100.
 
@@ -49,27 +58,31 @@ class _RunCursor:
         self._is_drained = False
         self._completed_wedge_count = 0  # The run had this many completed wedges at the last complete poll.
         self._lost_wedges: list[int] = []
+        self._status: RunStatus | ArchivedRunStatus | None = None  # This is the status of the last `poll_run`.
 
     def get_progress(self) -> RunProgress:
         return RunProgress(len(self._read_wedges), self._is_drained, self._lost_wedges)
 
-    def iter_new_results(self) -> Iterator[tuple[Result, Groups | None]]:
-        """Yield each result with the groups that it had when it was last yielded, or with None the first time.
+    def poll_run(self) -> None:
+        """List what `iter_new_results` must read. The cursors of different runs may do this at the same time.
 
         A drained run gets further results if its gaps are filled or excluded.
         """
         try:
             # The status is read before the listing, which is therefore complete if the run is drained.
-            status = self.run.get_status(0)
+            self._status = status = self.run.get_status(0)
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
             self._list_moved_entries()
             if not self._is_drained:
                 self._list_new_entries()
         except RunNotFoundError:
-            if self._is_drained:  # A drained run can be deleted during the merge.
-                return
-            raise
-        if self._is_drained:
+            if not self._is_drained:  # A drained run can be deleted during the merge.
+                raise
+
+    def iter_new_results(self) -> Iterator[tuple[Result, Groups | None]]:
+        """Yield each result with the groups that it had when it was last yielded, or with None the first time."""
+        status, self._status = self._status, None  # Each call needs its own `poll_run`.
+        if self._is_drained or status is None:
             return
         unreachable_wedges = BitMap()  # A receiver that is down may hold their results.
 
@@ -79,7 +92,9 @@ class _RunCursor:
             return is_absent
 
         entries = list(self._pending_entries.values())
-        for entry, result in iter_readable(self._source, self.run.info.run_id, entries, self._read_results, is_lost):
+        run_id, is_none_lost = self.run.info.run_id, not (status.lost_result_count or self._lost_wedges)
+        pairs = iter_readable(self._source, run_id, entries, self._read_results, is_lost, is_none_lost=is_none_lost)
+        for entry, result in pairs:
             self._detector.validate_wedge(self.run, entry.wedge_index)
             del self._pending_entries[entry.wedge_index]
             self._read_wedges.add(entry.wedge_index)
@@ -170,9 +185,28 @@ class _Merge:
     def _create_report(self, is_final: bool, outage_warnings: list[str]) -> MergeStatistics:
         return self._reporter.create_report(is_final, self._get_progress(), self._selection.warnings + outage_warnings)
 
-    def _iter_additions(self, cursor: _RunCursor) -> Iterator[None]:
+    def _iter_polls(self, outage_warnings: list[str]) -> Iterator[tuple[_RunCursor, Callable[[], None]]]:
+        """Yield each cursor with a function that completes its poll. Later polls start early once one has succeeded."""
+        executor = DaemonExecutor(CONCURRENT_POLL_COUNT, "wedgeline-merge")
+        window: deque[tuple[_RunCursor, Callable[[], None]]] = deque()
+        try:
+            for index, cursor in enumerate(self._cursors.values()):
+                if outage_warnings and cursor.get_progress().is_drained:
+                    continue  # Its timeout would delay the warning.
+                if outage_warnings or index == 0 or not isinstance(self._source, Client):
+                    yield cursor, cursor.poll_run
+                    continue
+                window.append((cursor, executor.submit(cursor.poll_run).result))
+                if len(window) == CONCURRENT_POLL_COUNT:
+                    yield window.popleft()
+            yield from window
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def _iter_additions(self, cursor: _RunCursor, complete_poll: Callable[[], None]) -> Iterator[None]:
         """Add the new results of one run, and yield after each."""
         try:
+            complete_poll()
             for result, old_groups in cursor.iter_new_results():
                 if old_groups is None:
                     self._merger.add_result(cursor.run, result)
@@ -198,11 +232,9 @@ class _Merge:
                     raise
                 outage_warnings.append(f"the selection of runs waits for the cluster: {error}")
             previous_progress, report_time = self._get_progress(), time.monotonic() + BACKLOG_REPORT_INTERVAL
-            for cursor in self._cursors.values():
-                if outage_warnings and cursor.get_progress().is_drained:
-                    continue  # Its timeout would delay the warning.
+            for cursor, complete_poll in self._iter_polls(outage_warnings):
                 try:
-                    for _ in self._iter_additions(cursor):
+                    for _ in self._iter_additions(cursor, complete_poll):
                         if follows and time.monotonic() >= report_time:
                             yield self._create_report(False, outage_warnings)
                             report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
