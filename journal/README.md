@@ -79,6 +79,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [probing-failed-receivers](decisions/probing-failed-receivers.md): A failed receiver is probed in the background
 - [program-input](decisions/program-input.md): Pixels and geometry that programs read correctly
 - [read-path](decisions/read-path.md): The read path
+- [reading-without-a-cluster](decisions/reading-without-a-cluster.md): One reading interface for a cluster and an archive
 - [receiver-copy-path](decisions/receiver-copy-path.md): The copy path of a receiver
 - [recorded-series-date](decisions/recorded-series-date.md): The registry records a run's series date
 - [registry-layers](decisions/registry-layers.md): The registry's layers
