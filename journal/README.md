@@ -50,6 +50,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [groups](decisions/groups.md): Groups
 - [health](decisions/health.md): One health model
 - [history-checker](decisions/history-checker.md): The history checker
+- [hit-rate-by-frame](decisions/hit-rate-by-frame.md): The page plots the hit rate by frame, and has another layout for many groups
 - [host-identity](decisions/host-identity.md): Which machine, and which disk
 - [image-errors](decisions/image-errors.md): An image error must fail the attempt
 - [image-kernels](decisions/image-kernels.md): The bslz4 codec is LLVM IR that each process compiles
@@ -93,6 +94,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [result-completeness](decisions/result-completeness.md): Proving that a result is complete
 - [retention](decisions/retention.md): Giving up the last copy
 - [run-descriptors](decisions/run-descriptors.md): The creator of a run stores its descriptor
+- [run-labels](decisions/run-labels.md): Labels: inherited by lookup, versioned for the archive, and listed from a cache
 - [run-status-fields](decisions/run-status-fields.md): `RunStatus` is grouped by topic, and stays flat
 - [scheduler](decisions/scheduler.md): One scheduler for a receiver's link and disk
 - [scripted-races](decisions/scripted-races.md): Scripts in place of pinned simulation seeds
