@@ -63,7 +63,7 @@ def wait_for_descriptors(cluster, client):
     wait_until(has_every_descriptor)
 
 
-def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
+def test_stored_data_is_whole_and_can_be_continued(restored_cluster, request):
     with wedgeline.connect(restored_cluster.config_path) as client:
         packed_run, reprocessed_run, open_run = runs = [run for run in client.list_runs() if run.name != "images"]
         assert [run.name for run in runs] == ["packed", "reprocessed", "open"]
@@ -71,6 +71,8 @@ def test_stored_data_is_whole_and_can_be_continued(restored_cluster):
         assert_content(packed_run, "packed", PACKED_FRAMES, 3)
         assert_content(reprocessed_run, "packed", PACKED_FRAMES, 0)
         assert_content(open_run, "open", OPEN_FRAMES, 1)
+        has_labels = request.node.callspec.params["restored_cluster"].name >= "0.4.1"
+        assert open_run.get_labels() == (stored_data.LABELS if has_labels else {})
         for run in runs:
             run_cli("verify", run.name, cluster=restored_cluster)
 
