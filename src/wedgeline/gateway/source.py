@@ -9,14 +9,11 @@ has restarted answers one with a reset, and the gateway then reconnects. See jou
 """
 
 import contextlib
-import fcntl
 import logging
 import mmap
 import re
 import socket
 import struct
-import sys
-import termios
 import threading
 import time
 from collections.abc import Callable
@@ -102,11 +99,6 @@ class Source(threading.Thread):
     def is_catching_up(self) -> bool:
         """Return whether messages may come from the detector's backlog of an outage."""
         return time.monotonic() < self._catch_up_deadline and not self._is_closed.is_set()
-
-    def count_unread_bytes(self) -> int:
-        """Return the size of the socket's receive queue. Call it only from `on_messages`."""
-        assert self._socket is not None
-        return int.from_bytes(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)), sys.byteorder)
 
     def close(self, has_backlog: bool = False) -> None:
         """The thread still passes on the whole messages that the kernel has received."""

@@ -181,6 +181,7 @@ class Simulation:
                 frame_number=number,
                 frame_index=number - origin,
                 packet_number=128,
+                timestamp=round(frame_index * acquisition.period * 1e7),
                 add_json_header={"sample": acquisition.sample},
                 progress=100 * (number - origin + 1) / armed_count if armed_count else 0,
             )

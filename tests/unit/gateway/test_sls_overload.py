@@ -4,9 +4,12 @@ from collections import deque
 
 import pytest
 
+from tests.support.sls import encode_header
 from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
+from wedgeline.gateway.sls.header import Layout, parse_header
+from wedgeline.gateway.sls.lag import LagMeter
 from wedgeline.gateway.sls.messages import ReaderOverloaded, StartShedding
-from wedgeline.gateway.sls.shedding import RECOVERY_SECONDS, REPORTED_SAMPLE_COUNT, LoadShedder, compute_period_size
+from wedgeline.gateway.sls.shedding import RECOVERY_SECONDS, LoadShedder, compute_period_size
 
 PERIOD = 0.002
 HIGH_WATER_MARK = 100
@@ -47,10 +50,10 @@ class OverloadSimulation(Simulation):
         """Only `_encode_image` takes images, at the reader's rate."""
 
     def _read_message(self, port):
-        message, shedder = self._backlogs[port].popleft(), self._readers[port].shedder
-        if shedder.is_socket_sample_due():
-            shedder.record_socket_sample(bool(self._backlogs[port]))
-        super()._receive_message(port, *message)
+        index, header = self._backlogs[port].popleft()
+        if header:
+            self._readers[port].shedder.lag_meter.record_arrival(header, self.now)
+        super()._receive_message(port, index, header)
 
     def _encode_image(self, port, interval):
         reader, backlog = self._readers[port], self._backlogs[port]
@@ -85,13 +88,13 @@ class OverloadSimulation(Simulation):
 
 
 class SlowReceiveSimulation(OverloadSimulation):
-    """A reader encodes each image before it reads the next one, so its backlog is in its socket, and not in its queue.
+    """A reader encodes each image before it reads the next one, so its backlog is in slsReceiver, and not in its queue.
 
     A piece that is shed takes `receive_share` of the time of an encoded one.
     """
 
     def __init__(self, capacities, receive_share):
-        super().__init__(capacities, high_water_mark=300, reader_size_limit=1000)
+        super().__init__(capacities, high_water_mark=500, reader_size_limit=1000)
         self._receive_share = receive_share
 
     def _encode_image(self, port, interval):
@@ -133,25 +136,28 @@ def test_overload_of_every_port_costs_about_the_share_of_the_slowest_reader(slow
     assert incomplete_count < 1000  # The other frames are gaps.
 
 
-def test_backlog_in_the_socket_starts_shedding():
+def test_lag_without_a_full_queue_starts_shedding():
     whole_count, _ = SlowReceiveSimulation([0.85, 0.87, 0.89, 1.05], receive_share=0.3).count_frames(15_000)
     assert whole_count >= 11_000  # The slowest reader can receive every image, and encode 11,780.
 
 
-def test_reader_that_shedding_cannot_help_sheds_half_of_its_pieces_at_most():
+def test_reader_that_shedding_cannot_help_sheds_few_pieces():
     simulation = SlowReceiveSimulation([0.8, 1.05], receive_share=1)
     simulation.count_frames(10_000)
-    assert 0 < simulation.shed_counts[0] <= 5000
+    assert 0 < simulation.shed_counts[0] <= 400  # This is one prefix.
     assert simulation.shed_counts[1] == 0
 
 
-def test_standing_backlog_in_the_socket_is_reported_only_while_images_arrive():
-    shedder = LoadShedder()
-    for sample_count, expected_messages in ((REPORTED_SAMPLE_COUNT - 1, []), (1, [ReaderOverloaded(0)]), (0, [])):
-        for _ in range(sample_count):
-            shedder.record_socket_sample(has_backlog=True)
-            shedder.record_image(0, 0.0)
-        assert shedder.collect_messages(0.0, 0.0) == expected_messages
+@pytest.mark.parametrize(
+    ("timestamps", "origins", "expected_lag"),
+    [((0, 1, 2), (1, 1, 1), 100), ((0, 0, 0), (1, 1, 1), 0), ((5, 6, 0), (1, 1, 1), 0), ((0, 1, 2), (1, 1, 3), 0)],
+)
+def test_lag_needs_timestamps_that_advance_within_one_acquisition(timestamps, origins, expected_lag):
+    meter = LagMeter()
+    for number, timestamp, origin, now in zip((1, 2, 3), timestamps, origins, (7.0, 7.01, 8.02), strict=True):
+        header = encode_header(Layout(1, 1, 512), 0, number, origin, timestamp=timestamp * 100_000)
+        meter.record_arrival(parse_header(header), now)
+    assert meter.lag == pytest.approx(expected_lag, abs=0.01)
 
 
 def test_lag_that_makes_an_assembler_evict_frames_starts_shedding():

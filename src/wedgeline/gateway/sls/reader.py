@@ -155,9 +155,7 @@ class Reader:
             for event in self._parser.parse_part(part):
                 with self._lock:
                     if isinstance(event, ImageReceived):
-                        if self._port.shedder.is_socket_sample_due():
-                            has_backlog = 2 * self._source.count_unread_bytes() > len(event.pixels)
-                            self._port.shedder.record_socket_sample(has_backlog)
+                        self._port.shedder.lag_meter.record_arrival(event.header, time.monotonic())
                         self._port.add_image(event)
                         self._has_image.notify()
                         while self._port.waiting_bytes > self._port.size_limit:

@@ -7,9 +7,9 @@ Rules:
 - The frames of an acquisition are divided into *periods*. A reader discards only a prefix of a period: the pieces that
   arrive until it is no longer *behind*. The prefixes of all ports are nested, so the frames that lack a piece are those
   that the slowest reader cannot take. A reader that is not behind discards nothing, whatever the other ports do.
-- A reader is behind while its queue exceeds `BACKLOG_SHARE`, which shows that its encoders are too slow, or while its
-  socket has a standing backlog, which shows that its receiving thread is. Shedding helps that thread only if it lacks
-  CPU time, so a backlog in the socket alone sheds at most half of a period.
+- A reader is behind while its queue exceeds `BACKLOG_SHARE`, or its lag exceeds `MAX_LAG`. A lag can also come from
+  the network, where shedding gains nothing. So a lag alone sheds at most `MAX_LAG_PREFIX_SHARE` of a period, and if
+  such a prefix has not reduced it, nothing in the next `BACKOFF_PERIOD_COUNT` periods.
 - No reader sheds before one that is behind has lost pieces, because the queues can absorb a stall, and a sender that
   waits for its reader loses nothing. That takes two overflows in slsReceiver, since one stall can cause one, or a piece
   that has arrived after an assembler evicted its frame.
@@ -18,15 +18,17 @@ Rules:
 """
 
 from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.lag import LagMeter
 
 MAX_PERIOD_SIZE = 500  # slsReceiver's default queue always has space for this many images beyond an empty one.
 BACKLOG_SHARE = 1 / 4  # A reader is behind while its queue exceeds this share of its limit.
 # A gap in the frame numbers is an overflow above this share. Images that await their acquisition can fill one half.
 OVERFLOW_SHARE = 3 / 4
 MIN_OVERFLOW_COUNT = 2
-SOCKET_SAMPLE_INTERVAL = 10  # Outside a prefix, the socket is checked after this many images.
-STANDING_SAMPLE_COUNT = 10  # A backlog in the socket is standing once this many consecutive checks have found it.
-REPORTED_SAMPLE_COUNT = 50  # A backlog that stands for this many checks can have overflowed in slsReceiver.
+MAX_LAG = 100  # Frames.
+MAX_LAG_PREFIX_SHARE = 3 / 4
+MIN_CATCH_UP_SHARE = 1 / 10  # A prefix has reduced the lag if that has fallen by this share of its frames.
+BACKOFF_PERIOD_COUNT = 30
 RECOVERY_SECONDS = 2.0
 
 
@@ -40,28 +42,28 @@ class LoadShedder:
 
     def __init__(self) -> None:
         self.period_size = MAX_PERIOD_SIZE
+        self.lag_meter = LagMeter()  # The caller records the arrival of each image, before `record_image`.
         self._is_shedding = self._is_in_prefix = False
         self._period: tuple[int, int] | None = None  # This is the acquisition number and the index of the period.
-        self._image_count = self._backlog_sample_count = self._overflow_count = 0
+        self._overflow_count = self._backoff_period_count = 0
+        self._previous_lag = 0.0
+        self._lag_reduction = 0.0  # The lag has fallen by this much in this period, other than through an overflow.
         self._recovery_time = 0.0
         # The next four fields cover the time since the last call of `collect_messages`.
         self._has_images = self._has_late_pieces = self._has_blocked = False
         self._shed_count = 0
 
-    def is_socket_sample_due(self) -> bool:
-        """Return whether the caller must call `record_socket_sample`. Call it once for each image that arrives."""
-        self._image_count += 1
-        return self._is_in_prefix or self._image_count % SOCKET_SAMPLE_INTERVAL == 0
-
-    def record_socket_sample(self, has_backlog: bool) -> None:
-        self._backlog_sample_count = self._backlog_sample_count + 1 if has_backlog else 0
-
     def record_image(self, skipped_count: int, occupancy: float) -> None:
         """Record that an image was queued, and that the port has skipped `skipped_count` frames before it."""
         self._has_images = True
-        self._has_blocked |= occupancy > 1 or self._backlog_sample_count >= REPORTED_SAMPLE_COUNT
-        can_overflow = occupancy > OVERFLOW_SHARE or self._backlog_sample_count >= STANDING_SAMPLE_COUNT
-        self._overflow_count += can_overflow and skipped_count >= messages.MIN_OVERFLOW_FRAME_COUNT
+        lag = self.lag_meter.lag
+        # The image after an overflow has skipped that much of the lag.
+        has_backlog = occupancy > OVERFLOW_SHARE or max(lag, self._previous_lag) > MAX_LAG
+        has_overflowed = has_backlog and skipped_count >= messages.MIN_OVERFLOW_FRAME_COUNT
+        self._overflow_count += has_overflowed
+        self._has_blocked |= has_overflowed or occupancy > 1
+        self._lag_reduction += self._previous_lag - lag - skipped_count
+        self._previous_lag = lag
 
     def record_late_pieces(self) -> None:
         self._has_late_pieces = True
@@ -73,8 +75,15 @@ class LoadShedder:
         """Return whether the caller must discard the piece."""
         if (period := (acquisition_number, image_id // self.period_size)) != self._period:
             self._period, self._is_in_prefix = period, self._is_shedding
-        is_in_first_half = image_id % self.period_size < self.period_size / 2
-        self._is_in_prefix &= self._is_behind(occupancy) if is_in_first_half else occupancy > BACKLOG_SHARE
+            self._lag_reduction, self._backoff_period_count = 0.0, max(self._backoff_period_count - 1, 0)
+        if self._is_in_prefix and occupancy <= BACKLOG_SHARE:
+            offset = image_id % self.period_size
+            if self._backoff_period_count or self.lag_meter.lag <= MAX_LAG:
+                self._is_in_prefix = False
+            elif offset >= MAX_LAG_PREFIX_SHARE * self.period_size:
+                self._is_in_prefix = False
+                if self._lag_reduction < MIN_CATCH_UP_SHARE * offset:
+                    self._backoff_period_count = BACKOFF_PERIOD_COUNT
         self._shed_count += self._is_in_prefix
         return self._is_in_prefix
 
@@ -83,20 +92,15 @@ class LoadShedder:
     ) -> list[messages.ReaderOverloaded | messages.StartShedding]:
         """Return the messages for the leader. Call it at intervals that are much shorter than `RECOVERY_SECONDS`."""
         result: list[messages.ReaderOverloaded | messages.StartShedding] = []
-        if self._is_behind(occupancy) and (self._has_images or occupancy):  # An idle port has no current sample.
+        if occupancy > BACKLOG_SHARE or (self._has_images and self.lag_meter.lag > MAX_LAG):
             self._recovery_time = now + RECOVERY_SECONDS
             if not self._is_shedding and (self._has_late_pieces or self._overflow_count >= MIN_OVERFLOW_COUNT):
                 self.start_shedding(now)
                 result.append(messages.StartShedding())
         elif now >= self._recovery_time:
             self._is_shedding, self._overflow_count = False, 0
-            if not self._has_images:
-                self._backlog_sample_count = 0
         if self._has_blocked or occupancy > 1 or self._shed_count:
             result.append(messages.ReaderOverloaded(self._shed_count))
         self._has_images = self._has_late_pieces = self._has_blocked = False
         self._shed_count = 0
         return result
-
-    def _is_behind(self, occupancy: float) -> bool:
-        return occupancy > BACKLOG_SHARE or self._backlog_sample_count >= STANDING_SAMPLE_COUNT
