@@ -34,3 +34,34 @@ ranges that libzmq dropped in the real runs show. Figures are whole frames, inco
 
 Periods of 100 and 1,000 frames changed the whole frames by at most 0.3%. 500 is the largest that the default PUB queue always holds. The third row is a loss that the earlier model lacked: once a port lags by more than the
 assemblers can hold, all its pieces are late, although no PUB queue overflows. So such a late piece starts shedding too.
+
+These runs precede the measurement of the lag, which is described below.
+
+## With real processes
+
+**Slow encoders.** `python -m benchmarks.jungfrau overload --capacities 0.94 0.95 2 2 --rate 900 --seconds 45 --slots 10`, on a 32-core AMD EPYC VM, in three alternating rounds, before the lag was measured.
+The slowest reader can take 38,070 of the 40,500 frames. In brackets are the seconds that the host withheld the CPUs during the round.
+
+| Version | Whole frames | Median latency of a result |
+|---|---|---|
+| Before | 34,707 (769), 31,836 (457), 37,373 (4) | 1.07, 0.60, 1.06 s |
+| After | 27,906 (796), 38,145 (49), 38,103 (5) | 1.07, 0.39, 0.40 s |
+
+A short overload shows the cost of the discarded backlog. With `--capacities 0.9 0.92 2 2 --rate 150 --seconds 80`, in one run each on a loaded machine, 11,139 of 12,000 frames were whole before, and 10,867 after.
+
+**A shortage of CPU time** was the case that had left 21 to 60% of the frames incomplete, and the model had it wrong. The receiving thread and the publisher are slowed as much as the encoders, so `slsReceiver` drops images while
+the reader's queue is nearly empty. The contended round above shows it too. `rate --rates 760 --seconds 25` has eight modules and every role on one VM, where 620 to 680 frames/s hold:
+
+| What shows that a reader is behind | Whole frames of 19,000 | Gaps | Images that the publisher dropped |
+|---|---|---|---|
+| Before | 6,284, 5,831, 6,722 | 68, 0, 0 | 33,959, 30,432, 25,498 |
+| Its queue, or a standing backlog in its socket (**not kept**) | 4,712, 5,665, 5,337 | 0, 0, 0 | 36,444, 29,267, 30,140 |
+| **Its queue, or its lag by the timestamps** | 9,624, 10,980 | 750, 1,498 | 1,597, 885 |
+
+The first two rows alternated on one VM. The last ran twice on another of that kind, with the same CPU time for a frame. With the queue alone, at 850 frames/s, 3,093 and 3,966 of 17,000 frames were whole, against 5,599 before, and shedding had no visible effect.
+`FIONREAD` failed because a starved publisher refills the socket more slowly than the reader empties it: about half of the samples were 0 while most images were dropped.
+
+**This remains a miss**: an offer that is 12 to 23% above the rate that holds leaves 51 to 58% of the frames whole. The first 3,200 precede the first overflow. Shedding saves only the encoding and what follows it, and the readers' prefixes differ in length from period to period.
+The timestamps have been tried only with the simulator. A detector whose timestamps do not advance leaves only the queue as a signal.
+
+`--reader-cores 3` with four modules at 750 frames/s uses those cores fully, and held before and after, so nothing is shed at that load. Three runs with `--receive-share` or one core, at load averages of 250 to 380, ended at their timeouts without a figure.
