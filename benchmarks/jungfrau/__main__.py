@@ -160,16 +160,13 @@ def measure_overload(
     seconds: float = 100,
     slots: int = 6,
     buffer: str = "1GiB",
-    receive_share: float = 0,
     reader_cores: int | None = None,
 ):
     """Limit each port's reader to its `capacities` times `rate`, and count the whole frames of one acquisition.
 
-    With `receive_share`, that share of the limit slows the receiving thread, as a shortage of CPU time does.
     With `reader_cores`, the readers share that many CPUs, which no other process of the benchmark uses.
     """
     os.environ["READER_RATE_LIMITS"] = " ".join(str(capacity * rate) for capacity in capacities)
-    os.environ["READER_RECEIVE_SHARE"] = str(receive_share)
     os.environ["PYTHONPATH"] = os.pathsep.join([str(THROTTLE_DIRECTORY), *filter(None, [os.getenv("PYTHONPATH")])])
     with start_single_host(directory, len(capacities), slots, None, True, ["--buffer", buffer]) as (host, _, client):
         cpus = sorted(os.sched_getaffinity(0))

@@ -51,7 +51,7 @@ With 40 modules at 30 frames/s on a loaded machine, in one run each, that took t
 | One of 800 connections stalls for over a second | The assembler took the port for dead | The leader tells it which ports still deliver |
 | Twenty hosts share the leader's default buffer | It overflowed while a calibration of 396 MB was stored | The default is the sum over the assemblers' hosts |
 
-Shedding starts only after a port has really overflowed. A full queue alone would also shed the frames of a simulator that waits for its reader, and loses nothing. So the first overflow still gives incomplete frames.
+[A later design](jungfrau-shedding.md) has replaced this shedding. Shedding starts only after a port has really overflowed. A full queue alone would also shed the frames of a simulator that waits for its reader, and loses nothing. So the first overflow still gives incomplete frames.
 
 It also needs most ports to be overloaded, so a slight overload of a few leaves frames incomplete. Shedding as soon as any port is overloaded was tried in the model of `test_sls_overload.py`, and **not kept**.
 With six ports, 60,000 frames, 1,000 images in each PUB queue and 128 in each reader, one seed gave:

@@ -64,4 +64,4 @@ The first two rows alternated on one VM. The last ran twice on another of that k
 **This remains a miss**: an offer that is 12 to 23% above the rate that holds leaves 51 to 58% of the frames whole. The first 3,200 precede the first overflow. Shedding saves only the encoding and what follows it, and the readers' prefixes differ in length from period to period.
 The timestamps have been tried only with the simulator. A detector whose timestamps do not advance leaves only the queue as a signal.
 
-`--reader-cores 3` with four modules at 750 frames/s uses those cores fully, and held before and after, so nothing is shed at that load. Three runs with `--receive-share` or one core, at load averages of 250 to 380, ended at their timeouts without a figure.
+`--reader-cores 3` with four modules at 750 frames/s uses those cores fully, and held before and after, so nothing is shed at that load. Three runs with one core or a throttled receiving thread, at load averages of about 250 to 380, ended at their timeouts without a figure.
