@@ -250,6 +250,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: clients
 
+- [bluesky-prepare-fails-the-plan](bugs/clients/bluesky-prepare-fails-the-plan.md): The Bluesky device failed plans that it should have continued
 - [calls-after-main-thread](bugs/clients/calls-after-main-thread.md): Reads and commits failed once the main thread had ended
 - [close-during-finalization-hangs](bugs/clients/close-during-finalization-hangs.md): Closing a sender during the interpreter's exit blocked for ever
 - [close-in-handler-during-image-copy](bugs/clients/close-in-handler-during-image-copy.md): `close` in a signal handler waited for ever during `send_image`
@@ -381,6 +382,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [late-run-hides-next-series](bugs/gateway/late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bugs/gateway/late-start-message.md): A late start message split its series
 - [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [next-run-ready-without-subscription](bugs/gateway/next-run-ready-without-subscription.md): `PUT /next-run` reported a JUNGFRAU's gateway as ready before it had subscribed
 - [outlying-frame-number](bugs/gateway/outlying-frame-number.md): One wrong JUNGFRAU header created a run, or cost its port's later pieces
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
@@ -398,6 +400,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
+- [wait-returns-run-that-took-the-name](bugs/gateway/wait-returns-run-that-took-the-name.md): The API's wait returned another run while the gateway did not answer
 
 ## Bugs: merging
 
@@ -558,6 +561,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: workers
 
+- [autoscaler-counts-refused-workers](bugs/workers/autoscaler-counts-refused-workers.md): The autoscaler counted an idle worker with another fingerprint as capacity
 - [caught-read-error](bugs/workers/caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [crystal-counts-outside-wedge](bugs/workers/crystal-counts-outside-wedge.md): `crystal_counts` accepts a frame outside the wedge (open)
 - [delayed-truncation-is-accepted](bugs/workers/delayed-truncation-is-accepted.md): A truncation long after the open was accepted (open in part)

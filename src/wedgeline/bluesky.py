@@ -2,14 +2,18 @@
 
 import asyncio
 import itertools
+import math
 import os
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
+
+import numpy as np
 
 from wedgeline.api.token_file import read_token
 from wedgeline.errors import (
@@ -20,6 +24,7 @@ from wedgeline.errors import (
     UnavailableError,
     WedgelineError,
 )
+from wedgeline.protocol.control import format_numbered_name
 
 try:
     import httpx
@@ -39,6 +44,7 @@ __all__ = ["Pipeline"]
 
 DEFAULT_RESULT_TIMEOUT = 600.0
 REQUEST_TIMEOUT = 60.0  # The API answers well within this time, also if the registry or the gateway is down.
+CHANGE_TIMEOUT = 60.0  # This covers a restart of the API or of the gateway.
 RETRY_DELAY = 0.5
 ERROR_TYPES: dict[int, type[WedgelineError]] = {
     401: AuthenticationError,
@@ -69,6 +75,7 @@ class Pipeline(StandardReadable):
         self._ssl_context = httpx.create_ssl_context()  # Each request would otherwise load the certificates again.
         self.run_prefix, self.result_timeout = run_prefix, result_timeout
         self._prepared_name: str | None = None  # No `trigger` has returned the result of this run yet.
+        self._change_lock = asyncio.Lock()  # A withdrawal must not overtake the `PUT` that is in progress.
         self._restart_names()
         with self.add_children_as_readables():
             self.run_name, self._set_run_name = soft_signal_r_and_setter(str)
@@ -94,16 +101,25 @@ class Pipeline(StandardReadable):
 
     @AsyncStatus.wrap
     async def prepare(self, value: Mapping[str, Any]) -> None:
-        """Send `value` as the body of `PUT /next-run`. The detector may be armed once the status is done."""
-        await self._withdraw_settings()  # A plan that resumes after a pause repeats its last `prepare`.
-        settings = {"name": f"{self.run_prefix}-{self._scan_id}-{next(self._run_numbers):04}", **value}
-        self._prepared_name = settings["name"]
+        """Send `value` as the body of `PUT /next-run`. The detector may be armed once the status is done.
+
+        A `name` that this plan has already prepared gets `.2`, `.3` and so on.
+        """
+        settings = {key: _convert_to_json(key, entry) for key, entry in value.items() if entry is not None}
+        base_name = str(settings.get("name", f"{self.run_prefix}-{self._scan_id}-{next(self._run_numbers):04}"))
+        self._name_counts[base_name] += 1
+        name = settings["name"] = format_numbered_name(base_name, self._name_counts[base_name])
+        await self._withdraw_settings(name)  # A plan that resumes after a pause repeats its last `prepare`.
+        if self._prepared_name != name:  # The plan has ended, or has prepared another run after a pause.
+            return
         try:
-            status = await self._call_api("PUT", "/next-run", json=settings)
-        except UnavailableError:  # The gateway may hold the settings, so `unstage` withdraws them.
-            raise
-        except Exception:
-            self._prepared_name = None
+            status = await self._change_next_run("PUT", lambda: self._prepared_name == name, json=settings)
+        except WedgelineError as error:
+            if self._prepared_name != name:
+                return
+            if not isinstance(error, UnavailableError):  # Otherwise the gateway may hold the settings.
+                self._prepared_name = None
+                self._name_counts[base_name] -= 1
             raise
         for warning in status["warnings"]:
             self.log.warning(warning)
@@ -145,7 +161,8 @@ class Pipeline(StandardReadable):
                 raise InvalidRequestError(f"the detectors of the scan lack {self.name}; add it to their list")
             yield from plan_stubs.move_per_step(step, pos_cache)
             labels = {motor.name: _format_position(position) for motor, position in step.items()}
-            yield from plan_stubs.prepare(self, settings | {"labels": labels | settings.get("labels", {})}, wait=True)
+            labels |= settings.get("labels") or {}
+            yield from plan_stubs.prepare(self, settings | {"labels": labels}, wait=True)
             yield from plan_stubs.trigger_and_read([*detectors, *step])
 
         return take_step
@@ -153,11 +170,24 @@ class Pipeline(StandardReadable):
     def _restart_names(self) -> None:
         self._scan_id = f"{datetime.now():%Y%m%d-%H%M%S}-{secrets.token_hex(2)}"
         self._run_numbers = itertools.count(1)
+        self._name_counts: Counter[str] = Counter()
 
-    async def _withdraw_settings(self) -> None:
-        name, self._prepared_name = self._prepared_name, None
+    async def _withdraw_settings(self, next_name: str | None = None) -> None:
+        name, self._prepared_name = self._prepared_name, next_name
         if name is not None:
-            await self._call_api("DELETE", "/next-run", name=name)
+            await self._change_next_run("DELETE", lambda: True, name=name)
+
+    async def _change_next_run(self, method: str, may_repeat: Callable[[], bool], **options: Any) -> Any:
+        """Repeat the request for `CHANGE_TIMEOUT`, while the API or the gateway is unavailable and `may_repeat`."""
+        deadline = time.monotonic() + CHANGE_TIMEOUT
+        async with self._change_lock:
+            while True:
+                try:
+                    return await self._call_api(method, "/next-run", **options)
+                except UnavailableError:
+                    await asyncio.sleep(RETRY_DELAY)
+                    if time.monotonic() >= deadline or not may_repeat():
+                        raise
 
     async def _wait_for_result(self, name: str) -> Any:
         """The wait goes on through a restart of the API."""
@@ -186,6 +216,19 @@ class Pipeline(StandardReadable):
         is_json = response.headers.get("content-type") == "application/json"
         detail = response.json().get("detail") if is_json else f"the status is {response.status_code}"
         raise ERROR_TYPES.get(response.status_code, UnavailableError)(f"{method} {path} failed: {detail}")
+
+
+def _convert_to_json(path: str, value: object) -> Any:
+    """Return `value` with its NumPy values as JSON data. `path` names it in the error for any other type, or NaN."""
+    if isinstance(value, np.ndarray | np.generic):
+        value = value.tolist()
+    if isinstance(value, Mapping):
+        return {str(key): _convert_to_json(f"{path}.{key}", entry) for key, entry in value.items()}
+    if isinstance(value, list | tuple):
+        return [_convert_to_json(f"{path}[{index}]", entry) for index, entry in enumerate(value)]
+    if isinstance(value, str | int | None) or (isinstance(value, float) and math.isfinite(value)):
+        return value
+    raise InvalidRequestError(f"the setting {path} is {value!r:.200}, expected JSON data")
 
 
 def _format_position(position: object) -> str:

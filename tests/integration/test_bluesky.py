@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 
+import httpx
+import numpy as np
 import pytest
 from bluesky import RunEngine, plan_stubs, plans
-from bluesky.preprocessors import stage_wrapper
+from bluesky.preprocessors import run_wrapper, stage_wrapper
 from bluesky.utils import DuringTask, FailedStatus, RunEngineInterrupted
 from ophyd_async.core import AsyncStatus, StandardReadable, init_devices, soft_signal_rw
 
@@ -117,3 +119,51 @@ def test_resumed_plan_prepares_a_new_run_and_its_end_withdraws_that(session, bea
     assert (first := api.get_next_run())["state"] == "ready"
     engine.resume()
     assert (second := api.get_next_run())["state"] == "discarded" and second["name"] != first["name"]
+
+
+def test_resumed_plan_repeats_a_named_point_under_a_numbered_name(session):
+    (engine, events, _, detector, pipeline), name = session, create_name()
+
+    def take_point_and_pause():
+        yield from plan_stubs.checkpoint()
+        yield from plan_stubs.prepare(pipeline, {"name": name, "processor": "peakfinder"}, wait=True)
+        yield from plan_stubs.trigger(detector, wait=True)
+        yield from plan_stubs.trigger(pipeline, wait=True)
+        yield from plan_stubs.pause()
+        yield from plan_stubs.create()
+        yield from plan_stubs.read(pipeline)
+        yield from plan_stubs.save()
+
+    with pytest.raises(RunEngineInterrupted):
+        engine(stage_wrapper(run_wrapper(take_point_and_pause()), [pipeline]))
+    engine.resume()
+    assert [(event["pipeline-run_name"], event["pipeline-frame_count"]) for event in events] == [(f"{name}.2", 12)]
+
+
+def test_settings_take_numpy_values_and_none(session, client):
+    engine, events, _, detector, pipeline = session
+    settings = {"metadata": {"index": np.int64(3)}, "geometry": {"beam_center": np.array([10.0, 11.0])}}
+    step = pipeline.create_step(processor="peakfinder", labels=None, attachments=None, **settings)
+    engine(plans.count([detector, pipeline], per_shot=step))
+    run = client.get_run(events[0]["pipeline-run_name"])
+    assert (run.metadata["index"], run.image_format.geometry.beam_center) == (3, (10, 11))
+    for value in (object(), np.float32("nan")):
+        with pytest.raises(FailedStatus) as failure:
+            engine(plan_stubs.prepare(pipeline, {"metadata": {"index": value}}, wait=True))
+        assert isinstance(cause := failure.value.__cause__, InvalidRequestError) and "metadata.index is" in str(cause)
+
+
+def test_device_repeats_the_requests_that_get_no_answer(session, beamline, monkeypatch):
+    (engine, _, _, _, pipeline), (_, _, api), name = session, beamline, create_name()
+    methods, send_request = [], httpx.AsyncClient.request
+
+    async def fail_first_attempt(http, method, *arguments, **options):
+        methods.append(method)
+        if methods.count(method) == 1:
+            raise httpx.ConnectError("the API is restarting")
+        return await send_request(http, method, *arguments, **options)
+
+    monkeypatch.setattr(httpx.AsyncClient, "request", fail_first_attempt)
+    engine(stage_wrapper(plan_stubs.prepare(pipeline, {"name": name}, wait=True), [pipeline]))
+    assert methods == ["PUT", "PUT", "DELETE", "DELETE"]
+    assert ((status := api.get_next_run())["name"], status["state"]) == (name, "discarded")

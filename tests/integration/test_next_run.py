@@ -1,5 +1,8 @@
 """`PUT /next-run`, from the API through a real gateway to the run."""
 
+import os
+import signal
+
 import pytest
 
 from tests.support import wait_until
@@ -19,6 +22,10 @@ def wait_for_frames(client, name, frame_count):
     run = wait_until(lambda: next((run for run in client.list_runs() if run.name == name), None))
     wait_until(lambda: run.get_status().saved_frame_count == frame_count)
     return run
+
+
+def wait_for_connections(api, count):
+    wait_until(lambda: api.call("GET", "/state")["gateway"]["connected_endpoint_count"] == count)
 
 
 def test_settings_apply_to_one_series(beamline, client):
@@ -133,6 +140,7 @@ def test_settings_apply_to_one_acquisition_of_a_jungfrau(shared_cluster, client,
         gateway = start_gateway(shared_cluster, *options, "--reorder-timeout", "60s")
         ports.wait_for_subscriptions(ports.endpoints)
         with ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            wait_for_connections(api, 1)
             api.set_next_run(name, labels={"sample": "007"}, stages={"index": "indexer"}, geometry={"distance": 0.25})
             ports.send_acquisition(range(101, 103), armed_count=2)
             ports.send_acquisition(range(103, 104), armed_count=1)
@@ -140,3 +148,39 @@ def test_settings_apply_to_one_acquisition_of_a_jungfrau(shared_cluster, client,
     assert (run.get_labels(), run.info.stage_names, later_run.get_labels()) == ({"sample": "007"}, ["index"], {})
     geometry, default_geometry = run.image_format.geometry, later_run.image_format.geometry
     assert geometry.distance == 0.25 != default_geometry.distance and geometry.modules == default_geometry.modules
+
+
+def test_jungfrau_gateway_holds_settings_only_while_it_is_subscribed(shared_cluster, tmp_path):
+    address, name = allocate_control_address(), create_name()
+    with ScriptedPorts((1, 2), 256) as ports, manage_gateways(tmp_path) as start_gateway:
+        start_gateway(shared_cluster, "--protocol", "sls", *ports.endpoints, "--control", address)
+        with ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            wait_for_connections(api, 2)
+            api.set_next_run(name)
+            ports.sockets[0].close(linger=0)
+            wait_for_connections(api, 1)
+            assert f"not subscribed to {ports.endpoints[0]}, so" in api.set_next_run(name, 503)
+            assert api.get_next_run()["state"] == "ready"
+            ports.sockets[1].close(linger=0)
+            assert "no port of the detector was subscribed" in api.wait_for_result(name, 409)
+
+
+def test_wait_never_returns_the_run_that_took_the_name(shared_cluster, client, tmp_path):
+    name, other_name = create_name(), create_name()
+    with run_beamline(shared_cluster, tmp_path) as (detector, gateway, api):
+        api.set_next_run(name)
+        client.create_run(name, None).finish(0)
+        client.create_run(other_name, None).finish(0)
+        client.create_run(f"{other_name}.2", None)
+        address = api.process.args[api.process.args.index("--gateway") + 1]
+        with ApiProcess(shared_cluster, tmp_path, "--gateway", address, timeout=1) as short_timeout_api:
+            gateway.process.send_signal(signal.SIGSTOP)
+            os.waitpid(gateway.process.pid, os.WUNTRACED)
+            detail = short_timeout_api.call("GET", f"/runs/{name}", 504, params={"wait": 0.01})
+            assert f"the gateway at {address} did not answer" in detail
+            gateway.process.send_signal(signal.SIGCONT)
+        detector.send_series(create_series(2))
+        wait_for_frames(client, f"{name}.2", 2)
+        gateway.kill()
+        assert f"the series is stored as run {name}.2" in api.wait_for_result(name, 409)
+        assert api.wait_for_result(other_name)["name"] == other_name

@@ -15,10 +15,10 @@ RESULT_TIMEOUT = 180
 class ApiProcess(contextlib.AbstractContextManager):
     """`http` sends the token."""
 
-    def __init__(self, cluster, directory, *arguments, port=0):
+    def __init__(self, cluster, directory, *arguments, port=0, timeout=60):
         self.log_path = directory / f"api-{secrets.token_hex(4)}.log"
         self.token_path = cluster.config_path.with_name("api.token")
-        options = ["--port", port, "--timeout", 60, "--cluster", cluster.config_path, *arguments]
+        options = ["--port", port, "--timeout", timeout, "--cluster", cluster.config_path, *arguments]
         with self.log_path.open("w") as log:
             command = [*WEDGELINE_COMMAND, "api", *map(str, options)]
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)

@@ -1,6 +1,7 @@
 """What the HTTP API asks of the registry and of the gateway. Every method blocks, and is thread-safe."""
 
 import contextlib
+import itertools
 import threading
 from typing import Literal, TypeVar
 
@@ -18,6 +19,10 @@ GAP_LIMIT = 100
 REPLY_DECODER = msgspec.msgpack.Decoder[next_run.GatewayReply](next_run.GatewayReply)
 
 _Reply = TypeVar("_Reply")
+
+
+class GatewayNotRunningError(UnavailableError):
+    """No process listens on the control port, so no gateway holds settings."""
 
 
 class RunSummary(RunRow, frozen=True, array_like=False):
@@ -43,6 +48,12 @@ class State(msgspec.Struct):
     gateway_problem: str | None
     health: Health
     summary: str
+
+
+def has_final_result(status: RunStatus) -> bool:
+    """Return whether the run and its stages are drained, and `is_complete` and the groups are current for each."""
+    statuses = status, *status.stage_statuses
+    return all(each.is_drained and each.are_copies_counted and not each.are_groups_lagging for each in statuses)
 
 
 class Backend:
@@ -76,7 +87,8 @@ class Backend:
                 connection.send_message(request)
                 reply = connection.receive_message(REPLY_DECODER)
         except CONNECTION_ERRORS as error:
-            raise UnavailableError(
+            error_type = GatewayNotRunningError if isinstance(error, ConnectionRefusedError) else UnavailableError
+            raise error_type(
                 f"the gateway at {address.host}:{address.port} did not answer ({describe_error(error)}); "
                 "check that it runs with that address as --control"
             ) from None
@@ -113,28 +125,50 @@ class Backend:
     def find_run_status(self, name: str) -> RunStatus | None:
         """Like `get_run_status`, but return None while the gateway has settings with `name` that have no run yet.
 
-        Raise `PreconditionError` if those settings have not produced the run that they describe.
+        Raise `PreconditionError` if those settings have not produced the run that they describe. Only the gateway knows
+        the settings that it holds, so raise `UnavailableError` if it may be running and does not answer.
         """
-        status = gateway_error = None
+        settings_status = gateway_error = None
         if self._gateway_address is not None:
             try:
-                status = self.call_gateway(next_run.GetNextRun(name), next_run.NextRunReply).status
-            except UnavailableError as error:
+                settings_status = self.call_gateway(next_run.GetNextRun(name), next_run.NextRunReply).status
+            except GatewayNotRunningError as error:
                 gateway_error = error
-        if status and status.problem:
-            raise PreconditionError(status.problem)
-        if status and status.state != "created":
+        if settings_status and settings_status.problem:
+            raise PreconditionError(settings_status.problem)
+        if settings_status and settings_status.state != "created":
             return None
-        with contextlib.suppress(RunNotFoundError):
-            return self.get_run_status(name)
-        # The registry may be about to create a run that a gateway has started during an outage, and before its end.
-        self.get_client().registry.call(control.AwaitEarlierRuns(), control.Done, self.timeout)
         try:
-            return self.get_run_status(name)
+            status = self.get_run_status(name)
         except RunNotFoundError:
-            if status or self._gateway_address is None:
-                raise
-            raise gateway_error or RunNotFoundError(
-                f"no run is named {name}, and the gateway has no settings with that name; a restart of the gateway "
-                "loses the settings of the next run, whose series then gets the gateway's options"
-            ) from None
+            self._wait_for_earlier_runs()
+            try:
+                status = self.get_run_status(name)
+            except RunNotFoundError:
+                if settings_status or self._gateway_address is None:
+                    raise
+                raise gateway_error or RunNotFoundError(
+                    f"no run is named {name}, and the gateway has no settings with that name; a restart of the gateway "
+                    "loses the settings of the next run, whose series then gets the gateway's options"
+                ) from None
+        if settings_status is None and self._gateway_address is not None:
+            if has_final_result(status):
+                self._wait_for_earlier_runs()
+            self._check_name_collision(name)
+        return status
+
+    def _wait_for_earlier_runs(self) -> None:
+        """The registry may be about to create a run that a gateway has started during an outage, and before its end."""
+        self.get_client().registry.call(control.AwaitEarlierRuns(), control.Done, self.timeout)
+
+    def _check_name_collision(self, name: str) -> None:
+        """Raise `PreconditionError` if settings with `name` have produced a run with a numbered name."""
+        client = self.get_client()
+        with contextlib.suppress(RunNotFoundError):
+            for number in itertools.count(2):
+                run = client.get_run(control.format_numbered_name(name, number), self.timeout)
+                if run.metadata.get(next_run.REQUESTED_NAME_KEY) != name:
+                    continue
+                # A stage and a reprocessed run inherit the metadata of their original.
+                if run.metadata.get("origin_id") != client.get_run(name, self.timeout).metadata.get("origin_id"):
+                    raise PreconditionError(next_run.describe_name_collision(name, run.name))

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from fastapi.concurrency import run_in_threadpool
 
-from wedgeline.api.backend import Backend
+from wedgeline.api.backend import Backend, has_final_result
 from wedgeline.errors import UnavailableError, WedgelineError
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.status import RunStatus
@@ -17,12 +17,6 @@ POLL_INTERVAL_SHARE = 0.02  # Within those limits, the interval is this share of
 
 class WaitTimeoutError(WedgelineError):
     """The run did not get its result within the `wait` of the request."""
-
-
-def has_final_result(status: RunStatus) -> bool:
-    """Return whether the run and its stages are drained, and `is_complete` and the groups are current for each."""
-    statuses = status, *status.stage_statuses
-    return all(each.is_drained and each.are_copies_counted and not each.are_groups_lagging for each in statuses)
 
 
 async def wait_for_result(

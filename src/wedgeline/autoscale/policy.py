@@ -191,15 +191,15 @@ class ScalingPolicy:
         return actions
 
     def _update_slots(self, now: float, demand: WorkerDemand) -> tuple[int, int]:
-        """Return the idle slots of the active jobs, and the slots of the workers outside the jobs."""
+        """Return the idle slots of the active jobs, and the slots outside the jobs that no run refuses."""
         idle_count = other_count = 0
-        busy_ids = set(demand.busy_worker_ids)
+        busy_ids, refused_ids = set(demand.busy_worker_ids), set(demand.refused_worker_ids)
         worker_sizes: dict[tuple[int, str], int] = {}  # The slot counts are keyed by job id and worker name.
         for record in self._records.values():
             record.is_busy = False
         for worker_id in demand.busy_worker_ids + demand.idle_worker_ids:
             if (slot := parse_worker_id(worker_id)) is None:
-                other_count += 1
+                other_count += worker_id not in refused_ids
             elif owner := self._records.get(slot.job_id):  # The leases of an ended job may not have expired yet.
                 key = slot.job_id, slot.worker_name
                 worker_sizes[key] = max(worker_sizes.get(key, 0), slot.slot_index + 1)

@@ -53,7 +53,7 @@ def merge_metadata(inherited: Mapping[str, Any], overrides: Mapping[str, Any] | 
     return {**inherited, **msgspec.json.decode(_encode_metadata(overrides or {}))}
 
 
-def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
+def _encode_metadata(metadata: Mapping[str, Any], max_size: int = limits.MAX_METADATA_SIZE) -> bytes:
     try:
         metadata_json = msgspec.json.encode(dict(metadata), enc_hook=convert_number)
         values = [msgspec.json.decode(metadata_json)]
@@ -63,7 +63,7 @@ def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
         json.loads(metadata_json, object_pairs_hook=_validate_unique_keys)
     except (TypeError, ValueError, RecursionError) as error:
         raise InvalidRequestError(f"metadata is not JSON data: {error}") from None
-    validate_range("the size of metadata", len(metadata_json), 0, limits.MAX_METADATA_SIZE)
+    validate_range("the size of metadata", len(metadata_json), 0, max_size)
     depth = 0
     while containers := [value for value in values if isinstance(value, dict | list)]:
         values = [value for parent in containers for value in (parent.values() if isinstance(parent, dict) else parent)]
@@ -72,9 +72,11 @@ def _encode_metadata(metadata: Mapping[str, Any]) -> bytes:
     return metadata_json
 
 
-def encode_run_metadata(processor: str | None, metadata: Mapping[str, Any]) -> bytes:
+def encode_run_metadata(
+    processor: str | None, metadata: Mapping[str, Any], max_size: int = limits.MAX_METADATA_SIZE
+) -> bytes:
     """Raise `InvalidRequestError` unless `metadata` is JSON data with which a built-in `processor` can work."""
-    metadata_json = _encode_metadata(metadata)
+    metadata_json = _encode_metadata(metadata, max_size)
     if processor == PEAKFINDER:
         parse_peakfinder_parameters(msgspec.json.decode(metadata_json))
     return metadata_json

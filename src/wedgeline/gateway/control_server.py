@@ -100,6 +100,11 @@ class ControlServer:
             self._refuse_if_stopping()
             if slot.get_status(request.name) != earlier_status:  # A series has arrived during the check.
                 raise RunExistsError(f"a series has already taken the name {request.name}; choose another name")
+            if endpoints := gateway.list_unsubscribed_endpoints():
+                raise UnavailableError(
+                    f"the gateway is not subscribed to {', '.join(endpoints)}, so frames would be lost; "
+                    "repeat the request, and if that lasts, check that slsReceiver runs with `rx_zmqstream 1`"
+                )
             slot.hold_settings(hand_over, now)
         logger.info("the next series gets these settings", extra={"event": "next_run_set", "run": request.name})
         return status

@@ -7,11 +7,14 @@ Rules:
   is no series. The unconverted part of an acquisition shares the settings of that acquisition.
 - If that series gets no new run with a start message, they are *discarded* with the cause. They never pass to a later
   series, because the scan has moved on by then.
+- A JUNGFRAU drops what it sends while no port is subscribed. The series of the settings may then be lost, so they are
+  discarded, unless a series has arrived before that disconnection.
 - Settings with another name are refused while the gateway holds any. So a gateway that lags behind the detector delays
   a scan, and does not give one series the settings of the next.
 """
 
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -21,11 +24,12 @@ from wedgeline.errors import PreconditionError, RunExistsError
 from wedgeline.gateway.earlier_runs import FIRST_RECEIVED_ID_KEY
 from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.protocol.next_run import NextRun, NextRunStatus
+from wedgeline.protocol.next_run import NextRun, NextRunStatus, describe_name_collision
 
 logger = logging.getLogger(__name__)
 
 MAX_REMEMBERED_COUNT = 16_384  # A gateway has at most this many unsaved series.
+DISCONNECTION_CAUSE = "no port of the detector was subscribed for a time, so their series may be lost"
 
 
 @dataclass(eq=False, slots=True)
@@ -42,8 +46,7 @@ class StatusRecord:
     def record_run(self, run_name: str, problem: str | None) -> None:
         """Call when the registry has created the run. `problem` says which of the settings the run lacks."""
         if run_name != (name := self.status.name):
-            collision = f"another run has taken the name {name}, so the series is stored as run {run_name}"
-            problem = "; ".join(filter(None, [collision, problem]))
+            problem = "; ".join(filter(None, [describe_name_collision(name, run_name), problem]))
         self.status = replace(self.status, state="created", run_name=run_name, problem=problem)
         if problem:
             logger.error(problem, extra={"event": "next_run_differs", "run": run_name})
@@ -62,6 +65,7 @@ class NextRunSlot:
     def __init__(self) -> None:
         self._held: HandOver | None = None
         self._acceptance_time = 0.0
+        self._disconnection_time = math.inf  # This is the first time after the acceptance with no subscribed port.
         self._records: dict[str, StatusRecord] = {}  # The keys are the requested names, and the latest is last.
 
     def get_status(self, name: str) -> NextRunStatus | None:
@@ -84,7 +88,7 @@ class NextRunSlot:
         """Settings with the same name are replaced. They keep their time, so a repeated request changes nothing."""
         self.validate_name(name := hand_over.next_run.name)
         if self._held is None:
-            self._acceptance_time = now
+            self._acceptance_time, self._disconnection_time = now, math.inf
         self._held = hand_over
         self._records.pop(name, None)
         self._records[name] = hand_over.record
@@ -99,6 +103,12 @@ class NextRunSlot:
         held.record.discard_settings(cause)
         return held.record.status
 
+    def record_disconnection(self, now: float, has_pending_series: bool) -> None:
+        """Call while no port is subscribed. A pending series has arrived, but has yet to reach `take_settings`."""
+        self._disconnection_time = min(self._disconnection_time, now)
+        if not has_pending_series:
+            self.withdraw_settings(None, DISCONNECTION_CAUSE)
+
     def take_settings(
         self, series: DetectorSeries, list_open_series: Callable[[], list[DetectorSeries]]
     ) -> HandOver | None:
@@ -109,6 +119,9 @@ class NextRunSlot:
             return None
         earlier_series = (other for other in list_open_series() if other.number < series.number and not other.is_ready)
         if any(map(self._is_candidate, earlier_series)):  # That series still awaits its start message.
+            return None
+        if series.first_message_time > self._disconnection_time:
+            self.withdraw_settings(None, DISCONNECTION_CAUSE)
             return None
         if series.start is None or FIRST_RECEIVED_ID_KEY in series.start.metadata:
             cause = f"series {series.key.series_id} arrived without its start, so it may have begun before the request"

@@ -23,6 +23,7 @@ from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries, Serie
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
 from wedgeline.protocol.control import format_numbered_name
+from wedgeline.protocol.next_run import REQUESTED_NAME_KEY
 from wedgeline.protocol.records import Payload
 
 logger = logging.getLogger(__name__)
@@ -113,6 +114,8 @@ class RunCreator:
         metadata = {"source": settings.protocol, **series.key._asdict(), "origin_id": secrets.token_hex(8)}
         metadata["first_image_id"] = 0
         metadata |= {"endpoints": list(settings.endpoints), **settings.metadata, **_describe_start(start), **extra}
+        if hand_over and name == hand_over.next_run.name:  # An unconverted part has a suffix.
+            metadata[REQUESTED_NAME_KEY] = name
         earlier_endpoints = self._index.earlier_joined_endpoints if series.lacks_earlier_endpoints else None
         if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):
             metadata[JOINED_ENDPOINTS_KEY] = sorted(joined_endpoints)
@@ -140,7 +143,7 @@ class RunCreator:
 
         def log_creation() -> None:
             logger.info("created a run", extra={"event": "run_created", "run": run.name, **fields})
-            if hand_over and name == hand_over.next_run.name:  # An unconverted part has a suffix.
+            if hand_over and REQUESTED_NAME_KEY in metadata:
                 hand_over.record.record_run(run.name, geometry_error)
             for problem in problems:
                 logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})

@@ -137,6 +137,10 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
     def accept_link(self, link_socket: socket.socket) -> None:
         """Serve the process at the other end of an authenticated connection."""
 
+    def list_unsubscribed_endpoints(self) -> list[str]:
+        """Return the endpoints that would drop a series now. Unlike PUB, a PUSH socket waits for its peer."""
+        return []
+
     def get_metrics(self) -> dict[str, float]:
         tracker, writers = self._tracker, self._pool.list_writers()
         dropped_count = self._buffer.dropped_frame_count + tracker.refused_frame_count + self._lost_message_count

@@ -40,7 +40,7 @@ RESERVED_METADATA_KEYS = {
     *("start_message", "start_fingerprint", "number_of_images", "user_data", "is_user_data_truncated"),
     *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by", "detector_geometry"),
     *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
-    *("skipped_frame_numbers", "first_received_image_id", "geometry_error", "unconverted_part_of"),
+    *("skipped_frame_numbers", "first_received_image_id", "geometry_error", "unconverted_part_of", "requested_name"),
 }
 
 
@@ -79,8 +79,7 @@ class GatewaySettings:
         if reserved_keys := RESERVED_METADATA_KEYS.intersection(self.metadata):
             raise InvalidRequestError(f"the metadata key {min(reserved_keys)} is reserved; choose another")
         for processor in (self.processor, *(stage.processor for stage in self.stages)):
-            size = len(encode_run_metadata(processor, self.metadata))
-            validate_range("the size of metadata", size, 0, MAX_OPTION_METADATA_SIZE)
+            encode_run_metadata(processor, self.metadata, MAX_OPTION_METADATA_SIZE)
         validate_group_key(self.group_by)
         validate_labels(self.labels)
         _validate_template(self.name_template)

@@ -17,3 +17,5 @@ class WorkerDemand(Message, frozen=True):
     busy_worker_ids: list[str]  # These slots hold a lease, or are in their backoff after a failure.
     idle_worker_ids: list[str]  # These slots hold no lease, and wait for one.
     is_recovering: bool = False  # The registry had an outage in the last 5 s, so the other fields are incomplete.
+    # A run with present or arriving wedges grants these idle slots nothing, as for another fingerprint.
+    refused_worker_ids: list[str] = []

@@ -13,6 +13,11 @@ from wedgeline.protocol.messages import Failure, Message
 CONTROL_PEER_NAME = "gateway-control"  # The handshake covers this name, so no other port accepts such a connection.
 MAX_NEXT_RUN_SIZE = 4 << 20  # The limit applies to a `NextRun` as JSON.
 NAME_CHECK_TIMEOUT = 2.0  # `SetNextRun` waits at most this long for a registry that is down.
+REQUESTED_NAME_KEY = "requested_name"  # The run of a `NextRun` has its `name` under this metadata key.
+
+
+def describe_name_collision(requested_name: str, run_name: str) -> str:
+    return f"another run has taken the name {requested_name}, so the series is stored as run {run_name}"
 
 
 class GeometryChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -27,7 +32,7 @@ class GeometryChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
 
 
 class NextRun(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The settings of one run. A setting that is omitted or null has the value of the gateway's option.
+    """The settings of one run. A setting that is omitted has the value of the gateway's option.
 
     `stages` maps each stage name to its processor, and replaces the gateway's stages. `metadata` and `attachments`,
     whose values are text, add to and override those of the gateway.

@@ -82,8 +82,13 @@ def test_workers_outside_the_jobs_count_also_between_their_claims():
     assert policy.plan_actions(20, [], WorkerDemand(2, 0, ["desk:1/0"], [])) == [Submit(0)]
 
 
+def test_refused_workers_outside_the_jobs_are_no_capacity():
+    demand = WorkerDemand(1, 18, [], ["desk:1/0"], refused_worker_ids=["desk:1/0"])
+    assert ScalingPolicy(Limits(0, 8)).plan_actions(0, [], demand) == [Submit(0)]
+
+
 def test_wedges_that_idle_workers_may_not_take_get_no_further_job():
-    demand = create_demand(50, idle_job_ids=[10], queued_count=1000)
+    demand = WorkerDemand(50, 1000, [], ["host:1@10/0"], refused_worker_ids=["host:1@10/0"])
     assert ScalingPolicy(Limits(0, 8)).plan_actions(0, create_jobs(RUNNING), demand) == []
 
 

@@ -215,3 +215,28 @@ def test_geometry_that_does_not_fit_the_start_message_is_an_error():
     start = create_start(1, goniometer={"two_theta": {"start": 10.0, "increment": 0.0}})
     with pytest.raises(InvalidRequestError, match=r"the requested distance could not be applied.*two_theta"):
         apply_geometry(start, GeometryChange(distance=0.2))
+
+
+def test_disconnection_discards_the_settings(leader):
+    leader.set_next_run("point")
+    leader.slot.record_disconnection(leader.advance_clock(), has_pending_series=False)
+    assert "no port of the detector was subscribed" in leader.slot.get_status("point").problem
+    leader.add_start(1)
+    leader.set_next_run("next-point")
+    leader.add_start(2)
+    assert leader.names == {1: None, 2: "next-point"}
+
+
+@pytest.mark.parametrize(("delay", "expected_name"), [(1.0, "point"), (0.0, None)])
+def test_only_a_series_from_before_the_disconnection_gets_the_settings(leader, delay, expected_name):
+    leader.set_next_run("point")
+    leader.slot.record_disconnection(leader.now + delay, has_pending_series=True)
+    leader.add_start(1)
+    assert leader.names == {1: expected_name}
+    assert leader.slot.get_status("point").state == ("started" if expected_name else "discarded")
+
+
+@pytest.mark.parametrize("size", [10_000, 200_000])
+def test_oversized_metadata_is_refused_with_the_limit_of_the_gateway(size):
+    with pytest.raises(InvalidRequestError, match="expected 0 to 8192"):
+        create_hand_over(NextRun("point", metadata={"key": "x" * size}), DEFAULTS, False)

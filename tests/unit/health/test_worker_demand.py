@@ -73,3 +73,19 @@ def test_wedges_whose_frames_are_unreachable_need_no_slot(beamline):
         receiver.stop()
     beamline.advance_time(1)
     assert get_demand(beamline) == WorkerDemand(0, 0, [], [])
+
+
+def test_idle_slots_that_a_run_with_work_refuses_are_listed(beamline):
+    beamline.add_workers(1)
+    beamline.start_run(wedge_rate=0.25)
+    beamline.advance_time(7)
+    worker = beamline.harness.create_client()
+    worker.send(worker.format_claim(wait_seconds=60, fingerprint="old"))
+    demand = get_demand(beamline)  # The queue is empty between two wedges.
+    assert (demand.queued_wedge_count, len(demand.idle_worker_ids)) == (0, 2)
+    assert demand.refused_worker_ids == [worker.client_id]
+    beamline.kill_workers(1)
+    beamline.finish_run()
+    assert get_demand(beamline).refused_worker_ids == [worker.client_id]
+    beamline.admin.call(control.SetPaused(beamline.run.run_id, True))
+    assert get_demand(beamline).refused_worker_ids == []

@@ -142,6 +142,11 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
     def accept_link(self, link_socket: socket.socket) -> None:
         LinkedProcess(link_socket, self).start()
 
+    def list_unsubscribed_endpoints(self) -> list[str]:
+        with self._lock:
+            subscribed_endpoints = {endpoint for endpoint, reader in self._readers.items() if reader.is_reachable}
+            return sorted({*self._settings.endpoints, *self._readers} - subscribed_endpoints)
+
     def get_metrics(self) -> dict[str, float]:
         return super().get_metrics() | {
             "gateway_incomplete_frames_total": self._tracker.incomplete_frame_count,
@@ -306,6 +311,9 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 process.response_time = now
         self._update_assemblers(now)
         self._tracker.expire_timers(now)
+        if not self._count_connected_endpoints() and not self._is_stopping:
+            has_pending_series = bool(self._tracker.matcher.pending or self._tracker.outlier_filter.list_held_ports())
+            self._next_run_slot.record_disconnection(now, has_pending_series)
         if now >= self._next_announcement_time:
             self._next_announcement_time = now + min(ANNOUNCEMENT_INTERVAL, self._settings.reorder_timeout / 4)
             acquisitions = self._tracker.describe_acquisitions(now)
