@@ -562,6 +562,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 ## Bugs: workers
 
 - [autoscaler-counts-refused-workers](bugs/workers/autoscaler-counts-refused-workers.md): The autoscaler counted an idle worker with another fingerprint as capacity
+- [autoscaler-refuses-valid-scripts](bugs/workers/autoscaler-refuses-valid-scripts.md): The autoscaler refused a quoted `-a`, and misreported a UTF-16 script
 - [caught-read-error](bugs/workers/caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [crystal-counts-outside-wedge](bugs/workers/crystal-counts-outside-wedge.md): `crystal_counts` accepts a frame outside the wedge (open)
 - [delayed-truncation-is-accepted](bugs/workers/delayed-truncation-is-accepted.md): A truncation long after the open was accepted (open in part)

@@ -34,7 +34,9 @@ JOB_STATES = (
 # These would hide jobs from `squeue` or `scancel`, or make `sbatch` do something else than queue one job here.
 IGNORED_VARIABLES = re.compile(r"SQUEUE_.*|SCANCEL_.*|SBATCH_(ARRAY_INX|CLUSTERS|WAIT)")
 REFUSED_DIRECTIVE = re.compile(
-    rb"^#SBATCH(?:[^#\n]*[ \t])?(-[aMW]|--(?:array|clusters?|wait|test-only)(?![\w-])|hetjob\b)", re.MULTILINE
+    rb"""^#SBATCH(?:(?:"[^"\n]*"|'[^'\n]*'|\\.|[^#"'\\\n])*[ \t])?"""  # Quoted and escaped text is part of a value.
+    rb"(-[aMW]|--(?:array|clusters?|wait|test-only)(?![\w-])|hetjob\b)",
+    re.MULTILINE,
 )
 
 
@@ -49,7 +51,7 @@ def compute_name_prefix(credential: Credential, processor: str) -> str:
 
 
 def read_script(path: Path) -> bytes:
-    """Return the batch script without a byte order mark and carriage returns, which `sbatch` refuses."""
+    """Return the batch script without UTF-16, a byte order mark and carriage returns, which `sbatch` refuses."""
     try:
         with path.open("rb") as file:
             script = file.read(MAX_SCRIPT_SIZE + 1)
@@ -57,6 +59,8 @@ def read_script(path: Path) -> bytes:
         raise ConfigurationError(f"cannot read --sbatch {path}: {error.strerror}") from None
     if len(script) > MAX_SCRIPT_SIZE:
         raise ConfigurationError(f"--sbatch {path} has more than {MAX_SCRIPT_SIZE} bytes, expected a batch script")
+    if script.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        script = script.decode("utf-16", "replace").encode()
     script = script.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
     if not script.startswith(b"#!"):
         raise ConfigurationError(f"--sbatch {path} must be a script whose first line is, for example, #!/bin/bash")

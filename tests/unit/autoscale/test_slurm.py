@@ -44,12 +44,16 @@ def test_unreadable_line_of_the_pool_is_an_error():
         parse_jobs("pool-0|7|RUNNING\n", "pool-")
 
 
-def test_script_from_windows_reads_like_a_clean_one(tmp_path):
-    (path := tmp_path / "job").write_bytes(b"\xef\xbb\xbf" + EXAMPLE_PATH.read_bytes().replace(b"\n", b"\r\n"))
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])
+def test_script_from_windows_reads_like_a_clean_one(tmp_path, encoding):
+    (path := tmp_path / "job").write_text("\ufeff" + EXAMPLE_PATH.read_text(), encoding, newline="\r\n")
     assert read_script(path) == EXAMPLE_PATH.read_bytes()
 
 
-@pytest.mark.parametrize("options", ["--array=1-4", "-c 4 -a1-4", "-M other", "--clusters other", "--wait", "hetjob"])
+@pytest.mark.parametrize(
+    "options",
+    ["--array=1-4", "-c 4 -a1-4", "-M other", "--clusters other", "--wait", "hetjob", '--comment="#1" -a 1-4'],
+)
 def test_directive_that_queues_no_single_local_job_is_refused(tmp_path, options):
     (path := tmp_path / "job").write_text(f"#!/bin/sh\n#SBATCH {options}\n")
     with pytest.raises(ConfigurationError, match="has the directive"):
@@ -58,6 +62,7 @@ def test_directive_that_queues_no_single_local_job_is_refused(tmp_path, options)
 
 def test_similar_directives_and_comments_are_accepted(tmp_path):
     script = b"#!/bin/sh\n# sbatch --array=1-4\n##SBATCH -a 1\n#SBATCH --wait-all-nodes=1 -A my-account # no --array\n"
+    script += b"#SBATCH --comment=\"run -a 3\"\n#SBATCH --comment='run --wait'\n#SBATCH --comment=run\\ -a\n"
     (path := tmp_path / "job").write_bytes(script)
     assert read_script(path) == script
 
