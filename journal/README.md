@@ -184,6 +184,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [finish-outdates-the-result-index](bugs/archive/finish-outdates-the-result-index.md): `run delete` refused an intact export of results
 - [first-archiver-on-wrong-disk](bugs/archive/first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
 - [group-archives-share-names](bugs/archive/group-archives-share-names.md): The DIALS files of one group replaced those of another
+- [growing-archive-reports-loss](bugs/archive/growing-archive-reports-loss.md): A healthy, growing archive reported lost frames
 - [guard-deletes-intact-log](bugs/archive/guard-deletes-intact-log.md): A guard deleted its intact log to join an older or empty quorum
 - [hit-rate-after-discards](bugs/archive/hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
 - [hung-archive-without-frame-backlog](bugs/archive/hung-archive-without-frame-backlog.md): A hung archive stayed healthy for minutes if no frame was due
@@ -261,6 +262,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [default-channel-mask](bugs/clients/default-channel-mask.md): The default channel got another channel's mask
 - [destructor-at-exit-times-out](bugs/clients/destructor-at-exit-times-out.md): A call after the last exit handler timed out
 - [documented-signatures](bugs/clients/documented-signatures.md): The manual gave `commit` another order of parameters
+- [frame-table-differs-from-groups](bugs/clients/frame-table-differs-from-groups.md): The frame table and the groups disagreed about a frame's value
 - [halt-shown-as-closed-port](bugs/clients/halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
 - [hung-second-disk-stops-sender](bugs/clients/hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
 - [integer-options-are-rounded](bugs/clients/integer-options-are-rounded.md): An integer option rounded a fraction
@@ -404,6 +406,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: merging
 
+- [blocked-wedges-omitted-silently](bugs/merging/blocked-wedges-omitted-silently.md): `merge` silently omitted the wedges that a gap blocks
 - [merge-counts-import-twice](bugs/merging/merge-counts-import-twice.md): `merge` counted a run and its import twice
 - [merge-counts-sparse-import-twice](bugs/merging/merge-counts-sparse-import-twice.md): A run and the import of its hits were merged twice
 - [merge-dials-centering](bugs/merging/merge-dials-centering.md): `merge` took DIALS crystals in I2 for C-centered

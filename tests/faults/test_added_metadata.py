@@ -72,5 +72,8 @@ def test_values_that_the_receivers_have_lost_come_from_an_export_or_can_be_added
             cluster.start_node(receiver.name)
         wait_until(lambda: store.list_chunks().is_loss_final)
         assert read_values(client, run, 2) == [1, None]
+        assert list(run.read_added_metadata(120).lost_frames) == [1]
+        run_cli("export", "frames", run.name, tmp_path, "--jobs", 1, cluster=cluster)
+        assert list(wedgeline.open_archive(tmp_path).get_run("run").read_added_metadata().lost_frames) == [1]
         run.add_frame_metadata(0, {"writer": [1, 2]})
         assert read_values(client, run, 2) == [1, 2]

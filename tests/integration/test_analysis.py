@@ -16,7 +16,11 @@ from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from tests.support.crystals import create_random_crystals, encode_stream
 from tests.support.export_slots import export_frames
 from wedgeline.archive.results import ResultExporter
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.archive.run_files import RunFiles, fetch_descriptor
+from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.merging import Merger, follow_runs
+from wedgeline.protocol.control import RunJob
 from wedgeline.rpc import frame_headers
 
 SHAPE = (264, 264)  # Such an image is large enough for the receivers to omit its pixels.
@@ -207,3 +211,50 @@ def test_cost_of_a_long_range_depends_on_the_saved_frames(client, monkeypatch):
     run.delete(force=True)
     pages = [each.args[0] for each in call.call_args_list if getattr(each.args[0], "frame_count", 0) > 1]
     assert [page.first_frame for page in pages] == [0, 200_000, 200_000_000] * 2
+
+
+def test_manifest_lists_as_pending_only_the_frames_that_the_directory_has_never_had(client, tmp_path, monkeypatch):
+    def add_wedge_file(wedge_index):
+        frames = run.iter_frames(range(wedge_index * WEDGE_SIZE, (wedge_index + 1) * WEDGE_SIZE))
+        payloads = [(frame.number, frame.payload) for frame in frames]
+        directory.add_frames(wedge_index, lambda: payloads)
+
+    def run_job(generation):
+        files.update_derived_files(RunJob(generation, run.info.run_id, generation, []), LinkHistory(), Mock(), None)
+        lost_frames = wedgeline.open_archive(tmp_path).get_run(run.name).get_status().lost_frames
+        return list(directory.read_manifest().get_pending_frames()), [gap.first_frame for gap in lost_frames]
+
+    def write_manifest_and_last_file(*arguments):
+        write_manifest(*arguments)
+        add_wedge_file(2)
+
+    run = create_run(client, "pending")
+    (directory := RunDirectory(tmp_path / run.name, fetch_descriptor(client, run))).claim()
+    (files := RunFiles(client, run, directory)).update_attachments()
+    add_wedge_file(0)
+    assert run_job(1) == ([4, 5, 7, 8, 9, 10], [])
+    add_wedge_file(1)
+    directory.layout.get_wedge_path(0).unlink()
+    assert run_job(2) == ([8, 9, 10], [0])
+    write_manifest = directory.write_manifest
+    monkeypatch.setattr(directory, "write_manifest", write_manifest_and_last_file)
+    assert run_job(3) == ([], [0])
+
+
+def test_table_has_committed_crystal_counts_and_merge_reports_a_blocked_wedge(client, tmp_path):
+    image_format = wedgeline.ImageFormat((2, 2), "uint16")
+    run = client.create_run("counted", "counted", 2, image_format=image_format, group_by="delay")
+    with run.open_sender() as sender:
+        for number in (0, 1, 2):
+            sender.send_image(number, np.zeros((2, 2), "uint16"), {"delay": float("nan")})
+    run.finish(4)
+    lease = client.claim_wedge("counted", timeout=60, lease_duration=600)
+    lease.commit(encode_stream([]), hit_frames=[1], crystal_counts={1: 2})
+    run.wait_until_complete(120, allow_gaps=True)
+    assert list(run.get_status().groups) == ["(no value)"]
+    (statistics,) = follow_runs(client, [run.name], Merger("P43212"), follow=False)
+    assert statistics.runs[run.name].blocked_wedges == [1]
+    assert run.list_accepted_results()[0].crystal_counts == {1: 2}
+    export_frames(client, run, tmp_path)
+    ResultExporter(client, run, tmp_path / "results.bin").replace_file(allow_incomplete=True)
+    assert wedgeline.open_archive(tmp_path).get_run(run.name).list_accepted_results()[0].crystal_counts == {1: 2}

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -15,30 +16,34 @@ from wedgeline.archive.run_directory import DerivedFiles, RunDirectory
 from wedgeline.archive.shared_calibration import update_shared_calibration
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.archive.wedges import LocationFilter, WedgeExporter, WedgeOutcome
-from wedgeline.client.added_metadata import ChunkStore
+from wedgeline.client.added_metadata import ChunkStore, get_chunk_frames
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
 from wedgeline.client.object_reader import ObjectReader
 from wedgeline.client.run import Run
 from wedgeline.errors import RunNotFoundError
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.result_batch import create_entry
 from wedgeline.formats.result_file import ExportedResult, ResultFile
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
+from wedgeline.formats.wedge_file import read_mapped_contents
 from wedgeline.jungfrau.attachments import list_calibration_parts
 from wedgeline.protocol import control
-from wedgeline.protocol.gaps import get_gap_frames, list_intervals
+from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
 from wedgeline.protocol.records import (
     CALIBRATION_ATTACHMENT,
     ObjectPointer,
     RecordSet,
     Series,
     decode_bitmap,
+    find_wedges,
     split_object_id,
 )
 from wedgeline.protocol.status import Gap, RunStatus
+from wedgeline.storage.fenced_file import name_path_in_errors
 
 UNREADABLE_REASON = "no receiver and no archive file returned a valid copy"
 EARLIER_ARCHIVE_REASON = "only in an earlier archive, at {}"
@@ -88,6 +93,7 @@ class RunFiles:
         self._awaits_receivers = awaits_receivers
         self._skipped_frames = BitMap()
         self._metadata_chunk_count = 0
+        self._lost_metadata_frames = BitMap()
 
     def _create_object_reader(self, info: control.RunInfo) -> ObjectReader:
         """A reader that leaves out directories reports no loss, because one of those may have the object."""
@@ -143,7 +149,9 @@ class RunFiles:
         new_payloads = {entry.pointer.object_id: payload for entry, payload in fetched}
         self.directory.add_metadata_chunks(new_payloads)
         self._metadata_chunk_count = len(payloads) + len(new_payloads)
-        return len(new_payloads) == len(absent_entries)
+        lost_entries = [entry for entry in absent_entries if entry.pointer.object_id not in new_payloads]
+        self._lost_metadata_frames = get_chunk_frames(lost_entries)
+        return not lost_entries
 
     def load_original_start(self) -> None:
         """Give the wedge files that are named after another run the geometry of that run, while it exists."""
@@ -169,16 +177,36 @@ class RunFiles:
         """Write a manifest unless the directory has one of the job's generation. An export passes no `results`."""
         old_manifest = self.directory.read_manifest()
         is_verification = old_manifest is not None and old_manifest.generation >= job.generation
-        if not is_verification:
-            self.directory.write_manifest(self._create_manifest(old_manifest, results), job.generation)
-        return self.directory.regenerate_derived_files(history, validate_lease, verifies_links=is_verification)
+        if is_verification:
+            return self.directory.regenerate_derived_files(history, validate_lease)
+        self.directory.write_manifest(manifest := self._create_manifest(old_manifest, results), job.generation)
+        derived = self.directory.regenerate_derived_files(history, validate_lease, verifies_links=False)
+        has_pending_frames = manifest.is_finished and manifest.pending_frames
+        if has_pending_frames and manifest.get_pending_frames() <= derived.frames | derived.stub_frames:
+            # Other slots have written the last wedge files meanwhile. The master file lists them, so no job follows.
+            self.directory.write_manifest(replace(manifest, pending_frames=UNSET), job.generation)
+            derived = self.directory.regenerate_derived_files(history, validate_lease, verifies_links=False)
+        return derived
+
+    def _find_pending_frames(self, manifest: Manifest, old: Manifest, released_frames: BitMap) -> BitMap:
+        """Return the saved frames that the cluster has yet to supply. Only the files of new frames are read."""
+        layout, wedge_size = self.directory.layout, self.directory.wedges.wedge_size
+        frames = manifest.get_saved_frames()
+        frames -= old.get_saved_frames() - old.get_pending_frames() - get_gap_frames(old.lost_frames)
+        frames -= get_gap_frames(manifest.lost_frames) | get_interval_numbers(manifest.discarded_frames)
+        frames -= released_frames
+        with name_path_in_errors("read", layout.path):
+            for wedge_index in set(find_wedges(frames, wedge_size)).intersection(layout.list_wedge_indexes()):
+                for contents in filter(None, map(read_mapped_contents, list_record_paths(layout, wedge_index))):
+                    frames -= BitMap([*contents.index["number"].tolist(), *contents.stubs])
+        return frames
 
     def _create_manifest(self, old_manifest: Manifest | None, results: ArchivedResults | None) -> Manifest:
         status, old = self.run.get_status(), old_manifest or Manifest(descriptor=self.directory.descriptor)
         exports = self._client.registry.call(control.GetExports(self.run.info.run_id), control.ExportList)
         discarded_frames = decode_bitmap(exports.discarded_frames)
         unlisted_frames = self._skipped_frames - discarded_frames - get_gap_frames(status.lost_frames)
-        return Manifest(
+        manifest = Manifest(
             descriptor=self.directory.descriptor,
             frame_count=get_frame_extent(status),
             is_finished=status.is_finished,
@@ -197,7 +225,12 @@ class RunFiles:
             metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
             label_version=status.label_version,
+            lost_metadata_frames=list_intervals(self._lost_metadata_frames) or UNSET,
         )
+        # An archive has had each released frame, unless an earlier archive has it. An export has yet to copy those.
+        released_frames = decode_bitmap(exports.released_frames) if results else BitMap()
+        pending_frames = self._find_pending_frames(manifest, old, released_frames)
+        return replace(manifest, pending_frames=list_intervals(pending_frames) or UNSET)
 
     def update_results(self, earlier_objects: Sequence[RecordSet]) -> ArchivedResults:
         """Add the results that no batch has, and read back all of them. `earlier_objects` stay in another archive."""

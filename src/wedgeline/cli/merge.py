@@ -36,7 +36,7 @@ def merge_runs(
 ) -> int:
     """Merge CrystFEL or DIALS results, and show completeness, multiplicity, CC1/2 and the cell.
 
-    The exit status is 3 if results are lost.
+    The exit status is 3 if results are lost, or if gaps leave wedges without a result.
 
     Parameters
     ----------
@@ -80,7 +80,7 @@ def merge_runs(
             else:
                 _print_statistics(statistics, shows_shells=is_final or is_drained, shows_runs=bool(labels))
             previous = statistics
-    return EXIT_GAPS if any(progress.lost_wedges for progress in statistics.runs.values()) else 0
+    return EXIT_GAPS if any(each.lost_wedges or each.blocked_wedges for each in statistics.runs.values()) else 0
 
 
 def _limit_malloc_arenas() -> None:

@@ -11,9 +11,10 @@ import itertools
 import logging
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
@@ -31,6 +32,10 @@ ALL_FRAMES = range(MAX_FRAME_COUNT)
 CANCEL_TIMEOUT = 2.0
 
 logger = logging.getLogger(__name__)
+
+
+def get_chunk_frames(entries: Iterable[control.ChunkEntry]) -> BitMap:
+    return BitMap().union(*(BitMap(entry.frame_numbers) for entry in entries))
 
 
 class ChunkStore:
@@ -148,6 +153,7 @@ class AddedMetadataReader:
         self._store = ChunkStore(registry, records, info)
         self._metadata = AddedMetadata()
         self._object_ids: set[int] = set()
+        self._lost_entries: dict[int, control.ChunkEntry] = {}  # The entries are keyed by object id.
         self._read_count = 0  # Every chunk below this index has been read.
         self._lock = threading.Lock()
 
@@ -160,6 +166,9 @@ class AddedMetadataReader:
             for object_id, chunk in self._store.iter_chunks(replace(listing, entries=entries), timeout):
                 self._metadata.add_chunk(chunk)
                 self._object_ids.add(object_id)
+            listed_entries = self._lost_entries | {entry.pointer.object_id: entry for entry in entries}
+            self._lost_entries = {key: each for key, each in listed_entries.items() if key not in self._object_ids}
+            self._metadata.lost_frames = get_chunk_frames(self._lost_entries.values())
             if frame_numbers is None:
                 self._read_count = listing.chunk_count
             return self._metadata

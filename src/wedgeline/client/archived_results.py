@@ -80,6 +80,7 @@ class ArchivedResults:
             excluded_frames.serialize() if excluded_frames else None,
             is_complete=part.is_complete,
             groups=None if groups is None else {name: BitMap(frames).serialize() for name, frames in groups.items()},
+            crystal_counts=None if part.crystal_counts is UNSET else part.crystal_counts,
         )
 
     def read_payload(self, entry: AcceptedResult) -> bytes:

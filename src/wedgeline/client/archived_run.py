@@ -4,6 +4,7 @@ Rules:
 - Only record files are evidence, because a derived file can be out of date. Each frame and result matches its checksum.
 - The manifest says which frames and results the run has. One that no file has is an error, and is never skipped.
 - An archiver may still be writing, so each call sees the newest manifest. Wedge files can be ahead of that manifest.
+- A frame that the manifest lists as *pending* is not lost while no file has it. The run is then not drained.
 """
 
 import functools
@@ -29,14 +30,14 @@ from wedgeline.client.image_metadata import ImageMetadata, iter_wedge_contents
 from wedgeline.client.lease import Frame
 from wedgeline.client.object_reader import Attachments, read_archived_attachment
 from wedgeline.client.readable_run import ReadableRun
-from wedgeline.errors import RunNotFoundError, StorageError
+from wedgeline.errors import IncompleteRunError, RunNotFoundError, StorageError
 from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.wedge_file import WedgeContents
 from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import AddedMetadata
-from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
+from wedgeline.protocol.gaps import get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, convert_to_integer
 from wedgeline.protocol.records import Row, find_wedges, format_numbers
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
@@ -68,7 +69,11 @@ class _Snapshot:
 
     @functools.cached_property
     def saved_frames(self) -> BitMap:
-        return BitMap(range(self.manifest.frame_count)) - get_gap_frames(self.manifest.gaps)
+        return self.manifest.get_saved_frames()
+
+    @functools.cached_property
+    def pending_frames(self) -> BitMap:
+        return self.manifest.get_pending_frames()
 
     @functools.cached_property
     def discarded_frames(self) -> BitMap:
@@ -89,10 +94,11 @@ class _Wedge(NamedTuple):
     files: list[tuple[WedgeContents, BitMap]]  # Each file is listed with the frames and stubs that no newer one has.
     stored_frames: BitMap  # The files have the pixels of these frames.
     stub_frames: BitMap  # The files have only the metadata of these frames.
-    absent_frames: BitMap  # These frames were saved, but no intact index lists them.
+    absent_frames: BitMap  # These frames were saved and are not pending, but no intact index lists them.
+    pending_frames: BitMap  # These frames were saved, and have not been written yet.
 
     def list_rows(self) -> list[Row]:
-        rows = {number: (number, 0, 0) for number in self.absent_frames}
+        rows = {number: (number, 0, 0) for number in self.absent_frames | self.pending_frames}
         for contents, frames in self.files:
             file_rows = (*contents.rows, *(stub.row for stub in contents.stubs.values()))
             rows.update((row[0], row) for row in file_rows if row[0] in frames)
@@ -146,7 +152,11 @@ class ArchivedRun(ReadableRun):
             wedges = self._iter_wedges(snapshot, snapshot.saved_frames)
             return BitMap().union(*(wedge.absent_frames for wedge in wedges)) - snapshot.discarded_frames
 
-        return ArchivedRunStatus(self.name, snapshot.manifest, self._get_results(snapshot), find_lost_frames)
+        def has_pending_frames() -> bool:
+            return any(wedge.pending_frames for wedge in self._iter_wedges(snapshot, snapshot.pending_frames))
+
+        results = self._get_results(snapshot)
+        return ArchivedRunStatus(self.name, snapshot.manifest, results, find_lost_frames, has_pending_frames)
 
     def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
         return dict(self._get_snapshot().manifest.get_labels())
@@ -219,7 +229,8 @@ class ArchivedRun(ReadableRun):
     def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
         return (
             f"the results of wedges {format_numbers(wedge_indexes)} of run {self.name} are in no intact file of "
-            f"{self.path}; copy that directory again, or restore it from a backup"
+            f"{self.path}; if a receiver is down, start it so that they are archived. Otherwise copy that directory "
+            "again, or restore it from a backup"
         )
 
     # Frames
@@ -258,9 +269,22 @@ class ArchivedRun(ReadableRun):
             if frames := BitMap(contents.stubs) & remaining_frames:
                 remaining_frames, stub_frames = remaining_frames - frames, stub_frames | frames
                 files.append((contents, frames))
-        return _Wedge(
-            files, stored_frames, stub_frames, (numbers & snapshot.saved_frames) - stored_frames - stub_frames
-        )
+        absent_frames = (numbers & snapshot.saved_frames) - stored_frames - stub_frames
+        pending_frames = absent_frames & snapshot.pending_frames
+        return _Wedge(files, stored_frames, stub_frames, absent_frames - pending_frames, pending_frames)
+
+    def find_pending_frames(self, numbers: BitMap) -> BitMap:
+        snapshot = self._get_snapshot()
+        manifest = snapshot.manifest
+        if manifest.is_finished:
+            numbers = numbers & BitMap(range(manifest.frame_count))
+        size = self.wedge_size
+        accepted_ranges = ((first * size, (last + 1) * size - 1) for first, last in manifest.accepted_wedges)
+        # A result can be ahead of the manifest, which then lists its frames as a gap or does not list them.
+        unlisted_frames = numbers - snapshot.saved_frames - get_interval_numbers(accepted_ranges)
+        frames = unlisted_frames | (numbers & snapshot.pending_frames)
+        wedges = self._iter_wedges(snapshot, frames)
+        return frames - BitMap().union(*(wedge.stored_frames | wedge.stub_frames for wedge in wedges))
 
     def _describe_absent_frame(self, snapshot: _Snapshot, number: int) -> str:
         manifest = snapshot.manifest
@@ -281,6 +305,7 @@ class ArchivedRun(ReadableRun):
         snapshot, metadata, absent_frames = self._get_snapshot(), ImageMetadata(), BitMap()
         for wedge in self._iter_wedges(snapshot, numbers):
             absent_frames |= wedge.absent_frames
+            metadata.pending_frames |= wedge.pending_frames
             metadata.discarded_frames |= wedge.stub_frames
             for contents, frames in wedge.files:
                 metadata.add_table(contents.first_frame, contents.metadata, frames)
@@ -289,7 +314,8 @@ class ArchivedRun(ReadableRun):
         return metadata
 
     def _iter_frames(self, numbers: BitMap, timeout: float, skips_discarded: bool) -> Iterator[Frame]:
-        snapshot, unreadable_frames = self._get_snapshot(), BitMap()
+        """An open run yields what the directory has so far. A finished one must not look smaller than it is."""
+        snapshot, unreadable_frames, pending_frames = self._get_snapshot(), BitMap(), BitMap()
         archived = control.ArchivedFrames(control.EMPTY_BITMAP, control.EMPTY_BITMAP, [self._location])
         for wedge in self._iter_wedges(snapshot, numbers):
             discarded_frames = wedge.stub_frames | (wedge.absent_frames & snapshot.discarded_frames)
@@ -299,6 +325,7 @@ class ArchivedRun(ReadableRun):
                     discarded_frames,
                 )
             unreadable_frames |= wedge.absent_frames - discarded_frames
+            pending_frames |= wedge.pending_frames
             rows = [row for row in wedge.list_rows() if row[0] in wedge.stored_frames]
             while rows:
                 read_count, failed_frames = 0, set()
@@ -313,4 +340,9 @@ class ArchivedRun(ReadableRun):
             problem = self._describe_absent_frame(snapshot, unreadable_frames.min())
             raise DamagedDirectoryError(
                 f"cannot read frame {format_numbers(unreadable_frames)} of run {self.name}: {problem}"
+            )
+        if pending_frames and snapshot.manifest.is_finished:
+            raise IncompleteRunError(
+                f"frames {format_numbers(pending_frames)} of run {self.name} are not in {self.path} yet; wait until "
+                "they are archived or exported"
             )

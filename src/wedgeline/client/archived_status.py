@@ -20,7 +20,12 @@ class ArchivedRunStatus:
     """`lost_frames` and `is_complete` read the index of every wedge file on first use. No field verifies a payload."""
 
     def __init__(
-        self, name: str, manifest: Manifest, results: ArchivedResults, find_lost_frames: Callable[[], BitMap]
+        self,
+        name: str,
+        manifest: Manifest,
+        results: ArchivedResults,
+        find_lost_frames: Callable[[], BitMap],
+        has_pending_frames: Callable[[], bool],
     ) -> None:
         descriptor, gap_frames = manifest.descriptor, get_gap_frames(manifest.gaps)
         excluded_frames = get_gap_frames(manifest.excluded_frames)
@@ -40,7 +45,9 @@ class ArchivedRunStatus:
         self.excluded_frames = manifest.excluded_frames
         self.missing_frame_count = len(gap_frames)
         self.saved_frame_count = manifest.frame_count - len(gap_frames)
-        self.blocking_frame_count = len(gap_frames - excluded_frames)
+        self.blocking_frame_count = len(
+            get_gap_frames(gap for gap in self.gaps if not gap.is_pending) - excluded_frames
+        )
         self.wedge_count = -(-manifest.frame_count // descriptor.wedge_size)
         self.completed_wedge_count = len(results.entries) + len(results.lost_wedges)
         self.lost_result_count = len(results.lost_wedges)
@@ -52,11 +59,12 @@ class ArchivedRunStatus:
         waiting_wedges = find_expected_wedges(self.processor, manifest.frame_count, excluded_frames, self.wedge_size)
         waiting_wedges -= BitMap(results.entries) | results.lost_wedges
         waiting_wedges -= find_wedges(gap_frames - excluded_frames, self.wedge_size)
-        self.is_drained = self.is_finished and not (waiting_wedges or any(gap.is_pending for gap in self.gaps))
+        has_pending_gaps = any(gap.is_pending for gap in self.gaps)
+        self.is_drained = self.is_finished and not (waiting_wedges or has_pending_gaps or has_pending_frames())
 
     @functools.cached_property
     def lost_frames(self) -> list[Gap]:
-        """The frames that were saved, but whose wedge files are damaged, or have not been written or copied here."""
+        """The frames that were saved and are not pending, but whose wedge files are damaged or absent."""
         return [Gap(first, last, ABSENT_FILE_REASON) for first, last in list_intervals(self._find_lost_frames())]
 
     @property

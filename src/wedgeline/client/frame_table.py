@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wedgeline.errors import InvalidRequestError, WedgelineError
-from wedgeline.protocol.groups import format_group_name
+from wedgeline.protocol.groups import format_group_name, format_value, is_value_missing
 
 NUMBER_COLUMN = "frame_number"
 FLOAT32_TOLERANCE = 1e-6  # The relative difference between a number and its nearest 32-bit float is below this.
@@ -50,13 +50,14 @@ class FrameTable(Mapping[str, Column]):
         return f"the table has no column {name!r:.200}; its columns are {list(self)!r:.1000}"
 
     def find_frames(self, where: Mapping[str, object]) -> NDArray[np.int64]:
-        """Return the numbers of the frames that have every value in `where`. Only None matches an unknown value."""
+        """Return the numbers of the frames that have every value in `where`. None and NaN match an unknown one."""
         is_selected = np.ones(self.row_count, np.bool_)
         for name, value in where.items():
             if name not in self._columns:
                 raise InvalidRequestError(self._describe_absent_column(name))
+            value = value.item() if isinstance(value, np.generic) else value
             is_unknown = np.ma.getmaskarray(column := self[name])
-            is_selected &= is_unknown if value is None else ~is_unknown & _match_value(name, column, value)
+            is_selected &= is_unknown if is_value_missing(value) else ~is_unknown & _match_value(name, column, value)
         return np.asarray(self[NUMBER_COLUMN].data[is_selected])
 
     def to_pandas(self) -> Any:
@@ -78,21 +79,29 @@ class FrameTable(Mapping[str, Column]):
 
 
 def _match_value(name: str, column: Column, value: object) -> NDArray[np.bool_]:
-    """Numbers match if they name one group, so 0.1 matches the 32-bit 0.1 of a timing system."""
-    value, is_text = value.item() if isinstance(value, np.generic) else value, column.dtype.kind == "O"
+    """Values match if they name one group, so 0.1 matches the 32-bit 0.1 of a timing system, and True is not 1."""
+    kind = column.dtype.kind
     if not column.count():
         return np.zeros(len(column), np.bool_)
-    if not isinstance(value, str if is_text else (int, float)):
-        expectation = "text" if is_text else "a boolean" if column.dtype.kind == "b" else "a number"
+    if kind == "O" and isinstance(value, int | float) and (is_equal := column.data == format_value(value)).any():
+        return np.asarray(is_equal)  # A column that mixes types has each boolean and number as text.
+    expectation = {"O": "text", "b": "a boolean"}.get(kind, "a number")
+    if expectation != _describe_type(value):
         raise InvalidRequestError(
             f"where[{name!r}] is {value!r:.200}, expected {expectation} like that column, or None"
         )
-    if isinstance(value, float) and column.dtype.kind == "f":
-        candidates = np.unique(column.data[np.isclose(column.data, value, FLOAT32_TOLERANCE, 0)]).tolist()
+    if isinstance(value, int | float) and kind == "f":
+        candidates = np.unique(column.data[np.isclose(column.data, float(value), FLOAT32_TOLERANCE, 0)]).tolist()
         return np.isin(
             column.data, [each for each in candidates if format_group_name(each) == format_group_name(value)]
         )
     return np.asarray(column.data == value)
+
+
+def _describe_type(value: object) -> str | None:
+    if isinstance(value, bool):
+        return "a boolean"
+    return "text" if isinstance(value, str) else "a number" if isinstance(value, int | float) else None
 
 
 def _are_columns_equal(first: Column, second: Column) -> bool:

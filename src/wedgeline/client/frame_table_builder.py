@@ -28,6 +28,8 @@ from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.groups import format_group_name
 from wedgeline.protocol.records import decode_bitmap, find_wedges, format_numbers
 
+CRYSTAL_COLUMN = "crystal_count"
+
 logger = logging.getLogger(__name__)
 
 
@@ -36,7 +38,7 @@ def build_frame_table(run: ReadableRun, selection: BitMap, allow_incomplete: boo
     if status.frame_count is not None and not status.is_frame_count_uncertain:
         selection = selection & BitMap(range(status.frame_count))
     metadata = run.read_image_metadata(selection, timeout)
-    saved_frames = metadata.frames | metadata.unreadable_frames
+    saved_frames = metadata.frames | metadata.unreadable_frames | metadata.pending_frames
     extent = max(status.frame_count or 0, status.saved_frame_count + status.missing_frame_count)
     numbers = selection & BitMap(range(max(extent, saved_frames.max() + 1 if saved_frames else 0)))
     builder = _TableBuilder(numbers, saved_frames, allow_incomplete, timeout)
@@ -45,6 +47,8 @@ def build_frame_table(run: ReadableRun, selection: BitMap, allow_incomplete: boo
         builder.warnings.append(f"run {run.name} {state}, so it may have further frames")
     if missing_frames := numbers - saved_frames:
         builder.warnings.append(f"frames {format_numbers(missing_frames)} are missing")
+    if metadata.pending_frames:
+        builder.warnings.append(f"frames {format_numbers(metadata.pending_frames)} are not in the directory yet")
     if metadata.unreadable_frames:
         numbers_text = format_numbers(metadata.unreadable_frames)
         builder.report_loss(f"cannot read the metadata of frames {numbers_text} of run {run.name}: {metadata.problem}")
@@ -54,7 +58,10 @@ def build_frame_table(run: ReadableRun, selection: BitMap, allow_incomplete: boo
             "column, and are only in `frame.metadata`"
         )
     builder.add_states(
-        missing=missing_frames, discarded=metadata.discarded_frames, unreadable=metadata.unreadable_frames
+        missing=missing_frames,
+        pending=metadata.pending_frames,
+        discarded=metadata.discarded_frames,
+        unreadable=metadata.unreadable_frames,
     )
     builder.add_flags("is_excluded", numbers, get_gap_frames(status.excluded_frames))
     builder.add_results(run, "")
@@ -115,39 +122,52 @@ class _TableBuilder:
 
     def add_results(self, run: ReadableRun, prefix: str) -> None:
         """Add the hits of `run`, and the values that its results have for single frames."""
-        entries = self._list_entries(run)
+        entries, counts_crystals = self._list_entries(run)
         hit_frames, classified_frames = BitMap(), BitMap()
         for entry in entries:
             if entry.hit_frames is not None:
                 hit_frames |= decode_bitmap(entry.hit_frames)
                 classified_frames |= get_wedge_frames(entry, run.wedge_size) if entry.is_complete else BitMap()
         self.add_flags(f"{prefix}is_hit", hit_frames | (classified_frames & self._saved_frames), hit_frames)
-        columns = self._read_result_columns(run, entries)
+        columns = self._read_result_columns(run, entries, counts_crystals)
         columns.pop("is_hit", None)  # The result's `hit_frames` decide, because stages and the archive follow those.
         for name, column in columns.items():
             self._add_column(prefix + name, self._expand_column(column), "result.")
 
-    def _list_entries(self, run: ReadableRun) -> list[AcceptedResult]:
-        """Return the results of the selected frames, in wedge order."""
+    def _list_entries(self, run: ReadableRun) -> tuple[list[AcceptedResult], bool]:
+        """Return the results of the selected frames in wedge order, and whether any result has `crystal_counts`."""
         status, wedge_indexes = run.get_status(None, self._timeout), find_wedges(self._numbers, run.wedge_size)
         try:
-            entries = [each for each in run.list_accepted_results(self._timeout) if each.wedge_index in wedge_indexes]
+            all_entries = run.list_accepted_results(self._timeout)
         except NoResultsError as error:
             self.warnings.append(str(error))
-            return []
+            return [], False
+        entries = [entry for entry in all_entries if entry.wedge_index in wedge_indexes]
         listed_wedges = BitMap(entry.wedge_index for entry in entries)
         if lost_wedges := BitMap(status.lost_result_wedges) & wedge_indexes:
             self.report_loss(f"the results of wedges {format_numbers(lost_wedges)} of run {run.name} are lost")
         frames = self._saved_frames - get_gap_frames(status.excluded_frames) if run.processor else BitMap()
         if pending_wedges := find_wedges(frames, run.wedge_size) - listed_wedges - lost_wedges:
             self.warnings.append(f"wedges {format_numbers(pending_wedges)} of run {run.name} have no result")
-        return sorted((each for each in entries if each.wedge_index not in lost_wedges), key=lambda e: e.wedge_index)
+        entries = sorted((each for each in entries if each.wedge_index not in lost_wedges), key=lambda e: e.wedge_index)
+        return entries, any(entry.crystal_counts for entry in all_entries)
 
-    def _read_result_columns(self, run: ReadableRun, entries: list[AcceptedResult]) -> dict[str, SparseColumn]:
+    def _get_crystal_counts(self, entry: AcceptedResult, wedge_size: int) -> dict[int, int]:
+        """Return the counts that the worker has committed. Another frame has 0 only if the result is complete."""
+        if entry.crystal_counts is None:
+            return {}
+        counted_frames = get_wedge_frames(entry, wedge_size) & self._saved_frames if entry.is_complete else ()
+        return dict.fromkeys(counted_frames, 0) | entry.crystal_counts
+
+    def _read_result_columns(
+        self, run: ReadableRun, entries: list[AcceptedResult], counts_crystals: bool
+    ) -> dict[str, SparseColumn]:
+        """With `counts_crystals`, a result whose payload gives no crystal counts has those of its commit."""
         numbers: defaultdict[str, list[int]] = defaultdict(list)
         values: defaultdict[str, list[Any]] = defaultdict(list)
         first_errors: dict[str, str] = {}
         read_count, unreadable_wedges, invalid_wedges = 0, BitMap(), BitMap()
+        uncounted_entries = {entry.wedge_index: entry for entry in entries if counts_crystals}
         while read_count < len(entries):
             try:
                 for payload in run.read_payloads(entries[read_count:], self._timeout):
@@ -161,6 +181,8 @@ class _TableBuilder:
                         invalid_wedges.add(entry.wedge_index)
                         first_errors.setdefault("invalid", str(error))
                         continue
+                    if CRYSTAL_COLUMN in columns:
+                        uncounted_entries.pop(entry.wedge_index, None)
                     for name, column_values in columns.items():
                         numbers[name] += frames
                         values[name] += column_values
@@ -168,6 +190,10 @@ class _TableBuilder:
                 unreadable_wedges.add(entries[read_count].wedge_index)
                 first_errors.setdefault("unreadable", str(error))
                 read_count += 1
+        for entry in uncounted_entries.values():
+            counts = self._get_crystal_counts(entry, run.wedge_size)
+            numbers[CRYSTAL_COLUMN] += counts
+            values[CRYSTAL_COLUMN] += counts.values()
         if unreadable_wedges:
             wedges = f"wedges {format_numbers(unreadable_wedges)} of run {run.name}"
             self.report_loss(f"cannot read the results of {wedges}: {first_errors['unreadable']}")
@@ -184,15 +210,18 @@ class _TableBuilder:
         except StorageError as error:
             self.report_loss(str(error))
             added_metadata = AddedMetadata()
+        if lost_frames := added_metadata.lost_frames & self._numbers:
+            self.warnings.append(
+                f"added metadata of frames {format_numbers(lost_frames)} is lost, so those values are unknown unless "
+                "they have been added again"
+            )
         for key in added_metadata.keys:
             added = SparseColumn.create(self._number_array, added_metadata.get_values(key, self._numbers))
             if (own := columns.get(key)) is None:
                 columns[key] = added
             elif conflicting_frames := _find_conflicts(own, added):
                 conflicting_columns[f"added.{key}"], conflicting_columns[f"image.{key}"] = added, own
-                joined = SparseColumn.join([own, added])
-                is_agreed = ~np.isin(joined.numbers, convert_to_array(conflicting_frames))
-                columns[key] = SparseColumn(joined.numbers[is_agreed], joined.values[is_agreed])
+                columns[key] = SparseColumn.join([each.omit_frames(conflicting_frames) for each in (own, added)])
                 self.warnings.append(
                     f"the images and the added metadata have different values of {key} in frames "
                     f"{format_numbers(conflicting_frames)}; see the columns image.{key} and added.{key}"

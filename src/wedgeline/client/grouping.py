@@ -1,6 +1,6 @@
 """Finds the group of each frame of a wedge. Frames that the processor did not read are read after it."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
@@ -25,6 +25,10 @@ def find_metadata_value(metadata: object, key: str) -> object:
     return value
 
 
+def find_group_name(metadata: object, keys: Sequence[str]) -> str:
+    return groups.format_joint_name([groups.format_group_name(find_metadata_value(metadata, key)) for key in keys])
+
+
 class GroupCollector:
     """Belongs to one grant of a run that has `group_by`."""
 
@@ -35,9 +39,7 @@ class GroupCollector:
 
     def add_frame(self, frame: "Frame") -> None:
         if frame.number not in self._names:
-            metadata = frame.metadata
-            names = [groups.format_group_name(find_metadata_value(metadata, key)) for key in self._keys]
-            self._names[frame.number] = groups.format_joint_name(names)
+            self._names[frame.number] = find_group_name(frame.metadata, self._keys)
 
     def read_remaining_frames(self, fetch_frames: Callable[[Grant], Iterator["Frame"]]) -> None:
         if table := pack_rows(row for row in unpack_rows(self._grant.table) if row[0] not in self._names):

@@ -100,6 +100,10 @@ class ReadableRun(ABC):
     def read_image_metadata(self, numbers: BitMap, timeout: float) -> "ImageMetadata":
         """Return the metadata that the images among `numbers` carry, without reading their pixels if possible."""
 
+    def find_pending_frames(self, numbers: BitMap) -> BitMap:
+        """Return those of `numbers`, which are frames of results, that a directory has not received yet."""
+        return BitMap()
+
     @abstractmethod
     def read_added_metadata(self, timeout: float = DEFAULT_TIMEOUT) -> "AddedMetadata":
         """Return the values that `add_frame_metadata` has stored so far."""

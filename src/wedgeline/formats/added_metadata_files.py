@@ -13,6 +13,7 @@ from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.manifest import Manifest
 from wedgeline.protocol.added_metadata import AddedMetadata, decode_chunk
+from wedgeline.protocol.gaps import get_interval_numbers
 
 MAGIC = b"WDGLCLS1"
 CHECKSUM_SIZE = 8
@@ -57,6 +58,8 @@ def read_added_metadata(layout: ExportLayout, manifest: Manifest) -> AddedMetada
             f"{manifest.metadata_chunk_count}; restore that directory from a backup"
         )
     try:
-        return AddedMetadata(map(decode_chunk, payloads.values()))
+        metadata = AddedMetadata(map(decode_chunk, payloads.values()))
     except InvalidRequestError as error:
         raise StorageError(f"the files in {path} contradict each other: {error}") from None
+    metadata.lost_frames = get_interval_numbers(manifest.lost_metadata_frames or ())
+    return metadata

@@ -3,8 +3,12 @@
 `METADATA_PATH/KEY` has the values of one key, and `PRESENCE_PATH/KEY` is 1 for each image with a value. The keys of a
 nested map are joined with a dot. Booleans are 0 and 1, because CrystFEL cannot read an HDF5 enumeration. A key whose
 values do not fit one numeric type gives text, in which a value that is not a string is JSON.
+
+Those conversions lose the type of a value, on which its group depends: `True` is not the group `1`. For each column
+that does not show its values exactly, the `FrameMap` of a wedge file therefore has the original values too.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -14,6 +18,7 @@ import msgspec
 import numpy as np
 
 from wedgeline.formats.hdf5 import create_group, escape_name, h5py, replace_nul
+from wedgeline.protocol import groups
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -27,6 +32,7 @@ MAX_KEY_LENGTH = 200
 ROWS_PER_CHUNK = 4096
 ROWS_PER_WRITE = 1 << 20
 _FILL_VALUES = {"u": 0, "i": 0, "f": np.nan, "O": ""}  # The fill values are keyed by the kind of the data type.
+_format_scalar = functools.lru_cache(4096, typed=True)(groups.format_value)
 
 
 class Column(NamedTuple):
@@ -38,13 +44,25 @@ class Column(NamedTuple):
 class MetadataTable:
     columns: dict[str, Column] = field(default_factory=dict)
     omitted_keys: frozenset[str] = frozenset()  # They exceed a limit, so values of theirs are in the frames only.
+    # For each column that has converted a value, this is the MessagePack of the original value or None of each row.
+    # HDF5 does not store it, so it is empty in a table from `read_metadata`.
+    original_values: dict[str, bytes] = field(default_factory=dict)
+
+    def get_original_values(self, key: str) -> "NDArray[Any]":
+        """Return the value of each row of a column with the type that it has in `frame.metadata`."""
+        if key in self.original_values:
+            values = msgspec.msgpack.decode(self.original_values[key])
+            return np.fromiter(values, object, len(values))
+        array = self.columns[key].values
+        return array.view(np.bool_) if array.dtype == np.uint8 else array
 
 
-class EncodedTable(msgspec.Struct, frozen=True, array_like=True):
-    """A `MetadataTable` for MessagePack. It has what `read_metadata` returns, in the same order."""
+class EncodedTable(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """A `MetadataTable` for MessagePack. Its columns are those that `read_metadata` returns, in the same order."""
 
     columns: dict[str, tuple[str, bytes | list[str], bytes]]  # The data type, the values and `is_present`.
     omitted_keys: list[str]
+    original_values: dict[str, bytes] = {}
 
     @classmethod
     def create(cls, table: MetadataTable) -> "EncodedTable":
@@ -52,7 +70,7 @@ class EncodedTable(msgspec.Struct, frozen=True, array_like=True):
             key: (values.dtype.str, values.tolist() if values.dtype.hasobject else values.tobytes(), flags.tobytes())
             for key, (values, flags) in sorted(table.columns.items())
         }
-        return cls(columns, sorted(table.omitted_keys)[:MAX_COLUMN_COUNT])
+        return cls(columns, sorted(table.omitted_keys)[:MAX_COLUMN_COUNT], dict(sorted(table.original_values.items())))
 
     def decode_table(self) -> MetadataTable:
         columns = {
@@ -62,7 +80,7 @@ class EncodedTable(msgspec.Struct, frozen=True, array_like=True):
             )
             for key, (dtype, values, flags) in self.columns.items()
         }
-        return MetadataTable(columns, frozenset(self.omitted_keys))
+        return MetadataTable(columns, frozenset(self.omitted_keys), self.original_values)
 
 
 class MetadataCollector:
@@ -82,7 +100,12 @@ class MetadataCollector:
 
     def create_table(self) -> MetadataTable:
         columns = {key: _create_column(values, _choose_dtype(values)) for key, values in self._values.items()}
-        return MetadataTable(columns, frozenset(self._omitted_keys))
+        original_values = {
+            key: msgspec.msgpack.encode(values)
+            for key, values in self._values.items()
+            if not _is_column_exact(columns[key], values)
+        }
+        return MetadataTable(columns, frozenset(self._omitted_keys), original_values)
 
 
 def write_metadata(file: h5py.File, row_count: int, tables: Mapping[int, MetadataTable]) -> list[str]:
@@ -115,10 +138,28 @@ def read_metadata(file: h5py.File) -> MetadataTable:
 
 
 def create_value_array(values: Sequence[Any]) -> "NDArray[Any]":
-    """Return `values`, of which none is None, with the type of a column. Booleans get the type `bool`."""
-    if (dtype := _choose_dtype(values)) == "O":
-        return np.array(list(map(_format_value, values)), object)
-    return np.array(values, np.bool_ if dtype == "u1" else dtype)
+    """Return `values`, of which none is None, as a column of the frame table.
+
+    That has only booleans, only numbers, or text. In text, a boolean or a number is the name of its group, so a value
+    is in the same group whichever other values the column has. A list, a map and bytes are JSON.
+    """
+    dtype = _choose_dtype(values)
+    if dtype == "u1":
+        return np.array(values, np.bool_)
+    if dtype != "O" and bool not in set(map(type, values)):
+        return np.array(values, dtype)
+    return np.array([value if type(value) is str else _format_table_value(value) for value in values], object)
+
+
+def _format_table_value(value: object) -> str:
+    return _format_scalar(value) if isinstance(value, int | float) else msgspec.json.encode(value).decode()
+
+
+def _is_column_exact(column: Column, values: Sequence[Any]) -> bool:
+    """Return whether `column` has each of `values` with its type."""
+    if column.values.dtype.hasobject:
+        return all(value is None or value == text for value, text in zip(values, column.values.tolist(), strict=True))
+    return len(set(map(type, values)) - {type(None)}) == 1
 
 
 def _flatten_map(entries: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:

@@ -50,11 +50,20 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     confirmed_frames: list[tuple[int, int]] | None = None
     labels: dict[str, str] | None = None  # These include inherited labels. None means `descriptor.initial_labels`.
     label_version: int = 0  # Of two statements about the labels of one run, that with the higher version is newer.
+    metadata_chunk_count: int = 0  # The directory has had this many chunks of added metadata.
+    # The next two are unset if they are empty. The cluster could not supply a chunk of added metadata of these frames.
+    lost_metadata_frames: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
+    # These saved frames have never been in a wedge file of the directory, so their absence from it is not a loss.
+    pending_frames: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
 
     def get_labels(self) -> dict[str, str]:
         return self.descriptor.initial_labels if self.labels is None else self.labels
 
-    metadata_chunk_count: int = 0  # The directory has had this many chunks of added metadata.
+    def get_saved_frames(self) -> BitMap:
+        return BitMap(range(self.frame_count)) - get_gap_frames(self.gaps)
+
+    def get_pending_frames(self) -> BitMap:
+        return get_interval_numbers(self.pending_frames or ())
 
     def find_gap_exclusions(self) -> BitMap:
         """Return the excluded frames that a new run would process if it had them, since nobody has rejected them."""

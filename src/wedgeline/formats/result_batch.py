@@ -58,6 +58,7 @@ def create_entry(result: AcceptedResult) -> ExportedResult:
         result.is_complete,
         result.cursor,
         UNSET if result.groups is None else {name: list(decode_bitmap(each)) for name, each in result.groups.items()},
+        UNSET if result.crystal_counts is None else dict(sorted(result.crystal_counts.items())),
     )
 
 

@@ -32,10 +32,12 @@ class ExportedResult(msgspec.Struct, frozen=True):
     hit_frames: list[int] | None = None
     excluded_frames: list[int] = []
     is_complete: bool = False  # The result accounts for every frame, so the others are no hits.
-    # Files from before 0.4.1 lack the next two. The cursor numbers the results of the run in commit order.
+    # Files from before 0.4.1 lack the next three. The cursor numbers the results of the run in commit order.
     cursor: int | msgspec.UnsetType = msgspec.UNSET
     # This maps a group name to its frames, by the images' own metadata. It is set only if the run has `group_by`.
     groups: dict[str, list[int]] | msgspec.UnsetType = msgspec.UNSET
+    # This maps each indexed frame to its number of crystals. It is set only if the run has `group_by`.
+    crystal_counts: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ResultIndex(msgspec.Struct, kw_only=True):

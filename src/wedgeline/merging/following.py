@@ -20,8 +20,9 @@ from wedgeline.merging.merger import Merger
 from wedgeline.merging.selection import RunSelection
 from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
 from wedgeline.protocol.control import AcceptedResult
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.groups import normalize_group_by
-from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 
@@ -58,10 +59,19 @@ class _RunCursor:
         self._is_drained = False
         self._completed_wedge_count = 0  # The run had this many completed wedges at the last complete poll.
         self._lost_wedges: list[int] = []
+        self._blocking_frame_count = 0  # The run had this many blocking frames when `_blocked_wedges` was computed.
+        self._blocked_wedges = BitMap()
+        self._is_frame_count_uncertain = False
         self._status: RunStatus | ArchivedRunStatus | None = None  # This is the status of the last `poll_run`.
 
     def get_progress(self) -> RunProgress:
-        return RunProgress(len(self._read_wedges), self._is_drained, self._lost_wedges)
+        return RunProgress(
+            len(self._read_wedges),
+            self._is_drained,
+            self._lost_wedges,
+            list(self._blocked_wedges - self._read_wedges),  # An archive's results can be ahead of its manifest.
+            self._is_frame_count_uncertain,
+        )
 
     def poll_run(self) -> None:
         """List what `iter_new_results` must read. The cursors of different runs may do this at the same time.
@@ -72,12 +82,25 @@ class _RunCursor:
             # The status is read before the listing, which is therefore complete if the run is drained.
             self._status = status = self.run.get_status(0)
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
+            self._update_gaps(status)
             self._list_moved_entries()
             if not self._is_drained:
                 self._list_new_entries()
         except RunNotFoundError:
             if not self._is_drained:  # A drained run can be deleted during the merge.
                 raise
+
+    def _update_gaps(self, status: "RunStatus | ArchivedRunStatus") -> None:
+        """`status` lists no gap. A drained run gets no new gap, so its gaps are read only if their size has changed."""
+        self._is_frame_count_uncertain = status.is_frame_count_uncertain
+        if not status.blocking_frame_count or status.processor is None:
+            self._blocked_wedges, self._blocking_frame_count = BitMap(), 0
+        elif not self._is_drained or status.blocking_frame_count != self._blocking_frame_count:
+            status = self.run.get_status()
+            frames = get_gap_frames(gap for gap in status.gaps if not gap.is_pending)
+            frames -= get_gap_frames(status.excluded_frames)
+            self._blocked_wedges = find_wedges(frames, self.run.wedge_size)
+            self._blocking_frame_count = status.blocking_frame_count
 
     def iter_new_results(self) -> Iterator[tuple[Result, Groups | None]]:
         """Yield each result with the groups that it had when it was last yielded, or with None the first time."""
@@ -91,7 +114,8 @@ class _RunCursor:
                 unreachable_wedges.add(entry.wedge_index)
             return is_absent
 
-        entries = list(self._pending_entries.values())
+        waiting_wedges = self._grouper.find_pending_wedges(list(self._pending_entries.values()))
+        entries = [entry for entry in self._pending_entries.values() if entry.wedge_index not in waiting_wedges]
         run_id, is_none_lost = self.run.info.run_id, not (status.lost_result_count or self._lost_wedges)
         pairs = iter_readable(self._source, run_id, entries, self._read_results, is_lost, is_none_lost=is_none_lost)
         for entry, result in pairs:
@@ -108,11 +132,13 @@ class _RunCursor:
                 f"the results of wedges {format_numbers(unreachable_wedges)} are on no reachable receiver; "
                 "start those that are down, or merge without --follow"
             )
-        lost_wedges = BitMap(self._pending_entries)
-        if len(self._read_wedges | lost_wedges) < status.completed_wedge_count:  # A packed table or a batch is lost.
+        lost_wedges = BitMap(self._pending_entries) - waiting_wedges
+        listed_count = len(self._read_wedges | lost_wedges | waiting_wedges)
+        if listed_count < status.completed_wedge_count:  # A packed table or a batch is lost.
             lost_wedges |= BitMap(self.run.get_status().lost_result_wedges) - self._read_wedges
         self._lost_wedges = list(lost_wedges)
-        self._is_drained, self._completed_wedge_count = status.is_drained, status.completed_wedge_count
+        self._is_drained = status.is_drained and not waiting_wedges
+        self._completed_wedge_count = status.completed_wedge_count
 
     def _read_results(self, entries: list[AcceptedResult], timeout: float) -> Iterator[Result]:
         try:
@@ -286,6 +312,21 @@ def follow_runs(
             merger.clear()
 
 
+def _iter_run_warnings(name: str, progress: RunProgress) -> Iterator[str]:
+    if progress.lost_wedges:
+        yield (
+            f"the results of wedges {format_numbers(progress.lost_wedges)} of run {name} are lost, and are not "
+            "merged; restore their files from a backup, or compute them again with `wedgeline run reprocess`"
+        )
+    if progress.blocked_wedges:
+        yield (
+            f"wedges {format_numbers(progress.blocked_wedges)} of run {name} lack frames, so they have no result and "
+            "are not merged; send those frames again, or exclude them"
+        )
+    if progress.is_frame_count_uncertain:
+        yield f"run {name} has an uncertain frame count, so it may have had further frames"
+
+
 class _Reporter:
     """Adds progress and history to the statistics of `merger`, which it computes only after a new result."""
 
@@ -309,11 +350,6 @@ class _Reporter:
         history, current_point = self._history.copy(), create_history_point(self._statistics)
         if history and history[-1] != current_point:
             history.append(current_point)
-        loss_warnings = [
-            f"the results of wedges {format_numbers(progress.lost_wedges)} of run {name} are lost, and are not "
-            "merged; restore their files from a backup, or compute them again with `wedgeline run reprocess`"
-            for name, progress in runs.items()
-            if progress.lost_wedges
-        ]
-        warnings = self._statistics.warnings + loss_warnings + warnings
+        run_warnings = [warning for name, progress in runs.items() for warning in _iter_run_warnings(name, progress)]
+        warnings = self._statistics.warnings + run_warnings + warnings
         return msgspec.structs.replace(self._statistics, runs=runs, history=history, warnings=warnings)

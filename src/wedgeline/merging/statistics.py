@@ -50,6 +50,8 @@ class RunProgress(msgspec.Struct, frozen=True):
     result_count: int  # This many results have been merged so far.
     is_drained: bool  # Each readable result is merged, and only filling or excluding a gap adds another.
     lost_wedges: list[int]  # Their accepted results cannot be read, so the figures lack them.
+    blocked_wedges: list[int] = []  # They lack a frame that is not excluded, so they have no result.
+    is_frame_count_uncertain: bool = False  # The run may have had further frames, which the figures lack.
 
 
 class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,7 +8,6 @@ Rules:
 - If the image's own metadata has a key too, and the two values name different groups, the frame is in `CONFLICT_GROUP`.
 """
 
-import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
@@ -30,7 +29,6 @@ Column = list[Value | None]
 
 _EMPTY_BLOCK: Column = [None] * BLOCK_SIZE
 _column_decoder = msgspec.msgpack.Decoder(Column)
-_format_group_name = functools.lru_cache(4096, typed=True)(groups.format_group_name)
 
 
 class MetadataChunk(msgspec.Struct, frozen=True, array_like=True):
@@ -107,6 +105,7 @@ class AddedMetadata:
 
     def __init__(self, chunks: Iterable[MetadataChunk] = ()) -> None:
         self.chunk_count = 0
+        self.lost_frames = BitMap()  # A chunk that covers these frames is lost, so values of theirs may be absent.
         self._blocks: dict[str, dict[int, Column]] = {}  # The blocks are keyed by metadata key, then by block index.
         for chunk in chunks:
             self.add_chunk(chunk)
@@ -173,7 +172,7 @@ class AddedMetadata:
                 frames_by_name[name] |= frames
                 continue
             numbers, detector_names = list(frames), groups.split_joint_name(name, len(keys))
-            rows = zip(*(map(_format_group_name, self.get_values(key, numbers)) for key in keys), strict=True)
+            rows = zip(*(map(groups.format_scalar_name, self.get_values(key, numbers)) for key in keys), strict=True)
             numbers_by_row: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
             for row, number in zip(rows, numbers, strict=True):
                 numbers_by_row[row].append(number)

@@ -1126,6 +1126,8 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     # This maps a group name to a roaring bitmap of frames. It is None unless the run has `group_by`.
     groups: dict[str, bytes] | None = None
     payload: bytes | None = None  # This is the result itself if it is inline. No receiver then has `pointer`.
+    # This maps each indexed frame to its number of crystals. It is None without `group_by`, and before 0.4.1.
+    crystal_counts: dict[int, int] | None = None
 
 
 class GetResult(Message, frozen=True):

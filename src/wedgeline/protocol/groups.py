@@ -2,6 +2,7 @@
 
 Rules:
 - The name of a group is `str(value)`, and equal numbers have one name, whatever their types.
+- None and NaN stand for a value that has not come, and give `MISSING_GROUP`.
 - A longer name than `MAX_GROUP_NAME_SIZE` ends in a checksum of the whole text.
 - No value gives a name in `RESERVED_GROUPS`: such a text gets a backslash in front.
 - With several keys, the *joint name* lists the name for each key, separated by commas. A comma or a backslash in one of
@@ -12,6 +13,7 @@ Rules:
 """
 
 import ctypes
+import functools
 import math
 import re
 import sys
@@ -161,15 +163,27 @@ def _normalize_numbers(value: object) -> object:
     return int(value) if value.is_integer() and abs(value) <= MAX_EXACT_INTEGER else value
 
 
+def is_value_missing(value: object) -> bool:
+    return value is None or (isinstance(value, float) and math.isnan(value))
+
+
+def format_value(value: object) -> str:
+    """Return the text by which values are compared. The name of a group is that text, escaped and shortened."""
+    return str(_normalize_numbers(value))
+
+
 def format_group_name(value: object) -> str:
-    if value is None:
+    if is_value_missing(value):
         return MISSING_GROUP
-    text = str(_normalize_numbers(value))
+    text = format_value(value)
     data = ("\\" + text if text.lstrip("\\") in RESERVED_GROUPS else text).encode(errors="backslashreplace")
     if len(data) <= MAX_GROUP_NAME_SIZE:
         return data.decode()
     suffix = f"...{compute_checksum(data):016x}"
     return data[: MAX_GROUP_NAME_SIZE - len(suffix)].decode(errors="ignore") + suffix
+
+
+format_scalar_name = functools.lru_cache(4096, typed=True)(format_group_name)  # The value must be hashable.
 
 
 def validate_metadata_key(parameter: str, key: str) -> None:

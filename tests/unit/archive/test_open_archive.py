@@ -1,11 +1,14 @@
 """`open_archive` on directories that are whole, damaged, incomplete or still growing."""
 
 import json
+import math
 import shutil
+from collections import Counter
 
 import msgspec
 import numpy as np
 import pytest
+from pyroaring import BitMap
 
 import wedgeline
 from tests.support import run_cli
@@ -13,7 +16,9 @@ from tests.support.crystals import create_random_crystals, encode_stream
 from tests.support.run_directories import SERIES, SHAPE, WEDGE_SIZE, create_descriptor
 from tests.support.run_directories import START_MESSAGE as START
 from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.client.grouping import find_group_name
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError, UnavailableError
+from wedgeline.formats import wedge_file
 from wedgeline.formats.cbor import replace_map_entries
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_batch import ResultBatches
@@ -28,9 +33,9 @@ from wedgeline.synthetic.stream_v2 import encode_array
 FRAME_COUNT = 3 * WEDGE_SIZE
 
 
-def create_frame(number, run_id=1):
+def create_frame(number, run_id=1, metadata=None):
     data = dict.fromkeys(SERIES.channels, encode_array(np.full(SHAPE, number, "uint16"), "bslz4"))
-    metadata = {"laser": {"on": number % 2 == 0}, "pulse id": 100 * run_id + number}
+    metadata = metadata or {"laser": {"on": number % 2 == 0}, "pulse id": 100 * run_id + number}
     return replace_map_entries(memoryview(SERIES.encode_image(number, data=data)), {"user_data": metadata})
 
 
@@ -171,7 +176,14 @@ def test_find_frames_matches_a_32_bit_number_and_refuses_another_type(directory)
     assert (
         table.find_frames({"delay": 0.1}).tolist() == table.find_frames({"delay": np.float32(0.1)}).tolist() == [0, 1]
     )
-    for where in ({"laser.on": "True"}, {"frame_state": 1}, {"delay": [0.1]}, {"absent": 1}):
+    for where in (
+        {"laser.on": "True"},
+        {"laser.on": 1},
+        {"delay": True},
+        {"frame_state": 1},
+        {"delay": [0.1]},
+        {"absent": 1},
+    ):
         with pytest.raises(InvalidRequestError, match=next(iter(where))):
             table.find_frames(where)
 
@@ -364,3 +376,157 @@ def test_groups_of_an_archive_that_did_not_record_them_come_from_the_images(tmp_
     directory.layout.get_wedge_path(1).unlink()
     with pytest.raises(UnavailableError, match=r"values of laser\.on of frames 3-5 of run run are unknown"):
         run.get_result(1)
+
+
+def add_result(directory, wedge_index, payload=None, **fields):
+    numbers = get_wedge_frames(wedge_index)
+    entry = ExportedResult(wedge_index, 0, 0, 100 + wedge_index, "worker", {}, None, [*numbers], [], True)
+    payload = payload or encode_stream(create_random_crystals(numbers, wedge_index))
+    directory.add_results([(msgspec.structs.replace(entry, **fields), payload)])
+
+
+def add_frames(directory, wedge_index, all_metadata=(None,) * FRAME_COUNT):
+    numbers = get_wedge_frames(wedge_index)
+    directory.add_frames(wedge_index, lambda: [(each, create_frame(each, 1, all_metadata[each])) for each in numbers])
+
+
+def create_run_with_values(path, values, **settings):
+    """Return a directory in which frame `i` has `values[i]` under the key `value`."""
+    directory = create_empty_run(path, **settings)
+    for wedge_index in range(3):
+        add_frames(directory, wedge_index, [{"value": value} for value in values])
+        add_result(directory, wedge_index)
+    write_manifest(directory)
+    return directory
+
+
+def merge_directory(directory, **options):
+    (statistics,) = follow_runs(wedgeline.open_archive(directory.path), ["run"], Merger("P43212"), False, **options)
+    return statistics
+
+
+def test_merge_reports_the_wedges_that_a_gap_blocks(tmp_path):
+    directory = create_empty_run(tmp_path / "run")
+    add_wedge(directory, 0)
+    add_wedge(directory, 2)
+    fields = {"gaps": [Gap(3, 5, "not sent")], "accepted_wedges": [(0, 0), (2, 2)]}
+    write_manifest(directory, **fields)
+    arguments = "merge", "run", "--archive", directory.path, "--space-group", "P43212", "--json"
+    report = json.loads(run_cli(*arguments, expected_status=3).stdout)
+    assert report["runs"]["run"]["blocked_wedges"] == [1]
+    assert "wedges 1 of run run lack frames" in report["warnings"][-1]
+    write_manifest(directory, excluded_frames=fields["gaps"], is_frame_count_uncertain=True, **fields)
+    statistics = merge_directory(directory)
+    assert statistics.runs["run"].blocked_wedges == [] and "uncertain frame count" in statistics.warnings[-1]
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_pending_frames_are_not_lost(tmp_path, is_finished):
+    directory = create_empty_run(tmp_path / "run")
+    add_wedge(directory, 0)
+    add_result(directory, 1)
+    add_wedge(directory, 2)
+    write_manifest(directory, is_finished=is_finished, pending_frames=[(3, 8)])
+    run = open_run(directory)
+    status, table = run.get_status(), run.get_frame_table()
+    assert (status.lost_frames, status.is_drained, status.is_complete) == ([], False, False)
+    assert table.find_frames({"frame_state": "pending", "laser.on": None, "is_hit": True}).tolist() == [3, 4, 5]
+    assert table.warnings[-1] == "frames 3-5 are not in the directory yet"
+    frames = run.iter_frames(range(FRAME_COUNT))
+    if is_finished:
+        frames = collect_until_error(frames, wedgeline.IncompleteRunError, r"frames 3-5 of run run are not in .* yet")
+    assert [frame.number for frame in frames] == [0, 1, 2, 6, 7, 8]
+    with pytest.raises(wedgeline.IncompleteRunError):
+        run.read_images([3])
+    add_frames(directory, 1)
+    assert run.get_status().is_complete == is_finished
+    assert len(run.get_frame_table().find_frames({"frame_state": "saved"})) == FRAME_COUNT
+
+
+@pytest.mark.parametrize("fields", [{"frame_count": 6, "pending_frames": [(3, 5)]}, {"frame_count": 3}])
+def test_groups_of_a_result_wait_for_its_wedge_file(tmp_path, monkeypatch, fields):
+    monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
+    add_wedge(directory := create_empty_run(tmp_path / "run", group_by="laser.on"), 0)
+    add_result(directory, 1)
+    write_manifest(directory, is_finished=False, accepted_wedges=[(0, 0)], **fields)
+    with pytest.raises(UnavailableError, match="wedges 1 of run run are unknown until their frames are archived"):
+        open_run(directory).get_result(1)
+    reports = follow_runs(wedgeline.open_archive(directory.path), ["run"], Merger("P43212"))
+    for statistics in (merge_directory(directory), next(reports)):
+        progress = statistics.runs["run"]
+        assert (progress.result_count, progress.is_drained, progress.lost_wedges) == (1, False, [])
+    add_frames(directory, 1)
+    write_manifest(directory, frame_count=6, accepted_wedges=[(0, 1)])
+    assert {name: group.crystal_count for name, group in list(reports)[-1].groups.items()} == {"False": 3, "True": 2}
+
+
+def test_value_of_another_type_leaves_the_booleans_of_a_column_in_their_groups(directory):
+    columns = {"laser.on": [True, False, *[None] * 6, 1], "state": [True, False, "False", "misfire", 0, 0.1 + 0.2]}
+    directory.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, columns))})
+    table = open_run(directory).get_frame_table()
+    assert table["state"].compressed().tolist() == ["True", "False", "False", "misfire", "0", "0.3"]
+    for value, expected_frames in ((False, [1, 2]), ("False", [1, 2]), (0, [4]), (0.3, [5])):
+        assert table.find_frames({"state": value}).tolist() == expected_frames
+    assert table.find_frames({"laser.on": False}).tolist() == [1, 3, 5, 7]
+    assert table.find_frames({"laser.on": None}).tolist() == [8]
+    assert "different values of laser.on in frames 8;" in table.warnings[0]
+
+
+def test_nan_in_an_image_is_a_value_that_has_not_come(tmp_path):
+    values = [math.nan, 5.0, math.nan, True, math.nan, False, "dark", math.nan, 5]
+    directory = create_run_with_values(tmp_path / "run", values, group_by="value")
+    directory.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"value": [5]}))})
+    run = open_run(directory)
+    table = run.get_frame_table()
+    assert table["value"].tolist() == ["5", "5", None, "True", None, "False", "dark", None, "5"]
+    assert table.warnings == [] and table.find_frames({"value": math.nan}).tolist() == [2, 4, 7]
+    assert run.get_result(0).groups == {"5": [0, 1], "(no value)": [2]}
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [True, 1, 0, False, "False", 0.5, float(np.float32(0.1)), 1e-7, "text"],
+        [[1, 2.0], [True, "a"], b"bytes", "a\0b", "a", None, 2**63 + 1, 0.5, -1],
+        [{"on": True}, {"on": False}, 1, *[None] * 6],
+        ["a" * 2000, "a", *[None] * 7],
+    ],
+    ids=["scalars", "lists", "maps", "long"],
+)
+def test_merge_names_each_group_as_a_worker_does(tmp_path, values):
+    expected_counts = Counter(find_group_name({"value": value}, ["value"]) for value in values)
+    statistics = merge_directory(create_run_with_values(tmp_path / "run", values), group_by="value")
+    assert {name: group.crystal_count for name, group in statistics.groups.items()} == expected_counts
+
+
+def test_table_names_each_scalar_as_a_worker_does(tmp_path):
+    values = [True, 1, 0, False, "False", 0.5, float(np.float32(0.1)), 1e-7, "text"]
+    table = open_run(create_run_with_values(tmp_path / "run", values)).get_frame_table()
+    assert table["value"].tolist() == [find_group_name({"value": value}, ["value"]) for value in values]
+
+
+@pytest.mark.xfail(strict=True, reason="The HDF5 datasets of a wedge file have 1 for True if the key has numbers too")
+def test_wedge_file_of_0_4_0_keeps_booleans_apart_from_numbers(tmp_path, monkeypatch):
+    monkeypatch.setattr(wedge_file, "encode_contents", lambda contents: b"")  # Such a file has only the datasets.
+    run = open_run(create_run_with_values(tmp_path / "run", [True, 1, 0] * 3))
+    assert run.read_image_metadata(BitMap([0, 1]), 0).group_frames(["value"]).keys() == {"True", "1"}
+
+
+def test_table_has_the_crystal_counts_of_a_commit_if_the_payload_has_none(tmp_path):
+    directory = create_empty_run(tmp_path / "run")
+    for wedge_index, fields in enumerate([{"crystal_counts": {1: 2}}, {"crystal_counts": {}}]):
+        add_result(directory, wedge_index, b"opaque", **fields)
+    add_result(directory, 2, b"opaque", crystal_counts={7: 1}, is_complete=False)
+    for wedge_index in range(3):
+        add_frames(directory, wedge_index)
+    write_manifest(directory)
+    assert open_run(directory).get_frame_table()["crystal_count"].tolist() == [0, 2, 0, 0, 0, 0, None, 1, None]
+    assert open_run(directory).get_frame_table([3])["crystal_count"].tolist() == [0]
+
+
+def test_table_warns_of_lost_added_metadata_in_its_rows(directory):
+    write_manifest(directory, lost_metadata_frames=[(4, 20)])
+    (warning,) = open_run(directory).get_frame_table().warnings
+    assert warning.startswith("added metadata of frames 4-8 is lost")
+    assert open_run(directory).get_frame_table(range(4)).warnings == []

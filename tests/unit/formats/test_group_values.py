@@ -110,6 +110,7 @@ def test_dials_archives_of_groups_share_no_file_name():
         ([[1, 0.1], [1.0, np.float32(0.1).item()]], "[1, 0.1]"),
         (["1.0"], "1.0"),
         ([True], "True"),
+        ([None, float("nan")], groups.MISSING_GROUP),
     ],
 )
 def test_equal_numbers_have_one_name(values, name):

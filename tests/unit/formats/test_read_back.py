@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 import h5py
+import msgspec
 import numpy as np
 import pytest
 
@@ -59,6 +60,8 @@ def test_stored_contents_are_those_that_hdf5_reads(tmp_path, monkeypatch, is_fix
     expected = read_contents(path := FIXTURE_PATH if is_fixture else tmp_path / "wedge.h5")
     monkeypatch.setattr(wedge_file, "open_wedge_file", None)
     contents = read_stored_contents(path)
+    if not is_fixture:  # Only the frame map has the values from before their conversion. The fixture predates that.
+        expected.metadata.original_values["note"] = msgspec.msgpack.encode(["é", 1, None, None])
     assert (encode_contents(contents), contents.stubs) == (encode_contents(expected), expected.stubs)
     assert list(contents.metadata.columns) == list(expected.metadata.columns) == ["energy", "laser", "note", "pulse"]
     assert contents.metadata.columns["note"].values.tolist() == ["é", "1", "", ""]

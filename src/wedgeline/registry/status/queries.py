@@ -43,6 +43,7 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
             result.is_complete,
             result.groups.frames if result.groups else None,
             result.payload,
+            result.groups.crystal_counts if result.groups else None,
         )
         for wedge in wedges
         if (result := wedge.result)
