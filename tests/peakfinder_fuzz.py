@@ -58,7 +58,7 @@ def measure_tile(tile, parameters):
     return *background, pair_count
 
 
-def is_peak(image, row, column, mean, variance, parameters):
+def is_peak(image, is_saturated, row, column, mean, variance, parameters):
     center, square = image[row, column], image[row - 2 : row + 3, column - 2 : column + 3]
     if np.nanargmax(square) != 12:
         return False
@@ -71,7 +71,8 @@ def is_peak(image, row, column, mean, variance, parameters):
     neighbor_count, neighbors = F32(np.isfinite(neighbors).sum()), np.nan_to_num(neighbors)
     snr = F32(parameters.min_snr)
     pair_margin, neighbor_snr = compute_margin(parameters, snr, variance * F32(2)), snr * F32(0.55)
-    if parameters.min_pixel_count == 1 and center > compute_margin(parameters, snr, variance):
+    may_be_single = parameters.min_pixel_count == 1 or is_saturated[row - 1 : row + 2, column - 1 : column + 2].any()
+    if may_be_single and center > compute_margin(parameters, snr, variance):
         return True
     if center + neighbors.max() > pair_margin and neighbors.max() > compute_margin(parameters, neighbor_snr, variance):
         return True
@@ -79,12 +80,13 @@ def is_peak(image, row, column, mean, variance, parameters):
     return center * F32(2) > pair_margin and add_halves(neighbors) > sum_margin
 
 
-def search_reference(image, is_valid, parameters):
+def search_reference(image, is_valid, is_saturated, parameters):
     """Return the sorted peaks, and the number of searched pixels."""
     floats = np.where(is_valid, np.clip(image.astype(F32), F32(-1e15), F32(1e15)), F32(math.nan))
     peaks, searched_count = [], 0
     for panel_index, panel in enumerate(floats.reshape(-1, *image.shape[-2:])):
         padded = np.pad(panel, BORDER, constant_values=math.nan)
+        padded_saturation = np.pad(is_saturated.reshape(-1, *panel.shape)[panel_index], BORDER)
         for top, left in itertools.product(*(range(BORDER, BORDER + size, 32) for size in panel.shape)):
             tile = padded[top : top + 32, left : left + 32]
             mean, variance, threshold, pair_count = measure_tile(tile, parameters)
@@ -92,7 +94,7 @@ def search_reference(image, is_valid, parameters):
             peaks += [
                 [panel_index, row - BORDER, column - BORDER]
                 for row, column in (np.argwhere(tile > threshold) + np.array([top, left])).tolist()
-                if is_peak(padded, row, column, mean, variance, parameters)
+                if is_peak(padded, padded_saturation, row, column, mean, variance, parameters)
             ]
     return sorted(peaks), searched_count
 
@@ -152,12 +154,14 @@ def compare_case(generator, dtype):
         image = copy_guarded(generator, create_image(generator, shape, dtype))
         values = image.astype(np.longdouble)
         is_valid = np.isfinite(values) & (values >= lowest) & (values <= highest)
+        is_saturated = (values > highest) | (values == math.inf)
         if pixel_mask is not None:
             is_valid &= ~pixel_mask
+            is_saturated &= ~pixel_mask
         peaks, searched_count = peak_search.search_image(image)
         result, expected_result = (
             (sorted(peaks.tolist()), searched_count),
-            search_reference(image, is_valid, parameters),
+            search_reference(image, is_valid, is_saturated, parameters),
         )
         assert result == expected_result, (shape, dtype, parameters, lowest, highest, result, expected_result)
         peak_count += len(peaks)

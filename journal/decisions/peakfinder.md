@@ -67,6 +67,20 @@ The same test found that a spot with a saturated center counts as 3 to 7 peaks, 
 | Merge the maxima that are within a distance of each other and touch an invalid pixel | Not built. Two real spots beside a gap would count once, which errs towards a lost frame |
 | Merge the maxima that touch one *enclosed* region of values above the valid range | Chosen. A gap or a lost packet is never enclosed. It runs after the kernel, and only a peak on such a rim costs more than one vectorized lookup |
 
+An independent test then found the opposite error, a missed hit: of 14 spots with a sigma of 0.3 pixels in 8 bits, 6 were peaks once they saturated. The one bright pixel that remained looked like a hot pixel.
+The kernel now marks a value above the valid range with a NaN of its own, and a maximum beside it needs no second pixel. That gives 12 to 14 of those spots. With a sigma of 0.2 it gives 8 to 13, because some have no bright pixel left. Counting every enclosed region as a peak was rejected, because a detector that applies its
+mask without sending it has thousands of such dead pixels. The lower threshold of a neighbor was rejected too: by a rough calculation, noise along unmasked gaps would then give tens of false peaks.
+The comparison with peakfinder8 was not repeated after this change, which can only add peaks.
+
+The same test timed the first flood fill, which was plain Python. It now fills all regions together, with one integer for each row. CPU time for a 4M frame with decoding, best of four, on a loaded VM and not alternated:
+
+| Frame | Python | NumPy |
+|---|---|---|
+| Blank, which shows the difference in load | 2.9 ms | 2.1 ms |
+| 100 saturated spots | 10.2 ms | 5.3 ms |
+| The same with a sigma of 3 pixels | 64.8 ms | 18.6 ms |
+| 1,000 saturated spots | 39.8 ms | 28.3 ms |
+
 The first attempt put this step into `PeakSearch`, whose fuzz test compares it with a plain reference of the kernel. It is in the processor instead, so that comparison is unchanged.
 
 ## Speed

@@ -265,6 +265,15 @@ def test_spot_with_a_saturated_center_is_one_peak(photon_count, sigma):
     assert classify_image(image)["peak_count"] == len(SPOTS)
 
 
+def test_saturated_pixel_is_a_peak_only_beside_a_bright_one():
+    """A sharp spot has few further pixels. A marker value alone can also be a dead pixel that no mask lists."""
+    image, (rows, columns) = np.ones(SHAPE, "u2"), np.transpose(SPOTS)
+    image[rows, columns] = 65534
+    assert classify_image(image)["peak_count"] == 0
+    image[rows, columns + 1] = 60
+    assert classify_image(image)["peak_count"] == len(SPOTS)
+
+
 def test_spots_beside_one_band_of_marker_values_stay_separate_peaks():
     image = np.ones(SHAPE, "i2")
     columns = np.arange(20, 320, 24)
@@ -272,3 +281,11 @@ def test_spots_beside_one_band_of_marker_values_stay_separate_peaks():
         image[row, columns + column_step] = 300 + row + column_step
     image[64:68] = 32767
     assert classify_image(image)["peak_count"] == len(columns)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each side of the masked rows has a maximum")
+def test_spot_that_masked_rows_cut_is_one_peak():
+    image = draw_counts(1 + compute_spots(2000, 1.5), "i2")
+    for row in {row for row, _ in SPOTS}:
+        image[row - 1 : row + 2] = -32768
+    assert classify_image(image)["peak_count"] == len(SPOTS)

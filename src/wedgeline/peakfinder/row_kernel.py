@@ -6,12 +6,13 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 
-from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, F32, F64, I1, I16, FunctionBuilder, Value
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, F32, F64, I1, I16, I32, FunctionBuilder, Value
 
 FLOAT_SIZE = 4
 STEP_LENGTH = 32  # Each iteration converts this many pixels.
 MAX_MAGNITUDE = 1e15  # Larger values are clipped, so that a sum of their squares is finite.
 PREFETCH_DISTANCE = 4096  # Bytes.
+SATURATED_BITS = -1  # These 32 bits are a NaN that no other pixel gets. They mark a value above the valid range.
 
 
 def _load_bits(code: FunctionBuilder, address: Value) -> Value:
@@ -50,7 +51,9 @@ def convert_row(
         if dtype.kind == "f" or dtype.itemsize == 8:
             floats = code.select_maximum(code.select_minimum(floats, MAX_MAGNITUDE), -MAX_MAGNITUDE)
         is_valid = is_unmasked & (key >= lowest) & (key <= highest)
-        code.store(output + column * FLOAT_SIZE, code.select(is_valid, floats, math.nan))
+        saturated = code.create_constant(SATURATED_BITS, ir.VectorType(I32, STEP_LENGTH)).reinterpret(floats.type)
+        invalid = code.select(is_unmasked & (key > highest), saturated, math.nan)
+        code.store(output + column * FLOAT_SIZE, code.select(is_valid, floats, invalid))
 
     vector_width = width & -STEP_LENGTH
     with code.loop_range(0, vector_width, STEP_LENGTH) as column:

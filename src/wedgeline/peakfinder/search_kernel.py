@@ -12,6 +12,8 @@ Rules:
 - A *narrow* peak has a neighbor with which its maximum is significant at `min_snr`. That neighbor must also be
   significant by itself, and in a *wide* peak the sum of all eight, at `NEIGHBOR_SNR_FACTOR * min_snr`. So a hot pixel
   is no peak.
+- A maximum beside an unmasked pixel above the valid range needs no other neighbor, if it is significant at `min_snr` by
+  itself. It may be all that remains of a sharp spot whose center is saturated.
 - A peak must pass these tests against the brightest ray that starts at its maximum, where a ray is as bright as its
   darkest segment. A powder ring, a streak or the lit side of a shadow continues along some ray, even where it ends at
   that pixel. A neighboring peak does not cover a whole ray.
@@ -34,7 +36,7 @@ from llvmlite import ir
 from numpy.typing import NDArray
 
 from wedgeline.formats.kernels.builder import F32, I32, I64, FunctionBuilder, Value, Variable
-from wedgeline.peakfinder.row_kernel import FLOAT_SIZE
+from wedgeline.peakfinder.row_kernel import FLOAT_SIZE, SATURATED_BITS
 
 LANE_COUNT = 16  # The same on every CPU, because the order of additions determines their result.
 FLOATS = ir.VectorType(F32, LANE_COUNT)
@@ -194,7 +196,9 @@ class _Search:
         center, second = middle.get_element(1) - level, _reduce_vector(excesses, code.select_maximum)
         pair_margin = self._compute_margin(self._min_snr, variance * 2)
         sum_margin = self._compute_margin(neighbor_snr, variance * is_valid.pack_bits().count_set_bits().convert(F32))
-        is_single = (self._min_pixel_count < 2) & (center > self._compute_margin(self._min_snr, variance))
+        has_saturated_neighbor = (neighbors.reinterpret(ir.VectorType(I32, 8)) == SATURATED_BITS).pack_bits() != 0
+        may_be_single = (self._min_pixel_count < 2) | has_saturated_neighbor
+        is_single = may_be_single & (center > self._compute_margin(self._min_snr, variance))
         is_narrow = (center + second > pair_margin) & (second > self._compute_margin(neighbor_snr, variance))
         is_wide = (center * 2 > pair_margin) & (_reduce_vector(excesses, operator.add) > sum_margin)
         return is_single | is_narrow | is_wide
