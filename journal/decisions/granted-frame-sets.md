@@ -82,7 +82,8 @@ A tester then found that a series which began before the outage stored no finish
 listed the rest of an early stop as a gap. The writer of a closed series now sends one `GetRun`, and stores the finish if that has no answer within 1 s. The registry needed no change.
 An outage that began after that answer still cost the finish, if the gateway was killed too. Storing the finish of every series was not built: it adds a synced object and its deletion to each.
 Only one finish differs from what a successor declares without it, that of a series which ends short of its armed count. Such a series now stores its finish before its first call to the registry.
-A kill before that write is the case of a gateway that was down when the series ended, and so is a kill while an idle writer, which has given up its thread to other series, is already blocked in closing its sender.
+The first version waited for that write without a timeout. A tester found that the registry then got no finish while the receivers were down, so the write now gives way after 1 s without progress.
+A kill before either has the finish is the case of a gateway that was down when the series ended, and so is a kill while an idle writer, which has given up its thread to other series, is already blocked in closing its sender.
 
 The first version recorded in the metadata that a series is unordered, and made a series that became so later wait for the registry, as an older run does.
 With a buffer of half the memory, one malformed message then kept up to 32 GB unsaved. Now the finish has that fact, and a run that the registry binds by itself counts as unordered until its gateway says otherwise.

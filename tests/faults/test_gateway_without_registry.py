@@ -307,6 +307,19 @@ def test_series_that_is_closing_when_the_outage_begins_gets_no_false_gap(
         assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
 
 
+def test_series_that_stops_early_is_finished_while_the_receivers_are_down(cluster, start_gateway, detector):
+    (gateway := start_gateway()).wait_for_events("granted")
+    detector.send_messages((series := create_series(20)).encode_start(), *map(series.encode_image, range(7)))
+    gateway.wait_for_events("run_created")
+    with wedgeline.connect(cluster.config_path) as client:
+        (run,) = client.list_runs()
+        wait_until(lambda: run.get_status().saved_frame_count == 7)
+        for receiver in cluster.config.receivers:
+            cluster.signal_node(receiver.name, signal.SIGKILL)
+        detector.send_messages(series.encode_end())
+        assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
+
+
 def test_saved_series_gets_no_empty_run_after_a_reset(cluster, start_gateway, detector):
     end_series_during_outage(cluster, gateway := start_gateway(), detector, create_series(20))
     reset_registry(cluster)

@@ -305,7 +305,7 @@ def test_restart_finishes_a_run_whose_series_ended_meanwhile(start_gateway, dete
     assert gateway.wait_for_events("run_finished")[0]["run"] == run.name
     status = run.get_status()
     if has_next_series:
-        reason, expected_state = "the gateway was down when the series ended", (30, [(10, 29)], False)
+        reason, expected_state = "the gateway stopped before it had recorded the end", (30, [(10, 29)], False)
     else:
         reason, expected_state = "no message of the series arrived after the gateway restarted", (10, [], True)
     assert status.finish_reason == f"{reason}; saved 10 of 30 expected frames"

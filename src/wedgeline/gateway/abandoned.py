@@ -36,7 +36,7 @@ from wedgeline.protocol.status import RunStatus
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 1.0
-ABANDONED_FINISH = Finish(FrameCount.ARMED, "the gateway was down when the series ended")
+ABANDONED_FINISH = Finish(FrameCount.ARMED, "the gateway stopped before it had recorded the end")
 SILENCE_FINISH = Finish(
     FrameCount.UNDECLARED, f"{SILENCE_REASON_PREFIX} of the series arrived after the gateway restarted"
 )

@@ -8,7 +8,6 @@ from concurrent.futures import Future
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.formats.series_finish import SeriesFinish, encode_finish
-from wedgeline.gateway.settings import NO_TIMEOUT
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.rpc.registry_waits import record_registry_wait
@@ -24,7 +23,8 @@ class GrantedRun(Run):
         info = request.creation.describe_runs(grant.frame_set_id, request.primaries, None)[0]
         super().__init__(client.registry, client.records, info)
         self._unused_session = control.SessionOpened(grant.session_id, None, control.EMPTY_BITMAP)
-        self._finish_id: int | None = grant.finish_id
+        self._finish_id: int | None = grant.finish_id  # It is None once the finish is stored.
+        self._finish_payload = b""
         self._is_answered = threading.Event()
         self._probe: Future[control.Reply] | None = None
         self.binding = client.registry.start_call(request)
@@ -56,12 +56,12 @@ class GrantedRun(Run):
         """`callback` must not block."""
         self.binding.add_done_callback(lambda call: callback() if isinstance(call.result(), control.RunInfo) else None)
 
-    def store_finish(self, finish: SeriesFinish) -> None:
-        """Sync `finish` on two receivers. Only the first call has an effect, because an address has one content."""
-        finish_id, self._finish_id = self._finish_id, None
-        if finish_id is not None:
-            payload = encode_finish(finish)
-            self._records.write_object(self.info.run_id, finish_id, payload, self.info.primaries, NO_TIMEOUT)
+    def store_finish(self, finish: SeriesFinish, timeout: float) -> None:
+        """Sync `finish` on two receivers. A repeat sends the first finish, because an address has one content."""
+        if self._finish_id is not None:
+            payload = self._finish_payload = self._finish_payload or encode_finish(finish)
+            self._records.write_object(self.info.run_id, self._finish_id, payload, self.info.primaries, timeout)
+            self._finish_id = None
 
     def _apply_answer(self, call: "Future[control.Reply]") -> None:
         if isinstance(info := call.result(), control.RunInfo):

@@ -17,7 +17,7 @@ Rules:
   A successor therefore sends its own mark, whatever status shows.
 - A new series with a start message needs no answer from the registry, up to its finish. While its run is *binding*,
   or if the registry does not answer when the series closes, the finish is stored on the receivers too, so the run can
-  be completed without this gateway. A series that ends short of its armed count always stores its finish before it
+  be completed without this gateway. A series that ends short of its armed count tries to store its finish before it
   calls the registry, because a successor that lacks this fact declares the armed count.
 - An undeclared finish lasts until the next sender opens the run. The writer of that sender must finish the run again.
 """
@@ -328,7 +328,7 @@ class SeriesRuns:
         for destination in self._list_destinations():
             self._finish_destination(destination, finish)
 
-    def store_finish(self, run: GrantedRun, finish: Finish, saved_count: int) -> None:
+    def store_finish(self, run: GrantedRun, finish: Finish, saved_count: int, timeout: float) -> None:
         """Store on the receivers what `finish_runs` would send for the main `run`, whose images all have an outcome."""
         series = self._series
         extent = max(series.extent, series.skipped_ids.max() + 1 if series.skipped_ids else 0)
@@ -338,7 +338,8 @@ class SeriesRuns:
                 description,
                 has_unordered_frames=self._is_unordered(),
                 incomplete_frame_count=series.incomplete_frame_count,
-            )
+            ),
+            timeout,
         )
 
     def bypass_held_run(self) -> None:

@@ -17,6 +17,7 @@ from wedgeline.errors import (
     PartitionHeldError,
     RegistryResetError,
     RunNotFoundError,
+    UnavailableError,
     WedgelineError,
 )
 from wedgeline.gateway.attachments import AttachmentReads
@@ -26,7 +27,7 @@ from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY
 from wedgeline.gateway.runs import SeriesRuns
 from wedgeline.gateway.series import DetectorSeries, Finish
-from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.space_check import SpaceCheck
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.records import Payload
@@ -203,7 +204,8 @@ class SeriesWriter:
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
         if is_closed and series.has_stopped_early and (run := runs.find_finishable_run()):
-            self._store_finish(run)
+            with contextlib.suppress(UnavailableError):  # The receivers are down, but the registry may take the finish.
+                self._store_finish(run, PROBE_TIMEOUT)
         if run := runs.find_unanswered_run(PROBE_TIMEOUT) if is_closed else runs.get_binding_run():
             self._save_without_registry(run)
             return
@@ -228,16 +230,16 @@ class SeriesWriter:
         with record_registry_wait() if self._runs.get_binding_run() else contextlib.nullcontext():
             return self._has_work.wait(IDLE_INTERVAL)
 
-    def _store_finish(self, run: GrantedRun) -> None:
+    def _store_finish(self, run: GrantedRun, timeout: float) -> None:
         for sender in self._runs.list_senders():
             sender.wait_for_outcomes()
         self._raise_failure()
         if self.series.finish is not None:
-            self._runs.store_finish(run, self.series.finish, len(self.saved_ids))
+            self._runs.store_finish(run, self.series.finish, len(self.saved_ids), timeout)
 
     def _save_without_registry(self, run: GrantedRun) -> None:
         """Leave nothing of the closed series only in this process, except the reasons of its gaps."""
-        self._store_finish(run)
+        self._store_finish(run, NO_TIMEOUT)
         if self.saved_ids:  # An acknowledgment proves that the registry has not ended the grant.
             self._release_start()
         self._stored_run = run
