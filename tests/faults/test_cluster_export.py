@@ -14,6 +14,7 @@ import pytest
 import wedgeline
 from tests.conftest import run_cluster
 from tests.support import WEDGELINE_COMMAND, allocate_port, find_paths, run_cli, wait_until
+from tests.support.packing import start_packing
 from tests.support.receivers import connect_to_receiver
 from tests.support.registry_loss import (
     destroy_registry,
@@ -104,13 +105,14 @@ def purge_cluster(cluster, directory, *options, expected_status=0):
 @pytest.fixture(scope="module")
 def lost_cluster(tmp_path_factory):
     """A cluster after a reset. Its directory has `old.dump`, from shortly before the loss. Tests change no record."""
-    with run_cluster(tmp_path_factory.mktemp("lost"), cluster_settings={"pack_delay": "0.1s"}) as cluster:
+    with run_cluster(tmp_path_factory.mktemp("lost"), cluster_settings={"pack_delay": "1h"}) as cluster:
         with wedgeline.connect(cluster.config_path) as client:
             finished = create_run(client, "finished", range(10), stages=[wedgeline.Stage("index", "index")])
             finished.finish(10, reason="the shutter closed")
             commit_results(client, "finished", 3, hit_offset=1)
             commit_results(client, "index", 1)
             finished.reprocess("again", wedge_size=5, attachments={"mask": b"a better mask"})
+            start_packing(cluster)
             wait_until(lambda: finished.get_status().is_packed)
             growing = create_run(client, "growing", range(6))
             conflicting = create_run(client, "conflicting", range(4))

@@ -8,6 +8,7 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
+from tests.support.packing import start_packing
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_INLINE_RESULT_SIZE
 from wedgeline.protocol.records import compute_checksum, pack_rows
@@ -41,7 +42,7 @@ def corrupt_every_copy(cluster, pattern):
 
 @pytest.mark.usefixtures("default_registry_timeout")
 def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path):
-    cluster = create_cluster(receiver_count=2, cluster_settings={"pack_delay": "200ms"})
+    cluster = create_cluster(receiver_count=2, cluster_settings={"pack_delay": "1h"})
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", "processor", wedge_size=50)  # Its frame table is too large to be inline.
         with run.open_sender() as sender:
@@ -50,6 +51,7 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
         for _ in range(3):
             lease = client.claim_wedge("processor", timeout=60, lease_duration=600)
             lease.commit(create_result(lease.wedge_index))
+        start_packing(cluster)
         wait_until(lambda: run.get_status().is_packed)
         # Both caches must be empty before any copy is corrupt, or repair restores the first one found from the other.
         for name in ("receiver-0", "receiver-1"):

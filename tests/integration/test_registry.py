@@ -12,6 +12,7 @@ from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
 import wedgeline
 from tests.support import get_leader_name, wait_until
+from tests.support.packing import start_packing
 from wedgeline.errors import RunNotFoundError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import PREFIX_SIZE, add_prefix, encode_value
@@ -207,7 +208,7 @@ def test_invalid_bytes_and_a_reader_that_never_reads_affect_nobody_else(cluster,
 
 def test_packed_run_is_read_after_a_takeover_and_the_loss_of_a_receiver(create_cluster):
     """Both parts are too large to be inline."""
-    cluster = create_cluster(cluster_settings={"pack_delay": "200ms"})
+    cluster = create_cluster(cluster_settings={"pack_delay": "1h"})
     with wedgeline.connect(cluster.config_path) as client:
         run = client.create_run("run", processor="processor", wedge_size=100)
         with run.open_sender() as sender:
@@ -216,6 +217,7 @@ def test_packed_run_is_read_after_a_takeover_and_the_loss_of_a_receiver(create_c
         for _ in range(3):
             lease = client.claim_wedge(processor="processor", timeout=TIMEOUT, lease_duration=TIMEOUT)
             lease.commit(b"result %1000d" % lease.wedge_index)
+        start_packing(cluster)
         wait_until(lambda: run.get_status().is_packed)
         cluster.signal_node(get_leader_name(cluster, "coordinator"), signal.SIGKILL)
         cluster.signal_node("receiver-0", signal.SIGKILL)
