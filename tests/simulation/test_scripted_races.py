@@ -161,7 +161,10 @@ class QuarantinedRepeatOfADiscardedFrame(DiscardScript):
 
     def run_race(self):
         run, number = yield from self.send_unreported_repeat()
-        self.start_read_errors(copies := self.list_copies(run, number))
+        copies = self.list_copies(run, number)
+        for _ in range(100):  # A duplicate write that is still in flight replaces a copy with a readable one.
+            self.start_read_errors(copies)
+            yield 0.01
         yield REPEAT_COPY_TIMEOUT + 5
         assert [address in host.disk.quarantined_addresses for host, address in copies] == [True, True], "race: dropped"
         yield from self.end_read_errors(run, number)
