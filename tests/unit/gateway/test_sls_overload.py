@@ -204,3 +204,9 @@ def test_reader_stops_shedding_once_it_has_not_been_behind_for_the_recovery_time
 @pytest.mark.parametrize(("wedge_size", "period_size"), [(1, 500), (100, 500), (300, 300), (1000, 500)])
 def test_period_starts_with_a_wedge(wedge_size, period_size):
     assert compute_period_size(wedge_size) == period_size
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece that is shed must still be received")
+def test_shortage_of_cpu_time_costs_about_its_share_of_the_frames():
+    whole_count, _ = SlowReceiveSimulation([0.85] * 4, receive_share=0.7).count_frames(15_000)
+    assert whole_count >= 12_000  # Readers that did not receive the shed pieces could take 12,750.
