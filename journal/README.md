@@ -137,6 +137,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [code-review](measurements/code-review.md): An independent review of the changes since 0490d7a
 - [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md): What the checks of 0.3.0 cost on the data path
 - [cost-of-recorded-facts](measurements/cost-of-recorded-facts.md): What the redesign of 0.4.0 costs the main job
+- [earlier-versions](measurements/earlier-versions.md): The present code beside earlier versions
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
 - [high-frame-rate-hosts](measurements/high-frame-rate-hosts.md): A high frame rate on separate hosts
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
@@ -286,6 +287,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [short-future-timeout-never-expires](bugs/clients/short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
 - [sigpipe-kills-sender](bugs/clients/sigpipe-kills-sender.md): A receiver's death killed the sender's program
 - [silently-wrong-geometry](bugs/clients/silently-wrong-geometry.md): Wrong geometry passed without a message
+- [slow-holder-behind-a-dead-domain](bugs/clients/slow-holder-behind-a-dead-domain.md): A read waited for 32 dead receivers before it asked a slow holder again
 - [slow-name-server](bugs/clients/slow-name-server.md): A slow name server stopped every connection, and crashed programs at exit
 - [timed-queue-waits](bugs/clients/timed-queue-waits.md): A signal handler disabled the timeouts of the worker's supervisor and of `shed_frames`
 - [timeout-despite-progress](bugs/clients/timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
@@ -459,6 +461,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [empty-voter-omits-learner](bugs/registry/empty-voter-omits-learner.md): The registry stayed down after a power loss during a rejoin, plus one lost disk
 - [failing-run-jobs-starve-wedges](bugs/registry/failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
 - [followers-skip-unreachable-records](bugs/registry/followers-skip-unreachable-records.md): A following export listed intact records as lost
+- [full-assessment-causes-takeovers](bugs/registry/full-assessment-causes-takeovers.md): With 192 receivers and 16 senders, each takeover caused the next
 - [full-directory-blocks-registry-state](bugs/registry/full-directory-blocks-registry-state.md): One full directory kept the registry's state from a receiver's other directories
 - [hidden-errors-and-growth](bugs/registry/hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [lease-names-another-run](bugs/registry/lease-names-another-run.md): A lease had the name of another run after a restore

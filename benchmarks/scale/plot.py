@@ -40,7 +40,7 @@ def plot_timeline(timeline_file: Path, image_file: Path):
         for fault in faults:
             panel.axvspan(fault["start_time"] / 60, fault["end_time"] / 60, color=FAULT_COLOR, alpha=0.2, linewidth=1)
     for index, fault in enumerate(sorted(faults, key=lambda fault: fault["start_time"])):
-        position = (fault["start_time"] + fault["end_time"]) / 120, 1.03 + 0.13 * (index % 2)
+        position = (fault["start_time"] + fault["end_time"]) / 120, 1.03 + 0.13 * (index % 3)
         axes[0].annotate(
             fault["description"], position, xycoords=("data", "axes fraction"), ha="center", color=FAULT_COLOR
         )

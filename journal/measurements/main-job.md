@@ -122,3 +122,7 @@ These trials had no stale commit to refuse.
 | [A read waited for each silent receiver in turn](../bugs/clients/read-waits-for-each-receiver-of-a-dead-domain.md) | Two attempts of the main job failed, and were repeated. With the fix, the loss at 2,200/s failed none, and its longest fetch took 6 s |
 
 All three need several receivers in a failure domain, or many receivers, so no test on one machine had shown them.
+
+[The run was repeated](main-job-repeated.md) on later code. This is the timeline of the run above:
+
+![Ingest rate, latency, backlog, watermark and worker count](main-job.png)

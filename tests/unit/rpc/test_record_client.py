@@ -82,6 +82,24 @@ def test_read_tries_the_rest_of_a_silent_failure_domain_last(holder_index, expec
     assert len(timed_out_names) == expected_timeout_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A pass asks every silent receiver before any retry")
+def test_read_retries_a_slow_holder_before_the_rest_of_a_silent_failure_domain():
+    receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(192)]
+    silent_domain, holder = "rack-5", receivers[0]
+    timed_out_names = []
+
+    def run_exchange(receiver, *_):
+        if receiver == holder and holder.name in timed_out_names:
+            return pack_rows(ROWS), [b"frame"]
+        if receiver == holder or receiver.failure_domain == silent_domain:
+            timed_out_names.append(receiver.name)
+            raise TimeoutError
+        return b"", []
+
+    assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
+    assert len(timed_out_names) * record_client.READ_SILENCE_TIMEOUT < record_client.DEFAULT_TIMEOUT
+
+
 class ModelReceivers:
     """Six receivers. Each frame is on the first two of the preference list of `get_stripe_index(number)`."""
 
