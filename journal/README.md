@@ -371,13 +371,16 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deferred-start-joins-previous-series](bugs/gateway/deferred-start-joins-previous-series.md): A deferred start message joined the previous series
 - [delayed-endpoint](bugs/gateway/delayed-endpoint.md): A series was closed while a lagging connection held a part of it
 - [deleted-part-loses-start](bugs/gateway/deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
+- [deletion-without-the-shared-calibration](bugs/gateway/deletion-without-the-shared-calibration.md): `run delete` accepted an export that lacked a short run's calibration
 - [detector-link-outage](bugs/gateway/detector-link-outage.md): An outage of the detector's link lost its queued images
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
+- [excluded-losses-were-green](bugs/gateway/excluded-losses-were-green.md): Half of a JUNGFRAU run was lost, and status, log, metrics and exit status showed nothing
 - [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series (open)
 - [gateway-drops-too-many](bugs/gateway/gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bugs/gateway/gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [green-after-lost-acquisitions](bugs/gateway/green-after-lost-acquisitions.md): Status stayed green after whole JUNGFRAU acquisitions were lost
+- [header-that-other-fields-contradict](bugs/gateway/header-that-other-fields-contradict.md): Wrong JUNGFRAU headers were believed although other fields contradicted them
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [import-loses-incomplete-count](bugs/gateway/import-loses-incomplete-count.md): An imported JUNGFRAU run had no incomplete frames
 - [interrupt-at-start-of-close](bugs/gateway/interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
@@ -397,7 +400,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
+- [runs-of-a-scan-out-of-order](bugs/gateway/runs-of-a-scan-out-of-order.md): The runs of a JUNGFRAU scan were named and listed out of order
 - [scan-with-a-lagging-port](bugs/gateway/scan-with-a-lagging-port.md): A scan with restarted numbers was split by a lagging port, and could be mixed by one that had missed an acquisition
+- [scan-with-bunch-ids](bugs/gateway/scan-with-bunch-ids.md): A scan with restarted numbers was split despite its bunch ids, and a late port lost its first acquisitions
 - [second-address-loses-start](bugs/gateway/second-address-loses-start.md): A late image cost the next series its start message
 - [series-across-an-outage](bugs/gateway/series-across-an-outage.md): A series across the start or the end of an outage
 - [short-run-without-its-calibration](bugs/gateway/short-run-without-its-calibration.md): The directory of a short JUNGFRAU run lacked its calibration

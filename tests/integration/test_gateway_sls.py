@@ -1,8 +1,10 @@
 """The gateway of a JUNGFRAU as a process, between scripted ports of slsReceiver and a real cluster."""
 
+import itertools
 import json
 import os
 import signal
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -11,15 +13,16 @@ import pytest
 from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import list_gaps, manage_gateways
 from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
+from wedgeline.cli.frame_numbers import parse_frame_numbers
 from wedgeline.dashboard.preview import PreviewService
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
-from wedgeline.gateway.sls.tracker import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
+from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 
 LONG_TIMEOUT = ("--reorder-timeout", "60s")  # No frame of these tests waits for a silent port.
@@ -76,7 +79,7 @@ def test_raw_frames_have_their_rows_metadata_and_losses(start_gateway, client):
                 ports.send_image(index, number, pixels, detSpec1=5000 + number, detSpec3=7 << 16 | 0x1000, **fields)
         ports.send_ends()
         run = gateway.wait_for_finished_runs(client, 1)["101"]
-        gateway.stop()
+        gateway.stop(expected_status=3)  # No port has delivered frame 3.
     status, images = run.get_status(), read_images(run)
     assert (status.frame_count, status.is_frame_count_provisional, list_gaps(run)) == (25, False, [(3, 3)])
     assert status.incomplete_frame_count == 4
@@ -457,3 +460,30 @@ def test_stop_during_an_acquisition_saves_what_has_arrived(start_gateway, client
     assert (status.saved_frame_count, status.is_finished, len(pids)) == (5, False, 3)
     assert not gateway.list_events("reader_lost") + gateway.list_events("assembler_lost")
     wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in pids))
+
+
+def test_runs_of_a_scan_are_named_and_listed_in_the_order_of_their_acquisitions(start_gateway, client):
+    """No acquisition can start before the second port delivers it, and all of those arrive at once."""
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        for port_index, bunch_id in itertools.product(range(2), range(100, 116)):
+            ports.send_acquisition([1], [port_index], detSpec1=bunch_id)
+        names = list(gateway.wait_for_finished_runs(client, 16))
+        gateway.stop()
+    assert names == ["1", *(f"1.{number}" for number in range(2, 17))]
+    runs = gateway.list_runs(client)
+    assert [read_images(run)[0][1]["bunch_id"] for run in runs] == list(range(100, 116))
+    assert [run.metadata["acquisition_index"] for run in runs] == list(range(16))
+    assert all(datetime.fromisoformat(run.metadata["acquisition_time"]).tzinfo for run in runs)
+
+
+def test_frames_that_no_port_delivers_are_logged_and_keep_a_warning_although_excluded(start_gateway, client):
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--exclude-gaps")
+        ports.send_acquisition([1, 2, 6, 7])
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+        gateway.stop(expected_status=3)
+    logged_ranges = [event["frames"] for event in gateway.list_events("lost_frames")]
+    assert [number for text in logged_ranges for number in parse_frame_numbers("", text)] == [2, 3, 4]
+    assert gateway.list_events("stopped")[0]["gateway_dropped_frames_total"] == 3
+    assert run.get_status().gateway_lost_frame_count == 3

@@ -28,13 +28,19 @@ and every lag was below half a pause. The earlier random schedules had at most f
 Let the acquisitions start every T seconds, with equal headers, and without bunch ids. In world A, port p lags by d + T. In world B, its queue has dropped the whole first acquisition with the end message, and it lags by d.
 In both, its k-th sequence arrives at d + kT with the same headers, so the gateway gets the same headers at the same times until the scan ends. Only then does port p deliver one more sequence in A. The k-th sequence belongs to
 acquisition k in A, and to k + 1 in B. Any rule that joins it before the end is therefore wrong in one world, and gives images that look valid. Waiting needs memory in proportion to the scan, and a full reader loses frames.
-So beyond a bound, the only answer that is wrong in neither world is to store the port's pieces in runs of their own.
+So beyond a bound, the only answer that is wrong in neither world is to store the port's pieces in runs of their own. The scan's end then tells the worlds apart, but no command joins stored runs.
+That permanent split is a limit of memory, and not an unknowable fact.
+
+The end shows only *that* a port has missed an acquisition. Worlds in which it has missed different ones, with lags that change accordingly, give the same messages. So its pieces are separated in the whole burst, however short that is, and also before the miss.
+
+If the acquisitions are more than `--reorder-timeout` apart, each is a burst of its own, and is matched before the scan ends. A port that lags by d + T is then joined as in world B. So a lag of more than `--reorder-timeout` can mix acquisitions by itself.
+In 36 simulated scans without bunch ids and with a lag of 1.2 to 4 s, that happened in the 13 whose lag was near a multiple of T. The limit in the guarantees had omitted this case.
 
 The same pair of worlds, with d between -T and 0, shows that no rule can both join a port that lags by less than T, and never mix. The gateway joins the nearest start, so that mixing needs both a missed acquisition and lags that differ by T/2.
 
 | Other evidence | Why it is not used |
 |---|---|
-| Equal bunch ids | Different ids prove different pulses, and are used for that. Equal ones prove the same pulse only if the timing system never repeats them, which the stream does not say |
+| Equal bunch ids that have repeated or decreased | Different ids prove different pulses, and are used for that. Equal ones prove the same pulse only if the timing system does not repeat them. So they are used only [while they have only increased](scan-with-bunch-ids.md) |
 | `fileIndex` | Each receiver has its own, so an offset between two looks like a lag |
 | `rx_jsonpara` | It identifies an acquisition only if the user changes it for each |
 

@@ -15,7 +15,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import get_frame_extent
-from wedgeline.archive.shared_calibration import get_calibration_run_name, read_shared_calibration
+from wedgeline.archive.shared_calibration import read_shared_calibration
 from wedgeline.client.added_metadata import ChunkStore
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -30,6 +30,7 @@ from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.jungfrau.attachments import split_calibration
+from wedgeline.jungfrau.calibration_run import get_calibration_run_name
 from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import MAX_CALL_CHUNK_COUNT
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers

@@ -12,24 +12,22 @@ from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.write_once import create_subdirectory, publish_once, write_staged_file
 from wedgeline.errors import StorageError
 from wedgeline.formats.run_descriptor import RunDescriptor
-from wedgeline.jungfrau.attachments import list_calibration_parts
-from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, compute_checksum
+from wedgeline.jungfrau.calibration_run import (
+    get_calibration_run_name,
+    has_calibration_checksum,
+    read_intact_calibration,
+)
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
 
 # This maps the parent of a run's directory and the name of a calibration's run to the latest intact file there.
 _latest_paths: dict[tuple[Path, str], Path] = {}
 
 
-def get_calibration_run_name(descriptor: RunDescriptor) -> str | None:
-    """Return the name of the run that holds the calibration of this run, or None if this run needs no other."""
-    name = descriptor.metadata.get("calibration_run") if descriptor.metadata.get("source") == "sls" else None
-    return name if isinstance(name, str) and not list_calibration_parts(descriptor.attachments) else None
-
-
 def read_shared_calibration(directory: RunDirectory) -> bytes | None:
     """Return None unless `directory` has an intact copy of the calibration that its run names."""
     with name_path_in_errors("read", path := _get_path(directory)):
-        return _read_intact_file(path, directory.descriptor)
+        return read_intact_calibration(path, directory.descriptor)
 
 
 def update_shared_calibration(directory: RunDirectory, iter_calibrations: Callable[[str], Iterable[bytes]]) -> bool:
@@ -45,7 +43,7 @@ def update_shared_calibration(directory: RunDirectory, iter_calibrations: Callab
         with name_path_in_errors("write to", directory.path):
             create_subdirectory(directory.path, path.parent)
         if not (key in _latest_paths and _link_intact_file(_latest_paths[key], path, descriptor)):
-            payloads = (each for each in iter_calibrations(run_name) if _has_checksum(each, descriptor))
+            payloads = (each for each in iter_calibrations(run_name) if has_calibration_checksum(each, descriptor))
             if (payload := next(payloads, None)) is None:
                 return False
             _write_file(path, payload)
@@ -57,18 +55,10 @@ def _get_path(directory: RunDirectory) -> Path:
     return directory.layout.attachment_directory / CALIBRATION_ATTACHMENT
 
 
-def _has_checksum(payload: bytes, descriptor: RunDescriptor) -> bool:
-    return bool(descriptor.metadata.get("calibration_checksum") == f"{compute_checksum(payload):016x}")
-
-
-def _read_intact_file(path: Path, descriptor: RunDescriptor) -> bytes | None:
-    return payload if path.is_file() and _has_checksum(payload := path.read_bytes(), descriptor) else None
-
-
 def _link_intact_file(source_path: Path, path: Path, descriptor: RunDescriptor) -> bool:
     """Return False if `source_path` is gone or damaged, or if the file system refuses a further link."""
     with contextlib.suppress(OSError, StorageError):
-        if _read_intact_file(source_path, descriptor) is not None:
+        if read_intact_calibration(source_path, descriptor) is not None:
             update_file(path, lambda staging: staging.link_file(source_path, path))
             return True
     return False

@@ -42,10 +42,12 @@ from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ResultFile, get_version_directory, list_result_files
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import WedgeContents, read_contents, verify_wedge_file
+from wedgeline.jungfrau.calibration_run import get_calibration_run_name, read_intact_calibration
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import (
+    CALIBRATION_ATTACHMENT,
     ObjectPointer,
     Row,
     Series,
@@ -162,6 +164,8 @@ class ExportAudit:
         frames = self._verify_directories(self._requested_frames.copy(), exports)
         self._require_shared_files(exports)
         self._require_no_outdated_master(exports)
+        if frames:
+            self._require_shared_calibration(exports)
         # The plan is fetched again, because reading the frames can take hours, and a takeover invalidates its id.
         contents = self._plan_deletion()
         self._require_current_labels(exports)
@@ -238,6 +242,25 @@ class ExportAudit:
                         f"run {self._run.name} is not deleted without --force: {layout.master_path} is out of date; "
                         f"an archiver writes it again, and so does `wedgeline migrate {layout.path}`"
                     )
+
+    def _require_shared_calibration(self, exports: control.ExportList) -> None:
+        """Raise if the run names a `calibration_run`, and no directory has that calibration.
+
+        The registry does not know the file. After the deletion, nothing keeps the calibration's run in the cluster.
+        """
+        lacking_paths = []
+        for location in exports.frame_locations:
+            if (manifest := self._read_manifest(location)) and get_calibration_run_name(manifest.descriptor):
+                lacking_paths.append(path := get_layout(location).attachment_directory / CALIBRATION_ATTACHMENT)
+                with contextlib.suppress(OSError):
+                    evict_file(path)
+                    if read_intact_calibration(path, manifest.descriptor) is not None:
+                        return
+        if lacking_paths:
+            raise PreconditionError(
+                f"run {self._run.name} is not deleted without --force: its calibration {lacking_paths[0]} is absent or "
+                "damaged; repeat `wedgeline export frames`, or restore the file from another run of the scan"
+            )
 
     def _require_current_labels(self, exports: control.ExportList) -> None:
         """Raise if the run has directories, and all have outdated labels, which no job corrects after the deletion."""

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from wedgeline.client.client import Client
 from wedgeline.client.creation import StageRequest, store_granted_objects
 from wedgeline.errors import RegistryResetError
+from wedgeline.gateway.creation_order import CreationTurn
 from wedgeline.gateway.grant_stock import GrantStock
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
@@ -76,8 +77,10 @@ class GrantPool:
         attachments: Mapping[str, Payload],
         stages: Sequence[StageRequest],
         has_unordered_frames: bool,
+        turn: CreationTurn,
     ) -> GrantedRun:
         """Return once the attachments and the descriptors are synced. Wait for the registry only without a grant."""
+        turn.wait_for_previous_grant()
         with self._changed:
             while not client.registry.reset_event.is_set() and not (self._client is client and self.spare_count):
                 with record_registry_wait():
@@ -86,6 +89,8 @@ class GrantPool:
                 raise RegistryResetError(describe_reset(client.registry.registry_id or ""))
             stock, grant = self._stock, self._stock.take_grant()
             self._changed.notify_all()
+        creation_time = time.time()
+        turn.record_grant()
 
         def release_grant(*_: object) -> None:
             with self._changed:
@@ -95,15 +100,17 @@ class GrantPool:
             membership = client.registry.get_membership(NO_TIMEOUT)
             primaries = list_primaries(membership)
             ids = control.RunReservation(
-                grant.run_id, grant.attachment_ids, primaries, grant.frame_set_id, membership.registry_id, time.time()
+                grant.run_id, grant.attachment_ids, primaries, grant.frame_set_id, membership.registry_id, creation_time
             )
             creation = store_granted_objects(
                 client.records, ids, grant.stage_run_ids, request, attachments, stages, NO_TIMEOUT
             )
+            turn.wait_for_previous_binding()
             run = GrantedRun(client, grant, control.BindGrant(creation, primaries, has_unordered_frames))
         except BaseException:
             release_grant()
             raise
+        turn.close()
         run.binding.add_done_callback(release_grant)
         return run
 

@@ -63,7 +63,8 @@ class RunCreator:
         name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
         if start and UNCONVERTED_PART_KEY in start.metadata:
             name += "-unconverted"
-        return self._create_run(client, name, start, flags, is_unordered)
+        with contextlib.closing(series.creation_turn):
+            return self._create_run(client, name, start, flags, is_unordered)
 
     def create_refusal_run(self, client: Client, run: Run) -> GrantedRun:
         """Create the run for the images that `run` refuses. Nothing shows that they belong to its start message."""
@@ -137,7 +138,7 @@ class RunCreator:
             settings.labels,
         )
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
-        run = self._index.grants.start_run(client, request, attachments, stages, is_unordered)
+        run = self._index.grants.start_run(client, request, attachments, stages, is_unordered, series.creation_turn)
         fields = {key: value for key, value in metadata.items() if key != "user_data"} | {"processor": processor}
         problems = list_geometry_problems(start.message) if start else []
 

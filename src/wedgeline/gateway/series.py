@@ -12,6 +12,7 @@ from pyroaring import BitMap
 
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
 from wedgeline.gateway.buffer import ImageQueue
+from wedgeline.gateway.creation_order import CreationTurn
 from wedgeline.protocol.records import Payload
 
 if TYPE_CHECKING:
@@ -24,6 +25,7 @@ SILENCE_REASON_PREFIX = "no message"
 # The run with the raw pieces of a converted JUNGFRAU acquisition has the `series_unique_id` of the converted run under
 # this metadata key. It has no processor.
 UNCONVERTED_PART_KEY = "unconverted_part_of"
+SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
 
 
 class SeriesStart(NamedTuple):
@@ -122,6 +124,7 @@ class DetectorSeries:
     start_fingerprint: str | None = None
     armed_count: int | None = None
     hand_over: "HandOver | None" = None  # These settings of `PUT /next-run` replace the gateway's options.
+    creation_turn: CreationTurn = field(default_factory=CreationTurn)  # By default, the run awaits no other.
     holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.
     received_ids: BitMap = field(default_factory=BitMap)
     stored_ids: BitMap = field(default_factory=BitMap)  # The resumed run already had these images.
@@ -149,6 +152,7 @@ class DetectorSeries:
     # This maps each connection to the id after that of its latest image.
     next_ids: dict[int, int] = field(default_factory=dict)
     skipped_ids: BitMap = field(default_factory=BitMap)  # An id stays in this set if its image arrives after all.
+    skip_reason: str = SKIP_REASON
     # The gaps of these members of `skipped_ids` have `redirection_reason`, because another series has their images.
     redirected_ids: BitMap = field(default_factory=BitMap)
     redirection_reason: str = ""

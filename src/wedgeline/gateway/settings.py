@@ -41,6 +41,7 @@ RESERVED_METADATA_KEYS = {
     *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by", "detector_geometry"),
     *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
     *("skipped_frame_numbers", "first_received_image_id", "geometry_error", "unconverted_part_of", "requested_name"),
+    *("acquisition_index", "acquisition_time"),
 }
 
 

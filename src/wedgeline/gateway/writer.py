@@ -45,7 +45,6 @@ DROP_REASON = (
     f"or the image was over {MAX_FRAME_SIZE >> 20} MiB"
 )
 RESET_REASON = "the image was saved before the registry was reset; `wedgeline export cluster` recovers it"
-SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
 
 
 class SeriesWriter:
@@ -342,7 +341,7 @@ class SeriesWriter:
         if len(self.series.skipped_ids) > len(self._reported_skips):
             image_ids = self.series.skipped_ids - self._reported_skips
             absent_ids = image_ids - self.series.received_ids - self.series.stored_ids
-            self._runs.report_skips(absent_ids - self.series.redirected_ids, SKIP_REASON)
+            self._runs.report_skips(absent_ids - self.series.redirected_ids, self.series.skip_reason)
             self._runs.report_skips(absent_ids & self.series.redirected_ids, self.series.redirection_reason)
             self._reported_skips |= image_ids
 

@@ -357,6 +357,12 @@ def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         frames = format_count(run.missing_frame_count - run.pending_frame_count, "frame")
         detail = f"{frames} not saved, and excluded; `wedgeline gaps {run.name}` lists them with their cause"
         yield Finding(Health.CRITICAL, "Losing frames", detail)
+    elif run.gateway_lost_frame_count:
+        detail = (
+            f"{format_count(run.gateway_lost_frame_count, 'frame')} lost between the detector and the receivers, and "
+            f"excluded; `wedgeline gaps {run.name}` lists them with their cause"
+        )
+        yield Finding(Health.WARNING, "Frames lost", detail)
     if run.late_frame_count:
         detail = (
             f"{_format_frames(run.late_frame_count, run.late_frames[:LIST_LIMIT])} arrived after being excluded as "

@@ -9,6 +9,9 @@ from wedgeline.protocol.placement import ReceiverState
 
 ARCHIVE_LOSS_REASON = "released, and its archive file was later found damaged or absent"
 DISCARDED_REASON = "discarded: no hit"
+# A JUNGFRAU's gateway has stored the frames of these gaps in another run.
+UNCONVERTED_GAP_REASON = "the calibration does not fit the frame, so it is stored raw in the run with -unconverted"
+CONVERTED_GAP_REASON = "the frame has no unconverted piece; see the run without -unconverted"
 
 
 class Health(enum.StrEnum):
@@ -174,6 +177,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     has_unordered_frames: bool = False  # A gateway must pause the run if the ids of its series repeat.
     series_dates: list[str] = []  # A gateway has recorded these. `control.RecordSeriesFacts` describes them.
     incomplete_frame_count: int = 0  # A gateway has stored these frames with masked rows in place of lost ones.
+    # These frames of a gateway's run were never saved, and `on_gap` has excluded them without anybody's decision.
+    gateway_lost_frame_count: int = 0
     recent_incomplete_share: float = 0.0  # This share of the frames of the last 10 s lacks rows.
     # This many readers of the gateway were behind the detector, or did not answer, in the last 10 s of an open run.
     overloaded_reader_count: int = 0

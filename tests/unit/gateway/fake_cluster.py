@@ -150,7 +150,7 @@ class FakeClient:
         self.runs.append(run := self.run_class(name, processor, dict(metadata), dict(attachments), info, frame_set))
         return run
 
-    def start_run(self, request, attachments, _, has_unordered_frames):
+    def start_run(self, request, attachments, _, has_unordered_frames, turn):
         """Create a run as `GrantPool.start_run` does."""
         metadata, used_names = msgspec.json.decode(request.metadata_json), {run.name for run in self.runs}
         names = (f"{request.name}.{number}".removesuffix(".1") for number in itertools.count(1))

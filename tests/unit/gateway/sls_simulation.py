@@ -35,6 +35,7 @@ class TrueAcquisition:
     period: float = 0.002
     armed_count: int | None = None
     sample: str = ""
+    first_bunch_id: int = 0  # Every bunch id is 0 if this one is.
     # These are pairs of a port and a frame index. slsReceiver never had the first, and has dropped the second.
     omitted: set = field(default_factory=set)
     dropped: set = field(default_factory=set)
@@ -67,13 +68,15 @@ class Simulation:
             settings,
             self._buffer,
             self._describe,
-            self._add_run,
+            self._announce_run,
             self._send_routes,
             self._assign_segment,
             self._reject_segment,
         )
         self.tracker.matcher.max_waiting_bytes = 512 << 20  # This is the limit with a buffer of 8 GiB or more.
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
+        self.announced_runs = []  # `runs` has the order in which the matcher has opened them.
+        self.clocks = [(0, 1.0)] * port_count  # Each port's timestamps have this offset, and this factor.
         self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
         self.stall = 0.0, 0.0  # The link from the first reader to the first assembler stalls between these times.
         self.skipped_numbers = {}  # By the first frame number of each acquisition.
@@ -181,7 +184,8 @@ class Simulation:
                 frame_number=number,
                 frame_index=number - origin,
                 packet_number=128,
-                timestamp=round(frame_index * acquisition.period * 1e7),
+                timestamp=round(frame_index * acquisition.period * 1e7 * self.clocks[port][1]) + self.clocks[port][0],
+                bunch_id=acquisition.first_bunch_id and acquisition.first_bunch_id + frame_index,
                 add_json_header={"sample": acquisition.sample},
                 progress=100 * (number - origin + 1) / armed_count if armed_count else 0,
             )
@@ -228,7 +232,8 @@ class Simulation:
             if (name := messages.select_assembler(route, image.image_id)) not in self._collectors:
                 self.schedule(self.now + TICK_INTERVAL, self._route_piece, port, reader, image)
                 return
-            piece = messages.Piece(image.acquisition, port, image.image_id, 1, 0, 0, 0, 0, 0)
+            facts = image.header.bunch_id, image.header.timestamp, 0, None, image.monotonic_first_id
+            piece = messages.Piece(image.acquisition, port, image.image_id, 1, 0, 0, *facts, image.first_timestamp)
             self._send((port, name), self._collectors[name].add_piece, piece, image.pixels, has_time=True)
         reader.release_image(image.segment, image.image_id)
 
@@ -238,10 +243,12 @@ class Simulation:
         armed_count = next(iter(acquisition.members.values())).start.armed_count
         return Description(info, SeriesKey(None, acquisition.first_frame_number), None, armed_count)
 
-    def _add_run(self, series):
-        self.runs.append(StoredRun(series, series.key.series_id))
+    def _announce_run(self, series):
+        self.announced_runs.append(self.runs[series.number])
 
     def _send_routes(self):
+        new_series = [series for series in self.tracker.list_open_series() if series.number >= len(self.runs)]
+        self.runs += [StoredRun(series, series.key.series_id) for series in new_series]
         for port in self._readers:
             self._send(("leader", port), self._routes.__setitem__, port, self.tracker.list_routes())
 

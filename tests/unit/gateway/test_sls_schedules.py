@@ -364,7 +364,7 @@ def list_header_changes(frame_number, frame_index):
 def test_wrong_header_costs_only_its_own_piece(port_count, first_numbers, period, frame_indexes):
     for frame_index, index in itertools.product(frame_indexes, (0, 1)):
         for seed, changes in enumerate(list_header_changes(first_numbers[index] + frame_index, frame_index)):
-            if period > TIMEOUT and "frame_number" not in changes:  # The other ports confirm the number.
+            if period > TIMEOUT and changes == {"frame_index": 0}:  # This looks like the start of an acquisition.
                 continue
             print(frame_index, index, changes)
             armed_count = [None, 12][(seed + index) % 2]
@@ -382,14 +382,18 @@ def test_wrong_header_costs_only_its_own_piece(port_count, first_numbers, period
 
 @pytest.mark.parametrize("port_count", [1, 3])
 @pytest.mark.parametrize("first_numbers", [(101, 401, 701), (1, 1, 1)])
-@pytest.mark.parametrize("frame_indexes", [[299], [100, 101]])
-def test_wrong_headers_that_nothing_contradicts_lose_no_piece(port_count, first_numbers, frame_indexes):
-    """The last header before an end message, and two consecutive ones, look like the images after a loss."""
-    for armed_count, index_offset in itertools.product([None, 300], [0, 9000]):
+@pytest.mark.parametrize(
+    ("frame_indexes", "armed_counts", "index_offsets"), [([299], [None], [9000]), ([100, 101], [None, 300], [0, 9000])]
+)
+def test_wrong_headers_that_nothing_contradicts_lose_no_piece(
+    port_count, first_numbers, frame_indexes, armed_counts, index_offsets
+):
+    """A last header that is wrong in every field, and two consecutive ones, look like the images after a loss."""
+    for armed_count, index_offset in itertools.product(armed_counts, index_offsets):
         acquisitions = [TrueAcquisition(number, 300, period=0.01, armed_count=armed_count) for number in first_numbers]
         for index in frame_indexes:
             changes = {"frame_number": first_numbers[0] + index + 9000, "frame_index": index + index_offset}
-            acquisitions[0].header_changes[0, index] = changes
+            acquisitions[0].header_changes[0, index] = changes | {"timestamp": (index + 9000) * 100_000}
         simulation = Simulation(port_count)
         simulation.add_acquisitions(acquisitions)
         runs = simulation.run()

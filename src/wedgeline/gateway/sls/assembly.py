@@ -6,7 +6,8 @@ Rules:
 - A frame awaits a port until that port's watermark is past it, or until the port has been silent, and the frame has
   existed, for `timeout`. So a port that lags is awaited, and one that is dead delays each frame by `timeout`.
 - While the waiting frames exceed `size_limit`, the oldest is *evicted*: emitted with the pieces that it has.
-- Pieces with different nonzero bunch ids are of different pulses. A frame keeps those of the most common one.
+- Pieces with different nonzero bunch ids are of different pulses. A frame keeps those of the most common one. It
+  keeps no piece whose timestamp proves another exposure, by the rules of `exposures.py`.
 - The *floor* of an acquisition is the image id below which nothing is awaited. The leader takes the absent frames below
   the floors of all assemblers for gaps.
 """
@@ -17,6 +18,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
+from wedgeline.gateway.sls.exposures import Pieces, is_other_exposure
 from wedgeline.gateway.sls.messages import STRIPE_SIZE, AcquisitionInfo, Piece, SetAcquisitions, Watermark
 from wedgeline.protocol.records import Payload
 
@@ -40,6 +42,7 @@ class _Acquisition:
     evicted_ids: BitMap = field(default_factory=BitMap)
     extents: deque[tuple[float, int]] = field(default_factory=deque)  # The leader announced each at that time.
     awaited_ports: list[int] = field(default_factory=list)  # The leader knows that these are not silent.
+    references: dict[int, Pieces] = field(default_factory=dict)  # The latest frame with a piece, by port index.
     expired_extent: int = 0  # The leader announced this extent at least `timeout` ago.
 
 
@@ -151,5 +154,11 @@ class FrameCollector:
                 if bunch_id not in (0, common_id):
                     del frame.pieces[index]
                     self.discarded_count += 1
+        pieces = {index: piece for index, (piece, _) in frame.pieces.items()}
+        for index, piece in list(pieces.items()):
+            if is_other_exposure(piece, pieces, acquisition.references.get(index)):
+                del frame.pieces[index], pieces[index]
+                self.discarded_count += 1
+        acquisition.references.update(dict.fromkeys(pieces, pieces))
         self.emitted_frames.append(frame)
         self.emitted_bytes += frame.size

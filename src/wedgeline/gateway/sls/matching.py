@@ -19,10 +19,13 @@ Rules:
   half the time between two starts, or by more than the pause between two acquisitions.
 - Only the end of a burst shows whether a port that is behind in its count lags or has missed an acquisition. So what
   cannot be matched earlier waits for that end, within `max_waiting_bytes` for each port and `MAX_WAITING_COUNT`.
+- If the bunch ids have only increased on every port, within and between its sequences, they *identify* the acquisitions
+  of the burst. Two sequences are then of one acquisition exactly if their ranges of ids overlap.
 - A port that skips frames after another has restarted its numbering may have lost an end and a start. Its segment is
   *doubtful*, and continues its sequence only if the port then starts as many sequences as the other.
 - A sequence waits for those of the other ports, because the lowest origin is frame 0. It waits for `timeout`, or for
   `LEAD_FRAME_COUNT` frames if most ports are with it.
+- A port does not join an acquisition whose frames have stopped waiting for it, because its pieces would be discarded.
 - A sequence that nothing matches is an acquisition of its own. So doubt separates pieces, and never joins them.
 """
 
@@ -48,7 +51,7 @@ from wedgeline.jungfrau.conversion import RAW_DTYPE
 
 LEAD_FRAME_COUNT = 64
 MAX_WAITING_COUNT = 1024  # Each call of `match_sequences` visits the waiting sequences, so their number is bounded.
-MAX_CLOSED_COUNT = 64  # A late sequence of one of this many closed acquisitions is recognized, and discarded.
+MAX_CLOSED_COUNT = 64  # A port's repeat of one of this many closed acquisitions is recognized, and discarded.
 DEFAULT_FIRST_FRAME_NUMBER = 1  # A detector starts at this number, and users usually set it back to it.
 
 
@@ -72,6 +75,8 @@ class Burst:
     sequence_counts: Counter[Port] = field(default_factory=Counter)
     has_restarted: bool = False
     common_count: int = 0  # Most ports have started this many sequences. Of equally common counts, it is the highest.
+    # This is None until a port has started a sequence after another one.
+    are_bunch_ids_increasing: bool | None = None
 
     def count_sequence(self, port: Port, increment: int) -> None:
         self.sequence_counts[port] += increment
@@ -92,9 +97,11 @@ class Sequence:
     has_restarted: bool  # The previous sequence of the port has reached this origin.
     is_doubtful: bool
     previous_frame_number: int | None  # The previous sequence of the port ended at this number.
+    follows_end: bool  # The previous sequence of the port has had its end message.
     unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
     frame_indexes: BitMap = field(default_factory=BitMap)  # The port has delivered these, counted from the origin.
     min_frame_number: int = 0
+    last_bunch_id: int = 0
     acquisition: "Acquisition | None" = None
     successor: "Sequence | None" = None
     has_ended: bool = False
@@ -126,9 +133,22 @@ class Sequence:
         return self.successor is not None and not self.successor.has_restarted
 
     @property
+    def is_identified(self) -> bool:
+        """Whether the numbering has restarted, and the bunch ids identify the acquisition of this sequence."""
+        return bool(self.burst.has_restarted and self.burst.are_bunch_ids_increasing and self.start.bunch_id)
+
+    @property
     def may_repeat_numbers(self) -> bool:
         """Whether the next acquisition may have the same origin, so that only an unbroken stream separates the two."""
         return self.has_restarted or self.start.origin <= DEFAULT_FIRST_FRAME_NUMBER
+
+    @property
+    def first_awaited_number(self) -> int:
+        """An earlier gateway or sequence may have had the numbers below this one, so their absence is no loss."""
+        if self.follows_end:
+            return self.start.origin
+        first_number = self.start.first_frame_number
+        return min(first_number, (self.previous_frame_number or first_number) + 1)
 
     @property
     def size(self) -> int:
@@ -139,6 +159,14 @@ class Sequence:
         last_frame_number = min(self.last_frame_number, other.last_frame_number)
         has_common_number = max(self.start.origin, other.start.origin) <= last_frame_number
         return has_common_number and self.start.layout == other.start.layout
+
+    def has_common_bunch_id(self, other: "Sequence") -> bool:
+        return max(self.start.bunch_id, other.start.bunch_id) <= min(self.last_bunch_id, other.last_bunch_id)
+
+    def record_bunch_id(self, bunch_id: int) -> None:
+        if bunch_id < self.last_bunch_id:
+            self.burst.are_bunch_ids_increasing = False
+        self.last_bunch_id = bunch_id
 
     def has_same_index(self, other: "Sequence") -> bool:
         return self.burst is other.burst and self.burst_index == other.burst_index
@@ -159,6 +187,7 @@ class Acquisition:
     layout: Layout
     first_frame_number: int
     members: dict[Port, Sequence]
+    open_time: float
     skipped_numbers: range = range(0)  # No port has delivered these numbers, which precede the acquisition.
     is_closed: bool = False
 
@@ -191,6 +220,7 @@ class SequenceMatcher:
         self.pending: list[Sequence] = []  # These sequences have no acquisition yet. The oldest one is first.
         # `match_sequences` groups them by their burst and their index in it.
         self._pending_by_index: defaultdict[tuple[Burst, int], list[Sequence]] = defaultdict(list)
+        self._pending_by_bunch: dict[Sequence, list[Sequence]] = {}  # It also groups those with overlapping bunch ids.
         self.max_waiting_bytes = 0  # A reader can hold this many bytes of pending sequences, and still read.
 
     def add_event(self, endpoint: str, event: PortEvent, now: float) -> None:
@@ -207,6 +237,7 @@ class SequenceMatcher:
                         latest.last_frame_number - origin, event.last_frame_number - origin + 1
                     )
                     latest.last_frame_number = max(latest.last_frame_number, event.last_frame_number)
+                    latest.record_bunch_id(event.last_bunch_id)
                     latest.activity_time, port.number_before_skip = now, None
                 case PortEnded():
                     latest.has_ended, latest.is_tail_known, latest.activity_time = True, event.follows_image, now
@@ -236,6 +267,7 @@ class SequenceMatcher:
 
     def match_sequences(self, now: float) -> None:
         self._pending_by_index.clear()
+        self._pending_by_bunch = _group_by_bunch_ids(self.pending)
         for sequence in self.pending:
             self._pending_by_index[sequence.burst, sequence.burst_index].append(sequence)
         sizes: Counter[Port] = Counter()
@@ -267,6 +299,8 @@ class SequenceMatcher:
                 self._burst = Burst(now)
             self._burst.last_start_time = now
             self._burst.has_restarted |= has_restarted
+            if latest and self._burst.are_bunch_ids_increasing is not False:
+                self._burst.are_bunch_ids_increasing = start.bunch_id > latest.last_bunch_id
             self._burst.count_sequence(port, 1)
             port.sequence_count += 1
         sequence = Sequence(
@@ -281,6 +315,7 @@ class SequenceMatcher:
             has_restarted=has_restarted,
             is_doubtful=is_doubtful,
             previous_frame_number=latest.last_frame_number if latest else None,
+            follows_end=bool(latest and latest.has_ended),
         )
         if latest:
             latest.successor = sequence
@@ -290,6 +325,7 @@ class SequenceMatcher:
 
     def _extend_sequence(self, sequence: Sequence, start: SegmentStarted, now: float) -> None:
         sequence.last_frame_number, sequence.activity_time = start.first_frame_number, now
+        sequence.record_bunch_id(start.bunch_id)
         sequence.frame_indexes.add(start.first_frame_number - start.origin)
         if sequence.acquisition:
             self._on_assign(sequence, sequence.acquisition, start.index)
@@ -326,7 +362,9 @@ class SequenceMatcher:
         is_burst_running = burst.has_restarted and now - burst.last_start_time < self._timeout
         if is_final and may_wait and is_burst_running and not sequence.is_doubtful:
             has_common_count = len(set(burst.sequence_counts.values())) == 1
-            if not (has_common_count and len(self._find_group(sequence, now)) == len(burst.sequence_counts)):
+            group = self._find_group(sequence, now)
+            is_decided = has_common_count and len(group) == len(burst.sequence_counts)
+            if not (is_decided or _has_every_port_reached(sequence, group)):
                 return
         candidates = [each for each in self._acquisitions if self._accepts_sequence(each, sequence, now, is_final)]
         if len(candidates) == 1:
@@ -336,7 +374,8 @@ class SequenceMatcher:
         if is_final or len(group) == port_count or (2 * len(group) > port_count and sequence.is_long):
             origin = min(member.start.origin for member in group)
             members = {member.port: member for member in group}
-            self._acquisitions.append(new := Acquisition(next(self._numbers), sequence.start.layout, origin, members))
+            new = Acquisition(next(self._numbers), sequence.start.layout, origin, members, now)
+            self._acquisitions.append(new)
             new.skipped_numbers = self._find_skipped_numbers(new, now)
             self._on_open(new)
             for member in group:
@@ -356,7 +395,8 @@ class SequenceMatcher:
     def _is_wait_over(self, sequence: Sequence, now: float) -> bool:
         waiting_time = now - sequence.arrival_time
         burst = self._burst if sequence.is_doubtful else sequence.burst
-        is_decided = sequence.is_numbering_continued or now - burst.last_start_time >= self._timeout
+        needs_no_order = sequence.is_numbering_continued or sequence.is_identified
+        is_decided = needs_no_order or now - burst.last_start_time >= self._timeout
         return waiting_time >= self._timeout * (1 if is_decided else 3)
 
     def _find_group(self, sequence: Sequence, now: float) -> list[Sequence]:
@@ -364,6 +404,7 @@ class SequenceMatcher:
         others = (
             self._pending_by_index[sequence.burst, sequence.burst_index] if sequence.has_restarted else self.pending
         )
+        others = [*self._pending_by_bunch.get(sequence, ()), *others]
         others = [other for other in others if other.port is not sequence.port and other.acquisition is None]
         for member in group:  # The list grows, because a port that has missed frames may overlap only another member.
             for other in list(others):
@@ -379,6 +420,8 @@ class SequenceMatcher:
         """Return whether two sequences of different ports are of one acquisition."""
         if first.start.layout != second.start.layout or first.is_doubtful or second.is_doubtful:
             return False
+        if first.is_identified and second.is_identified:
+            return first.has_common_bunch_id(second)
         if not (first.has_restarted or second.has_restarted):
             if not first.overlaps(second):
                 return False
@@ -408,6 +451,8 @@ class SequenceMatcher:
             return False
         is_member = sequence.port in acquisition.members
         others = [member for member in acquisition.members.values() if member.port is not sequence.port]
+        if not is_member and self._is_too_late(sequence, acquisition):
+            return False
         if sequence.is_doubtful:
             later_count = max((other.later_count for other in others), default=None)
             return is_final and is_member and sequence.later_count == later_count
@@ -430,6 +475,12 @@ class SequenceMatcher:
             return False
         awaits_trigger = sequence.is_running and sequence.last_frame_number == acquisition.last_frame_number
         return has_run_since or awaits_trigger
+
+    def _is_too_late(self, sequence: Sequence, acquisition: Acquisition) -> bool:
+        """The assemblers await a silent port for `timeout`, and need a part of that to learn of `sequence`."""
+        members, arrival_time = acquisition.members.values(), sequence.arrival_time
+        was_over = all(member.is_over and member.activity_time < arrival_time for member in members)
+        return acquisition.is_closed or (was_over and arrival_time - acquisition.open_time > self._timeout * 3 / 4)
 
     def _join_acquisition(self, acquisition: Acquisition, sequence: Sequence) -> None:
         if own := acquisition.members.get(sequence.port):
@@ -474,9 +525,30 @@ def _are_nearest_in_time(first: Sequence, second: Sequence) -> bool:
     return later.arrival_time - earlier.arrival_time < earlier.successor.arrival_time - later.arrival_time
 
 
+def _group_by_bunch_ids(sequences: list[Sequence]) -> dict[Sequence, list[Sequence]]:
+    """Map each identified one of `sequences` to those with which overlapping ranges of bunch ids connect it."""
+    groups: dict[Sequence, list[Sequence]] = {}
+    group: list[Sequence] = []
+    last_bunch_id = 0
+    for sequence in sorted((each for each in sequences if each.is_identified), key=lambda each: each.start.bunch_id):
+        group = groups[sequence] = group if sequence.start.bunch_id <= last_bunch_id else []
+        group.append(sequence)
+        last_bunch_id = max(last_bunch_id, sequence.last_bunch_id)
+    return groups
+
+
+def _has_every_port_reached(sequence: Sequence, group: list[Sequence]) -> bool:
+    """Return whether the bunch ids prove that each port of the burst is in `group`, or has missed its acquisition."""
+    absent_ports = sequence.burst.sequence_counts.keys() - {member.port for member in group}
+    bunch_ids = (port.sequences[-1].start.bunch_id for port in absent_ports)
+    return sequence.is_identified and all(bunch_id > sequence.last_bunch_id for bunch_id in bunch_ids)
+
+
 def _is_of_other_acquisition(sequence: Sequence, acquisition: Acquisition) -> bool:
-    """With restarted numbers, only a sequence with the index of its members can join an acquisition that is over."""
+    """With restarted numbers, only a sequence with the index or bunch id of its members can join one that is over."""
     members = acquisition.members.values()
+    if sequence.is_identified and any(map(sequence.has_common_bunch_id, members)):
+        return False
     has_other_index = all(member.is_over and not member.has_same_index(sequence) for member in members)
     return sequence.has_restarted and not sequence.is_doubtful and has_other_index
 

@@ -51,6 +51,8 @@ class SegmentStarted(Message, frozen=True, kw_only=True):
     file_index: int = 0
     # The remaining fields are those of the first header.
     armed_count: int | None = None
+    timestamp: int = 0
+    bunch_id: int = 0
     daq_info: int = 0
     module_id: int | None = None
     parameters: dict[str, Any] = {}
@@ -60,6 +62,8 @@ class SegmentAdvanced(Message, frozen=True):
     """The latest segment has reached `last_frame_number`. This precedes any other event that follows that image."""
 
     last_frame_number: int
+    last_timestamp: int = 0
+    last_bunch_id: int = 0
 
 
 class PortEnded(Message, frozen=True):
@@ -70,7 +74,7 @@ PortEvent = SegmentStarted | SegmentAdvanced | PortEnded | ConnectionEnded
 
 
 class PiecesDiscarded(Message, frozen=True):
-    """Their frames or acquisitions had been completed without them, or they have another bunch id."""
+    """Their frames or acquisitions had been completed without them, or they are of another exposure."""
 
     count: int
 
@@ -192,6 +196,9 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     timestamp: int
     daq_info: int
     conversion_error: str | None = None  # The piece is raw for this cause, although its acquisition is converted.
+    # From this image id on, the port has delivered every image of one measurement, with increasing timestamps.
+    monotonic_first_id: int = 0
+    first_timestamp: int | None = None  # This is the timestamp of image id 0, if the port has delivered that.
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True):

@@ -6,7 +6,10 @@ journal/bugs/gateway/outlying-frame-number.md.
 Rules:
 - An image that is not the successor of its port's previous image is *held*: the matcher does not learn of it yet.
 - It is rejected if the port's next image continues the stream as if the held one were absent, or had the expected
-  header. Any other message of the port releases it.
+  header.
+- Unless the next image continues it, it is also rejected if the previous image contradicts it, and no other port has
+  reached its number. `find_contradiction` lists the evidence. Such an image is held until its port's next message.
+- Any other message of the port releases it.
 - The other ports' frames await a port that holds an image, so holding loses nothing. The image is released once another
   port has, for `timeout`, had the same number, been past the image that could contradict it, or ended. Without that it
   is released after `silence_timeout`.
@@ -18,7 +21,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from wedgeline.gateway.messages import ConnectionEnded
-from wedgeline.gateway.sls.messages import PortEvent, RejectSegment, SegmentAdvanced, SegmentStarted
+from wedgeline.gateway.sls.messages import PortEnded, PortEvent, RejectSegment, SegmentAdvanced, SegmentStarted
 
 FIRST_IMAGE_TIMEOUT = 0.1
 
@@ -35,6 +38,7 @@ def have_same_source(first: SegmentStarted, second: SegmentStarted) -> bool:
 class _Port:
     previous: SegmentStarted | None = None  # This is the latest segment that was released.
     last_frame_number: int = 0  # The segment `previous` has reached this number.
+    last_timestamp: int = 0
     is_running: bool = False  # Neither an end message nor a disconnection has followed `previous`.
     held: SegmentStarted | None = None
     second: SegmentStarted | None = None  # This image contradicts `held`, which is the first of its acquisition.
@@ -59,6 +63,25 @@ class _Port:
             is_first_image = have_same_source(held, start) and held.first_frame_number == held.origin
             return start.first_frame_number == start.origin + 1 and not is_first_image
         return have_same_source(self.previous, start) and 1 <= start.first_frame_number - self.last_frame_number <= 2
+
+    def find_contradiction(self, held: SegmentStarted) -> str | None:
+        """Return how the previous image contradicts `held`, if no end message or disconnection lies between them."""
+        if not (self.is_running and (previous := self.previous)) or held.first_frame_number == held.origin:
+            return None
+        index, previous_index = held.first_frame_number - held.origin, self.last_frame_number - previous.origin
+        distance = held.first_frame_number - self.last_frame_number
+        if not have_same_source(previous, held):
+            is_next = distance == 1 or index == previous_index + 1
+            return "it continues the previous one in only some of these fields" if is_next else None
+        if distance < 2:
+            return None
+        if previous_index + 1 < (previous.armed_count or 0) <= index:
+            return f"it skips past the armed count of {previous.armed_count}"
+        if period_count := self.last_frame_number - previous.first_frame_number:
+            period = (self.last_timestamp - previous.timestamp) / period_count
+            if abs(held.timestamp - self.last_timestamp - period) < period / 2:
+                return f"its timestamp is one frame period after that of frameNumber {self.last_frame_number}"
+        return None
 
 
 class OutlierFilter:
@@ -87,13 +110,16 @@ class OutlierFilter:
         port = self._ports.setdefault(endpoint, _Port())
         if port.second:
             if isinstance(event, SegmentAdvanced):
-                self._reject_segment(endpoint, port, port.second)
+                self._reject_segment(endpoint, port, _describe_successor(port.second))
             self._release_segment(endpoint, port, now)
         if port.held and isinstance(event, SegmentStarted) and port.contradicts_held(port.held, event):
             if port.holds_first_image:
                 port.second = event
                 return
-            self._reject_segment(endpoint, port, event)
+            self._reject_segment(endpoint, port, _describe_successor(event))
+        if not isinstance(event, SegmentAdvanced) and (cause := self._find_contradiction(port)):
+            self._reject_segment(endpoint, port, cause)
+            event = PortEnded(follows_image=False) if isinstance(event, PortEnded) else event
         self._release_segment(endpoint, port, now)
         if isinstance(event, SegmentStarted):
             port.held, port.arrival_time, port.witness_time = event, now, None
@@ -101,7 +127,7 @@ class OutlierFilter:
                 self._release_segment(endpoint, port, now)
             return
         if isinstance(event, SegmentAdvanced):
-            port.last_frame_number = event.last_frame_number
+            port.last_frame_number, port.last_timestamp = event.last_frame_number, event.last_timestamp
         else:
             port.is_running = False
         self._on_event(endpoint, event, now)
@@ -125,7 +151,23 @@ class OutlierFilter:
             elif now - port.arrival_time >= self._silence_timeout:  # The silence of its run counts from its arrival.
                 self._release_segment(endpoint, port, port.arrival_time)
 
+    def _find_contradiction(self, port: _Port) -> str | None:
+        """Return why the header that `port` holds is wrong, if that is known without the port's next image."""
+        if (held := port.held) is None or port.previous is None:
+            return None
+        others = {endpoint: other for endpoint, other in self._ports.items() if other is not port}
+        for endpoint, other in others.items() if held.port_index != port.previous.port_index else ():
+            start = other.held or other.previous
+            if start and (start.origin, start.layout, start.port_index) == (held.origin, held.layout, held.port_index):
+                return f"{endpoint} has that position in the same acquisition"
+        has_skipped = held.first_frame_number > port.last_frame_number + 1
+        if has_skipped and any(other.latest_frame_number >= held.first_frame_number for other in others.values()):
+            return None
+        return port.find_contradiction(held)
+
     def _is_due(self, port: _Port, held: SegmentStarted, now: float) -> bool:
+        if self._find_contradiction(port):
+            return False
         if port.holds_first_image:
             return now - port.arrival_time >= FIRST_IMAGE_TIMEOUT
         deciding_number = port.last_frame_number + 2 if port.is_running else held.origin + 1
@@ -139,24 +181,27 @@ class OutlierFilter:
             port.witness_time = now if has_witness else None
         return port.witness_time is not None and now - port.witness_time >= self._timeout
 
-    def _reject_segment(self, endpoint: str, port: _Port, successor: SegmentStarted) -> None:
+    def _reject_segment(self, endpoint: str, port: _Port, cause: str) -> None:
         if held := port.held:
             port.held = None
-            self._on_reject(endpoint, RejectSegment(held.index, _describe_contradiction(held, successor)))
+            error = f"the header with {_describe_fields(held)} does not fit between its neighbors; {cause}"
+            self._on_reject(endpoint, RejectSegment(held.index, error))
 
     def _release_segment(self, endpoint: str, port: _Port, now: float) -> None:
         """Release the held segment, if there is one, and hold `second` in its place."""
         if start := port.held:
             port.previous, port.last_frame_number = start, start.first_frame_number
-            port.held, port.is_running = None, True
+            port.held, port.is_running, port.last_timestamp = None, True, start.timestamp
             self._on_event(endpoint, start, now)
         port.held, port.second, port.witness_time = port.second, None, None
 
 
-def _describe_contradiction(held: SegmentStarted, successor: SegmentStarted) -> str:
-    held_text, successor_text = (
-        f"frameNumber {each.first_frame_number}, frameIndex {each.first_frame_number - each.origin}, "
-        f"fileIndex {each.file_index} and port {each.port_index} of {each.layout.port_count}"
-        for each in (held, successor)
+def _describe_fields(start: SegmentStarted) -> str:
+    return (
+        f"frameNumber {start.first_frame_number}, frameIndex {start.first_frame_number - start.origin}, "
+        f"fileIndex {start.file_index} and port {start.port_index} of {start.layout.port_count}"
     )
-    return f"the header with {held_text} does not fit between its neighbors; the next one has {successor_text}"
+
+
+def _describe_successor(successor: SegmentStarted) -> str:
+    return f"the next one has {_describe_fields(successor)}"

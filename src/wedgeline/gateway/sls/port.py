@@ -28,6 +28,10 @@ class Segment:
     assignment: messages.AssignSegment | None = None
     unsent_ids: set[int] = field(default_factory=set)  # These images have been taken, and not yet released.
     has_ended: bool = False
+    last_timestamp: int = 0
+    last_bunch_id: int = 0
+    queued_timestamp: int | None = None  # This is the timestamp of the latest image that has left `waiting_images`.
+    monotonic_first_id: int = 0  # `messages.Piece` describes it.
 
 
 class AssignedImage(NamedTuple):
@@ -36,6 +40,8 @@ class AssignedImage(NamedTuple):
     image_id: int
     header: Header
     pixels: Payload
+    monotonic_first_id: int
+    first_timestamp: int | None
 
 
 class PortState:
@@ -49,6 +55,7 @@ class PortState:
         self._reported_frame_number = 0
         self._watermarks: dict[int, messages.Watermark] = {}  # These are the latest ones, by acquisition number.
         self._ready_images: deque[AssignedImage] = deque()
+        self._first_timestamps: dict[int, int] = {}  # This has the latest image with id 0, by its acquisition number.
         self.discarded_count = 0  # These pieces have not been reported yet.
         self.waiting_bytes = 0
         self.size_limit = 0  # The caller reads no further image while `waiting_bytes` exceeds it.
@@ -75,6 +82,7 @@ class PortState:
             self._reported_frame_number = header.frame_number
             self._send_event(_describe_segment(index, header))
         segment.last_frame_number = header.frame_number
+        segment.last_timestamp, segment.last_bunch_id = header.timestamp, header.bunch_id
         if header.frame_number == segment.first_header.frame_number + 1:  # The leader may be holding the first image.
             self.report_progress()
         self.waiting_bytes += len(image.pixels)
@@ -97,9 +105,9 @@ class PortState:
         self._current = None
 
     def report_progress(self) -> None:
-        if self._current and self._current.last_frame_number != self._reported_frame_number:
-            self._reported_frame_number = self._current.last_frame_number
-            self._send_event(messages.SegmentAdvanced(self._reported_frame_number))
+        if (segment := self._current) and segment.last_frame_number != self._reported_frame_number:
+            self._reported_frame_number = number = segment.last_frame_number
+            self._send_event(messages.SegmentAdvanced(number, segment.last_timestamp, segment.last_bunch_id))
         if self.discarded_count:
             self._send_event(messages.PiecesDiscarded(self.discarded_count))
             self.discarded_count = 0
@@ -152,6 +160,13 @@ class PortState:
             header, pixels = segment.waiting_images.popleft()
             info = segment.assignment.acquisition
             image_id = header.frame_number - info.first_frame_number
+            # Above a progress of 100, the detector has been started again, and each start resets the timestamps.
+            is_increasing = segment.queued_timestamp is not None and header.timestamp > segment.queued_timestamp
+            if not is_increasing or header.progress > 100:
+                segment.monotonic_first_id = image_id
+            segment.queued_timestamp = header.timestamp
+            if image_id == 0:
+                self._first_timestamps = {info.number: header.timestamp}
             if header.frame_number < segment.assignment.min_frame_number or image_id >= MAX_FRAME_COUNT:
                 self.waiting_bytes -= len(pixels)
                 self.discarded_count += 1
@@ -159,7 +174,8 @@ class PortState:
                 self.waiting_bytes -= len(pixels)
             else:
                 segment.unsent_ids.add(image_id)
-                self._ready_images.append(AssignedImage(segment, info, image_id, header, pixels))
+                timing = segment.monotonic_first_id, self._first_timestamps.get(info.number)
+                self._ready_images.append(AssignedImage(segment, info, image_id, header, pixels, *timing))
 
 
 def _is_successor(header: Header, segment: Segment) -> bool:
@@ -181,6 +197,8 @@ def _describe_segment(index: int, header: Header) -> messages.SegmentStarted:
         port_index=header.port_index,
         file_index=header.file_index,
         armed_count=header.find_armed_count(),
+        timestamp=header.timestamp,
+        bunch_id=header.bunch_id,
         daq_info=header.daq_info,
         module_id=header.mod_id,
         parameters={key: str(value) for key, value in header.add_json_header.items()},

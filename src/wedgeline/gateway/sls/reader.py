@@ -12,6 +12,8 @@ import time
 from collections import deque
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wedgeline.config import Credential
 from wedgeline.gateway import link, zmtp
 from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
@@ -191,8 +193,10 @@ class Reader:
                     self._has_piece_space.wait()
 
     def _encode_image(self, image: AssignedImage, scratch: memoryview) -> _OutgoingPiece:
-        segment, info, image_id, header, pixels = image
-        return _OutgoingPiece(segment, *self._encoder.encode_piece(info, image_id, header, pixels, scratch))
+        segment, info, image_id, header, pixels, monotonic_first_id, first_timestamp = image
+        piece, blocks = self._encoder.encode_piece(info, image_id, header, pixels, scratch)
+        piece = replace(piece, monotonic_first_id=monotonic_first_id, first_timestamp=first_timestamp)
+        return _OutgoingPiece(segment, piece, blocks)
 
     def _select_assembler(self, piece: messages.Piece) -> str | None:
         """Return the name of the assembler that gets `piece`, or None if its acquisition is closed."""

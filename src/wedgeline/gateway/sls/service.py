@@ -148,7 +148,9 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             return sorted({*self._settings.endpoints, *self._readers} - subscribed_endpoints)
 
     def get_metrics(self) -> dict[str, float]:
-        return super().get_metrics() | {
+        metrics = super().get_metrics()
+        metrics["gateway_dropped_frames_total"] += self._tracker.lost_frame_count
+        return metrics | {
             "gateway_incomplete_frames_total": self._tracker.incomplete_frame_count,
             "gateway_missing_rows_total": self._tracker.missing_row_count,
             "gateway_late_pieces_total": self._tracker.discarded_piece_count,
@@ -342,9 +344,16 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             fields = {"event": "incomplete_frames", "frame_count": len(image_ids), "frames": frames}
             logger.warning("frames lack rows, which are masked", extra=fields | tracked.series.key._asdict())
         self._tracker.unreported_ids.clear()
+        for tracked, image_ids in self._tracker.unreported_lost_ids.items():
+            frames = format_ranges(iter_ranges(image_ids), MAX_LOGGED_RANGE_COUNT)
+            fields = {"event": "lost_frames", "frame_count": len(image_ids), "frames": frames}
+            logger.error("no port has delivered these frames", extra=fields | tracked.series.key._asdict())
+        self._tracker.unreported_lost_ids.clear()
         if count := self._tracker.discarded_piece_count - self._reported_discard_count:
             self._reported_discard_count += count
-            message = "pieces arrived after their frames were complete, or had another bunch id, and were not stored"
+            message = (
+                "pieces were not stored: they arrived after their frames were complete, or are of another exposure"
+            )
             logger.error(message, extra={"event": "late_pieces", "piece_count": count})
 
     def _list_processes(self) -> list[LinkedProcess]:
@@ -363,10 +372,10 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             process.send_message(link.StopReading())
         self._tick_while(self._has_unassembled_frames, deadline)
         self._handle_tick()
-        with self._lock:
-            self._report_losses()
 
     def _close_links(self) -> None:
+        with self._lock:
+            self._report_losses()
         for process in self._list_processes():
             process.is_drained = True
             process.close()

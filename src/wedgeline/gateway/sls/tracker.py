@@ -17,22 +17,30 @@ Rules:
   arrived, or the next acquisition starts with the next number. Otherwise the rest of the armed number is a gap.
 - The pieces that the calibration of a converted acquisition does not fit go to a second, *unconverted* series. It opens
   with the first of them, has the same image ids, ends at its own highest one, and is finished with the first series.
+- The matcher can open acquisitions out of order. A series is *announced* to its writer, which creates its run, after
+  every earlier acquisition of its ports. Its images wait in the buffer for at most `MAX_ORDER_WAIT_FACTOR` timeouts,
+  and until that is half full.
+- A frame that no port has delivered is *lost* if a later one has arrived, because a detector skips no `frameNumber`.
 """
 
 import itertools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload, create_image_queue
+from wedgeline.gateway.creation_order import CreationTurn
+from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY
 from wedgeline.gateway.series import SILENCE_REASON_PREFIX, DetectorSeries, Finish, FrameCount, SeriesStart
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.detector_files import LoadedCalibration
-from wedgeline.gateway.sls.matching import Acquisition, Sequence, SequenceMatcher
+from wedgeline.gateway.sls.matching import Acquisition, Port, Sequence, SequenceMatcher
 from wedgeline.gateway.sls.outliers import OutlierFilter
 from wedgeline.gateway.tracker import (
     END_REASON,
@@ -43,13 +51,17 @@ from wedgeline.gateway.tracker import (
 )
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import format_numbers
+from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
 from wedgeline.units import format_duration
 
 STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
 ROUTE_LEAD = 1000  # This is 0.45 s at 2,200 frames/s. Readers report every 0.05 s.
 NO_ASSEMBLER = ""
-UNCONVERTED_GAP_REASON = "the calibration does not fit the frame, so it is stored raw in the run with -unconverted"
-CONVERTED_GAP_REASON = "the frame has no unconverted piece; see the run without -unconverted"
+MAX_ORDER_WAIT_FACTOR = 3  # Within its limits, the matcher decides after this many times `reorder_timeout`.
+LOSS_REASON = (
+    "no port delivered the frame to this run: slsReceiver dropped it while the gateway was slow, paused or not "
+    "connected, or did not receive it"
+)
 
 
 def compute_unresponsive_timeout(settings: GatewaySettings) -> float:
@@ -79,8 +91,9 @@ class TrackedAcquisition:
     route: messages.Route
     floors: dict[str, int]  # The keys are the live assemblers that have had a stripe.
     describe_unconverted_part: Callable[[str], SeriesStart] | None
+    first_awaited_id: int  # An absent frame with a lower id may be in another run.
     unconverted_series: DetectorSeries | None = None
-    open_time: float | None = None  # The readers have held the pieces until this time.
+    order_metadata: dict[str, object] | None = None  # It is None until the series is announced.
     skip_limit: int = 0
     unconverted_skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
@@ -134,8 +147,14 @@ class AcquisitionTracker:
         self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
         self._unresponsive_names: frozenset[str] = frozenset()
         self._has_new_series = False
+        self._now = 0.0  # This is the time of the latest call of `expire_timers`.
         # These incomplete frames have not been logged yet. The caller clears the map.
         self.unreported_ids: dict[TrackedAcquisition, BitMap] = {}
+        # These lost frames have not been logged yet. The caller clears the map.
+        self.unreported_lost_ids: dict[TrackedAcquisition, BitMap] = {}
+        self.lost_frame_count = 0
+        self._acquisition_indexes = itertools.count()
+        self._latest_turn: CreationTurn | None = None
         self.series_count = self.received_frame_count = self.received_bytes = 0
         self.orphan_frame_count = self.refused_frame_count = 0
         self.incomplete_frame_count = self.missing_row_count = self.discarded_piece_count = 0
@@ -222,10 +241,12 @@ class AcquisitionTracker:
         self.outlier_filter.expire_timers(now)
         if self.series_count < MAX_UNSAVED_SERIES_COUNT:
             self.matcher.match_sequences(now)
+        is_buffer_full = self._buffer.get_occupancy() > FALLBACK_OCCUPANCY
+        self._now = now
+        self._announce_acquisitions(0 if is_buffer_full else MAX_ORDER_WAIT_FACTOR * self._settings.reorder_timeout)
         for tracked in list(self.open_acquisitions.values()):
-            tracked.open_time = tracked.open_time or now
             self._record_gaps(tracked, min(min(tracked.floors.values(), default=0), tracked.extent))
-            if (finish := self._find_finish(tracked, now)) is None:
+            if tracked.order_metadata is None or (finish := self._find_finish(tracked, now)) is None:
                 continue
             if finish.frame_count is not FrameCount.UNDECLARED:
                 self._close_series(tracked, finish)
@@ -237,6 +258,7 @@ class AcquisitionTracker:
 
     def close_all(self) -> None:
         """Call when every reader has ended. An acquisition that no port is past is left to the next gateway."""
+        self._announce_acquisitions(timeout=0)
         for tracked in list(self.open_acquisitions.values()):
             self._record_gaps(tracked, tracked.extent)
             members, finish = tracked.acquisition.members.values(), tracked.series.finish
@@ -265,6 +287,7 @@ class AcquisitionTracker:
             are_ids_repeated=False,
             armed_count=armed_count,
             holder_stripe_size=messages.STRIPE_SIZE,
+            skip_reason=LOSS_REASON,
             is_ready=True,
         )
         if start:
@@ -277,10 +300,37 @@ class AcquisitionTracker:
         assert tracked.describe_unconverted_part is not None
         start = tracked.describe_unconverted_part(conversion_error)
         tracked.unconverted_series = series = self._create_series(start.message.series, start, None)
-        series.arrival_time = tracked.series.arrival_time  # The names of the two runs then differ only in the suffix.
         tracked.series.redirection_reason, series.redirection_reason = UNCONVERTED_GAP_REASON, CONVERTED_GAP_REASON
-        self._on_ready(series)
+        if tracked.order_metadata is not None:
+            self._announce_series(tracked, series)
         return series
+
+    def _announce_acquisitions(self, timeout: float) -> None:
+        """Announce the acquisitions that await no earlier one, or have been open for `timeout` seconds."""
+        waiting = [tracked for tracked in self.open_acquisitions.values() if tracked.order_metadata is None]
+        waiting.sort(key=lambda tracked: tracked.series.first_message_time)
+        while waiting:
+            is_overdue = any(self._now - tracked.acquisition.open_time >= timeout for tracked in waiting)
+            acquisitions = [tracked.acquisition for tracked in waiting]
+            index = _find_earliest_index(acquisitions, [] if is_overdue else self.matcher.pending)
+            if index is None and not is_overdue:
+                return
+            tracked = waiting.pop(index or 0)
+            age = timedelta(seconds=self._now - tracked.series.first_message_time)
+            tracked.series.arrival_time = arrival_time = datetime.now() - age
+            tracked.order_metadata = {
+                "acquisition_index": next(self._acquisition_indexes),
+                "acquisition_time": arrival_time.astimezone(UTC).isoformat(timespec="milliseconds"),
+            }
+            for series in tracked.list_series():
+                self._announce_series(tracked, series)
+
+    def _announce_series(self, tracked: TrackedAcquisition, series: DetectorSeries) -> None:
+        series.arrival_time = tracked.series.arrival_time  # The names of the two runs then differ only in the suffix.
+        if start := series.start:
+            series.start = start._replace(metadata={**start.metadata, **(tracked.order_metadata or {})})
+            self._latest_turn = series.creation_turn = CreationTurn(self._latest_turn)
+        self._on_ready(series)
 
     def _open_series(self, acquisition: Acquisition) -> None:
         info, key, start, armed_count, calibration, describe_unconverted_part = self._describe(acquisition)
@@ -289,11 +339,12 @@ class AcquisitionTracker:
         self._has_new_series |= start is not None
         names = self._list_assemblers(acquisition.number) or [NO_ASSEMBLER]
         floors = {name: 0 for name in names if name != NO_ASSEMBLER}
+        first_number = min(member.first_awaited_number for member in acquisition.members.values())
+        first_awaited_id = max(first_number - info.first_frame_number, 0)
         tracked = TrackedAcquisition(
-            acquisition, info, calibration, series, [(0, names)], floors, describe_unconverted_part
+            acquisition, info, calibration, series, [(0, names)], floors, describe_unconverted_part, first_awaited_id
         )
         self.open_acquisitions[acquisition.number], self._stop_number = tracked, acquisition.number + 1
-        self._on_ready(series)
         self._send_routes()
 
     def _send_assignment(self, sequence: Sequence, acquisition: Acquisition, index: int) -> None:
@@ -344,7 +395,7 @@ class AcquisitionTracker:
             is_exhausted = tracked.extent == tracked.series.armed_count or all(each.is_interrupted for each in carriers)
             if is_exhausted and silent_seconds >= timeout:
                 return self._create_declaration(tracked)
-        if min(silent_seconds, now - (tracked.open_time or now)) < timeout:
+        if min(silent_seconds, now - tracked.acquisition.open_time) < timeout:
             return None
         reason = f"{SILENCE_REASON_PREFIX} arrived for {format_duration(timeout)}"
         if len(carriers) < len(members):
@@ -382,7 +433,12 @@ class AcquisitionTracker:
                     member.start.origin - tracked.info.first_frame_number
                 )
             self._buffer.record_lost_images(tracked.series.queue, lost_ids)
-            tracked.series.skipped_ids |= absent_ids - lost_ids
+            tracked.series.skipped_ids |= (skipped_ids := absent_ids - lost_ids)
+            # The rest of the armed count may never have been taken.
+            skipped_ids &= BitMap(range(max(first_id, tracked.first_awaited_id), min(stop_id, tracked.extent)))
+            if skipped_ids:
+                self.lost_frame_count += len(skipped_ids)
+                self.unreported_lost_ids.setdefault(tracked, BitMap()).update(skipped_ids)
 
     def _close_series(self, tracked: TrackedAcquisition, finish: Finish | None) -> None:
         if finish and finish.frame_count is FrameCount.ARMED:
@@ -394,6 +450,17 @@ class AcquisitionTracker:
         for series in tracked.list_series():
             series.is_closed = True
         self._send_routes()
+
+
+def _find_earliest_index(acquisitions: list[Acquisition], pending: list[Sequence]) -> int | None:
+    """Return the index of the first acquisition before which no port has delivered another, or one of `pending`."""
+    lowest_ordinals: dict[Port, float] = {}
+    for sequence in itertools.chain(pending, *(acquisition.members.values() for acquisition in acquisitions)):
+        lowest_ordinals[sequence.port] = min(sequence.ordinal, lowest_ordinals.get(sequence.port, math.inf))
+    for index, acquisition in enumerate(acquisitions):
+        if all(member.ordinal == lowest_ordinals[port] for port, member in acquisition.members.items()):
+            return index
+    return None
 
 
 def _record_redirections(series: DetectorSeries, image_ids: BitMap) -> None:

@@ -10,7 +10,14 @@ from wedgeline.health.run_rules import assess_run, has_unreadable_data
 from wedgeline.health.stage_rules import add_stages
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
-from wedgeline.protocol.status import ARCHIVE_LOSS_REASON, FailingWedge, Finding, RunStatus
+from wedgeline.protocol.status import (
+    ARCHIVE_LOSS_REASON,
+    CONVERTED_GAP_REASON,
+    UNCONVERTED_GAP_REASON,
+    FailingWedge,
+    Finding,
+    RunStatus,
+)
 from wedgeline.registry import bitmaps
 from wedgeline.registry.archive.generations import is_archived, is_exported
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -108,6 +115,11 @@ class RunReporter:
         lost_frames = locations.find_lost_frames(info.frame_set_id) | copies.find_lost_frames()
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
+        gateway_lost_frame_count = 0
+        if run.acquisition_facts.source and info.on_gap == "exclude":
+            stored_reasons = CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
+            losses = (each for each in gap_classes if not each.is_pending and each.reason not in stored_reasons)
+            gateway_lost_frame_count = sum(len(each.frames) for each in losses)
         owner, late_frames = run.get_owner(), run.find_late_frames()
         group_counts, are_groups_lagging = get_group_counts(run)
         status = RunStatus(
@@ -175,6 +187,7 @@ class RunReporter:
             has_unordered_frames=frame_set.record.has_unordered_frames or frame_set.record.is_order_unknown,
             series_dates=frame_set.record.series_dates,
             incomplete_frame_count=frame_set.record.incomplete_frame_count,
+            gateway_lost_frame_count=gateway_lost_frame_count,
             skipped_frame_numbers=run.acquisition_facts.skipped_frame_numbers,
             # A reprocessed run inherits the metadata, but may have a corrected geometry.
             geometry_error=None if info.original_run else run.acquisition_facts.geometry_error,

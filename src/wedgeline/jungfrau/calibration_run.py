@@ -1,0 +1,21 @@
+"""Identifies the calibration that a short run names as its `calibration_run`, in place of an attachment."""
+
+from pathlib import Path
+
+from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.jungfrau.attachments import list_calibration_parts
+from wedgeline.protocol.records import compute_checksum
+
+
+def get_calibration_run_name(descriptor: RunDescriptor) -> str | None:
+    """Return the name of the run that holds the calibration of this run, or None if this run needs no other."""
+    name = descriptor.metadata.get("calibration_run") if descriptor.metadata.get("source") == "sls" else None
+    return name if isinstance(name, str) and not list_calibration_parts(descriptor.attachments) else None
+
+
+def has_calibration_checksum(payload: bytes, descriptor: RunDescriptor) -> bool:
+    return bool(descriptor.metadata.get("calibration_checksum") == f"{compute_checksum(payload):016x}")
+
+
+def read_intact_calibration(path: Path, descriptor: RunDescriptor) -> bytes | None:
+    return payload if path.is_file() and has_calibration_checksum(payload := path.read_bytes(), descriptor) else None
