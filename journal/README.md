@@ -410,6 +410,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
 - [wait-returns-run-that-took-the-name](bugs/gateway/wait-returns-run-that-took-the-name.md): The API's wait returned another run while the gateway did not answer
+- [whole-run-stays-open-after-kill](bugs/gateway/whole-run-stays-open-after-kill.md): A gateway's kill just after a whole series left its run open
 
 ## Bugs: merging
 

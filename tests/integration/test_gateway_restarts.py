@@ -32,6 +32,15 @@ def start_series_and_kill_gateway(start_gateway, detector, client, series, repea
     return run, gateway.prefix
 
 
+def test_successor_declares_a_run_whose_armed_images_are_saved(start_gateway, detector, client):
+    gateway = start_gateway("--reorder-timeout", "1h")  # It never finishes the series.
+    detector.send_series(create_series(3))
+    run = wait_for_saved_frames(gateway, client, 3)
+    gateway.kill()
+    (event,) = start_gateway("--silence-timeout", "1h", prefix=gateway.prefix).wait_for_events("run_finished")
+    assert (event["run"], event["is_declared"], run.get_status().frame_count) == (run.name, True, 3)
+
+
 def test_end_message_after_a_restart_lists_the_unsaved_tail(start_gateway, detector, client):
     run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, series := create_series(30))
     gateway = start_gateway(prefix=prefix)

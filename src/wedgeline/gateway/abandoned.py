@@ -4,6 +4,9 @@ A new series on every connection proves that the series has ended. Nothing shows
 its armed count is a gap. Without that proof, `silence_timeout` gives an undeclared finish, and the run still accepts
 images. A run whose finish has another cause than silence, such as an end message or a user, keeps its uncertain count.
 
+A Stream V2 run whose armed images are all saved needs no proof. It is declared after `reorder_timeout`, as its own
+gateway would have done. A JUNGFRAU's acquisition can go on past its armed count, so it does need the proof.
+
 The registry may create such a run only after this gateway has looked for it, and has put the rest of the series into
 a run of its own. The series is then *split*, which the log and the reason of the finish report.
 """
@@ -31,12 +34,14 @@ from wedgeline.gateway.grant_pool import GrantPool
 from wedgeline.gateway.runs import finish_run, is_declared
 from wedgeline.gateway.series import SILENCE_REASON_PREFIX, Finish, FrameCount
 from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.gateway.tracker import ARMED_REASON
 from wedgeline.protocol.status import RunStatus
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 1.0
 ABANDONED_FINISH = Finish(FrameCount.ARMED, "the gateway stopped before it had recorded the end")
+ARMED_FINISH = Finish(FrameCount.ARMED, ARMED_REASON)
 SILENCE_FINISH = Finish(
     FrameCount.UNDECLARED, f"{SILENCE_REASON_PREFIX} of the series arrived after the gateway restarted"
 )
@@ -47,6 +52,11 @@ def _is_settled(status: RunStatus) -> bool:
     is_finished_by_silence = (status.finish_reason or "").startswith(SILENCE_REASON_PREFIX)
     has_finish = status.is_finished or status.finish_reason is not None
     return is_declared(status) or (has_finish and not is_finished_by_silence)
+
+
+def _has_armed_images(run: Run, status: RunStatus) -> bool:
+    is_whole = 0 < status.saved_frame_count == run.info.expected_frame_count and not status.missing_frame_count
+    return is_whole and run.metadata.get("source") == "stream-v2"
 
 
 def _continues_acquisition(run: Run, earlier_run: EarlierRun | None) -> bool:
@@ -74,17 +84,18 @@ class AbandonedRunFinisher(threading.Thread):
         self.is_stopping = threading.Event()
 
     def run(self) -> None:
-        deadline = time.monotonic() + self._settings.silence_timeout
-        runs: list[Run] | None = None
-        may_lack_runs = True  # An earlier gateway had grants when `runs` were listed.
+        start_time, settings = time.monotonic(), self._settings
+        runs: list[Run] = []
+        listed_state = None  # These were `is_due` and `has_predecessor` when `runs` were listed.
         with contextlib.suppress(RegistryResetError):  # The new registry has no run of an earlier gateway.
-            while (runs != [] or may_lack_runs) and not self.is_stopping.wait(POLL_INTERVAL):
-                if self._has_new_series() or time.monotonic() >= deadline:
+            while (runs or listed_state != (True, False)) and not self.is_stopping.wait(POLL_INTERVAL):
+                seconds = time.monotonic() - start_time
+                is_due = self._has_new_series() or seconds >= settings.silence_timeout
+                if is_due or (settings.protocol == "stream-v2" and seconds >= settings.reorder_timeout):
                     with contextlib.suppress(UnavailableError):
-                        has_predecessor = self._grants.has_predecessor
-                        if runs is None or (may_lack_runs and not has_predecessor):
-                            runs, may_lack_runs = self._list_open_runs(), has_predecessor
-                        runs = [run for run in runs if not self._finish_if_abandoned(run)]
+                        if (state := (is_due, self._grants.has_predecessor)) != listed_state:
+                            runs, listed_state = self._list_open_runs(), state
+                        runs = [run for run in runs if not self._finish_if_abandoned(run, is_due)]
 
     def _list_open_runs(self) -> list[Run]:
         wait_for_earlier_runs(self._client)
@@ -92,8 +103,11 @@ class AbandonedRunFinisher(threading.Thread):
         runs = list_gateway_runs(self._client)
         return [run for run in runs if run.name not in settled_names and shares_endpoint(run, self._settings)]
 
-    def _finish_if_abandoned(self, run: Run) -> bool:
-        """Return False if `run` must be examined again, because it is in use or its series may continue."""
+    def _finish_if_abandoned(self, run: Run, is_due: bool = True) -> bool:
+        """Return False if `run` must be examined again, because it is in use or its series may continue.
+
+        `is_due` means that the proof has arrived, or that `silence_timeout` has expired.
+        """
         # This is read first, because the messages that precede the new series can put a run in use.
         has_new_series = self._has_new_series()
         # A stop ends the writers of series that continue, so `is_stopping` is read after `is_in_use`.
@@ -105,8 +119,12 @@ class AbandonedRunFinisher(threading.Thread):
                 return True
             if status.sender_count:
                 return False
+            if _has_armed_images(run, status):
+                self._finish_run(run, status, ARMED_FINISH)
+                return True
             if not has_new_series:
-                if status.saved_frame_count and not status.is_finished:  # An armed detector can wait any time.
+                # An armed detector can wait any time for its first trigger.
+                if is_due and status.saved_frame_count and not status.is_finished:
                     self._finish_run(run, status, SILENCE_FINISH)
                 return False
             self._finish_run(run, status, ABANDONED_FINISH)
