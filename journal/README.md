@@ -177,6 +177,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deleted-parent-leaves-stage-open](bugs/archive/deleted-parent-leaves-stage-open.md): A stage stayed open after its parent was deleted during the series
 - [deletion-accepts-master-from-before-the-finish](bugs/archive/deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
 - [deletion-drops-last-copies](bugs/archive/deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
+- [deletion-skips-added-metadata](bugs/archive/deletion-skips-added-metadata.md): `run delete` did not read back the added metadata of a run with a stage
 - [deletion-trusts-lost-link](bugs/archive/deletion-trusts-lost-link.md): A run was deleted while its directory had another run's only wedge file
 - [earlier-archive-hangs-during-read](bugs/archive/earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read held a slot for ever
 - [earlier-archive-without-id](bugs/archive/earlier-archive-without-id.md): A restore forgot the frames in an earlier archive of 0.2.0
@@ -422,6 +423,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [merge-omits-results-after-drain](bugs/merging/merge-omits-results-after-drain.md): `merge --follow` omitted the later results of a drained run
 - [mtz-label-with-comment-character](bugs/merging/mtz-label-with-comment-character.md): libccp4 could not open an MTZ file with a group such as "5 ps"
 - [mtz-mean-without-sigma](bugs/merging/mtz-mean-without-sigma.md): cctbx loaded no array from the MTZ file of `merge`
+- [page-ignores-late-values](bugs/merging/page-ignores-late-values.md): The page's merge ignored values that were added to a drained run
 
 ## Bugs: receivers
 

@@ -9,6 +9,7 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli, wait_until
+from tests.support.export_slots import export_frames
 from tests.support.registry_loss import (
     destroy_registry,
     export_cluster,
@@ -19,6 +20,7 @@ from tests.support.registry_loss import (
 )
 from wedgeline import GroupStatus, ImageFormat, InvalidRequestError, PreconditionError, Stage
 from wedgeline.archive.importing import import_run
+from wedgeline.archive.results import ResultExporter
 from wedgeline.client.added_metadata import AddedMetadataReader, ChunkStore
 from wedgeline.errors import StorageError
 from wedgeline.formats.added_metadata_files import read_added_metadata
@@ -127,6 +129,22 @@ def test_deletion_needs_an_export_with_the_latest_values_which_an_import_restore
     path.write_bytes(path.read_bytes().replace(b"laser_on", b"laser_no"))
     with pytest.raises(StorageError, match=r"without its added frame metadata .* 1 intact chunks"):
         import_run(client, tmp_path, "damaged")
+
+
+def test_deletion_needs_the_values_in_a_directory_of_the_run_although_another_run_has_them(client, tmp_path):
+    run = create_run(client, "shared-values")
+    commit_wedge(client, run.name)
+    run.wait_until_complete(120)
+    run.add_frame_metadata(0, {"laser_on": LASER_STATES})
+    export_frames(client, run.reprocess("shared-values-again"), tmp_path / "other")
+    export_frames(client, run, path := tmp_path / "own")
+    ResultExporter(client, run, path / "results.bin").replace_file()
+    shutil.rmtree(path / f"{run.name}_frame_metadata")
+    with pytest.raises(PreconditionError, match="shared-values_frame_metadata is absent, damaged or out of date"):
+        run.delete()
+    export_frames(client, run, path)
+    run.delete()
+    assert read_directory_values(path) == LASER_STATES
 
 
 def test_values_reach_an_archived_run_and_survive_the_loss_of_the_registry(cluster, tmp_path):

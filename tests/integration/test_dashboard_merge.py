@@ -240,3 +240,20 @@ def test_merge_count_is_bounded_and_a_failed_merge_restarts(shared_cluster, clie
     wait_until(lambda: service.get_view(second_run.get_status()).note.endswith("final"))
     view = service.get_view(second_run.get_status())
     assert (view.series[0].cells[0], view.problems) == ("40", [])
+
+
+def test_final_merge_restarts_for_values_that_are_added_later(shared_cluster, client):
+    def get_final_labels():
+        view = service.get_view(run.get_status())
+        return view.note.endswith("final") and [series.label for series in view.series[1:]]
+
+    service = MergeService(shared_cluster.worker_config_path, "P422")
+    run = create_grouped_run(client, 1, lambda number: None)
+    commit_crystals(client, run)
+    run.finish()
+    wait_until(lambda: get_final_labels() == ["(no value)"])
+    run.add_frame_metadata(0, {"key": [False, True] * (WEDGE_SIZE // 2)})
+    wait_until(lambda: get_final_labels() == ["False", "True"])
+    (merge,) = service._merges.values()
+    wait_until(lambda: merge._final_progress)
+    assert not merge.needs_restart(run.get_status())

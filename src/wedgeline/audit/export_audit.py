@@ -169,6 +169,7 @@ class ExportAudit:
         # The plan is fetched again, because reading the frames can take hours, and a takeover invalidates its id.
         contents = self._plan_deletion()
         self._require_current_labels(exports)
+        self._require_own_added_metadata(exports)
         self._requested_frames |= decode_bitmap(contents.non_hits)
         self._is_metadata_requested = contents.has_metadata
         self._are_chunks_requested = contents.metadata_chunk_count > 0
@@ -274,6 +275,24 @@ class ExportAudit:
             raise PreconditionError(
                 f"run {self._run.name} is not deleted without --force: the labels in {next(iter(labels))} are out of "
                 "date; wait for the archiver, or repeat `wedgeline export frames`"
+            )
+
+    def _require_own_added_metadata(self, exports: control.ExportList) -> None:
+        """Raise if the run has directories, and all lack added metadata, which no job writes after the deletion.
+
+        The directory of another run over the frames is no substitute, because a reader uses the run's own.
+        """
+        locations = [
+            location
+            for location in exports.frame_locations
+            if location.run_id == self._run.run_id and (manifest := self._read_manifest(location))
+            if manifest.generation
+        ]
+        has_chunks = locations and self._reader.get_status(0, self._timeout).metadata_chunk_count
+        if has_chunks and not self._verify_added_metadata(locations):
+            raise PreconditionError(
+                f"run {self._run.name} is not deleted without --force: no directory of it holds all of its added "
+                "frame metadata; wait for the archiver, or repeat `wedgeline export frames`"
             )
 
     def _has_run(self, run_id: int) -> bool:

@@ -37,6 +37,7 @@ class ArchivedRunStatus:
         self.creation_time = descriptor.creation_time
         self.labels = dict(manifest.get_labels())
         self.label_version = manifest.label_version
+        self.metadata_chunk_count = manifest.metadata_chunk_count
         self.is_finished = manifest.is_finished
         self.finish_reason = manifest.finish_reason
         self.frame_count = manifest.frame_count if manifest.is_finished else None

@@ -71,7 +71,10 @@ def build_frame_table(run: ReadableRun, selection: BitMap, allow_incomplete: boo
             builder.add_results(stage, f"{stage_name}.")
         else:
             builder.warnings.append(f"stage {name} is deleted or is not in the opened directory, so it has no columns")
-    builder.add_metadata(run, metadata.create_columns())
+    # A run and its stages share their added metadata. A stage's directory has more if the run was deleted first.
+    chunk_counts = {run: status.metadata_chunk_count}
+    chunk_counts |= {stage: stage.get_status(0, timeout).metadata_chunk_count for stage in stages.values()}
+    builder.add_metadata(max(chunk_counts, key=chunk_counts.__getitem__), metadata.create_columns())
     for warning in builder.warnings:
         logger.warning("the frame table of run %s is incomplete: %s", run.name, warning)
     return FrameTable(builder.columns, builder.warnings)

@@ -1,6 +1,7 @@
 """Checks the columns that a caller passes to `add_frame_metadata`, and converts their values to built-in types."""
 
 import numbers
+import sys
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -14,9 +15,11 @@ ARRAY_KINDS = "biufUSTO"  # These are the NumPy kinds of booleans, numbers, text
 
 
 def convert_value(value: Any) -> Value | None:
-    """Return None for None and NaN, which stand for a value that has not come. Raise `ValueError` with the cause."""
+    """Return None for None, NaN and `pandas.NA`: the value has not come. Raise `ValueError` with the cause."""
     if getattr(value, "shape", None) == () and value.dtype.kind in ARRAY_KINDS:
         value = value.tolist()
+    if "pandas" in sys.modules and value is sys.modules["pandas"].NA:
+        return None
     if value is None or isinstance(value, bool):
         return value
     if isinstance(value, str | bytes):

@@ -42,15 +42,15 @@ class ResultGrouper:
         self._has_run_keys = self.keys == list_group_keys(run.info.group_by)
         self._image_groups: dict[int, Groups] = {}  # The groups that were read, keyed by wedge index.
         self._added_metadata = AddedMetadata()
-        self._chunk_count = 0
+        self.chunk_count = 0  # The added metadata had this many chunks at the last `refresh_values`.
 
     def refresh_values(self, timeout: float) -> bool:
         """Read the added metadata, and return whether it has grown, in which case frames may have changed groups."""
         if not self.keys:
             return False
         self._added_metadata = self._run.read_added_metadata(timeout)
-        previous_count, self._chunk_count = self._chunk_count, self._added_metadata.chunk_count
-        return previous_count != self._chunk_count
+        previous_count, self.chunk_count = self.chunk_count, self._added_metadata.chunk_count
+        return previous_count != self.chunk_count
 
     def find_pending_wedges(self, entries: Sequence[AcceptedResult]) -> BitMap:
         """Return the wedges of `entries` whose groups need frames that a directory has not received yet."""

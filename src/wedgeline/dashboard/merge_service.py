@@ -4,8 +4,9 @@ Rules:
 - A request never waits for a merge. It gets the latest report of the process.
 - At most `MAX_MERGE_COUNT` merges are kept, each with one report. The least recently viewed one makes room for another,
   but not while its page is open, because two pages would then restart each other's merges.
-- A merge that has ended starts again when the run has further results or fewer lost ones, or `RETRY_SECONDS` after
-  a failure.
+- A merge that has ended starts again when the run has further results, fewer lost ones or further added metadata, or
+  no longer has the gaps or the uncertain count that the merge has warned of. It also does `RETRY_SECONDS` after a
+  failure.
 - The kernel kills each process when the dashboard ends.
 """
 
@@ -23,6 +24,7 @@ from wedgeline.dashboard.merge_views import create_merge_view
 from wedgeline.dashboard.monitor import VIEW_EXPIRY_SECONDS
 from wedgeline.dashboard.views import MergeView
 from wedgeline.merging import Merger, MergeStatistics
+from wedgeline.merging.statistics import RunProgress
 from wedgeline.protocol.status import RunStatus
 
 MAX_MERGE_COUNT = 4
@@ -38,7 +40,7 @@ class _MergeProcess:
         self._lock = threading.Lock()  # The lock guards the next two fields.
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopped = False
-        self._final_result_count: int | None = None
+        self._final_progress: RunProgress | None = None
         self._lost_result_count = 0
         self._retry_time: float | None = None
         threading.Thread(target=self._run_command, args=(command, run), name="wedgeline-merge", daemon=True).start()
@@ -46,10 +48,16 @@ class _MergeProcess:
     def needs_restart(self, run: RunStatus) -> bool:
         if self._retry_time is not None:
             return time.monotonic() >= self._retry_time
-        if self._final_result_count is None:
+        if (progress := self._final_progress) is None:
             return False
         previous_lost_count, self._lost_result_count = self._lost_result_count, run.lost_result_count
-        return run.completed_wedge_count > self._final_result_count or run.lost_result_count < previous_lost_count
+        return (
+            run.completed_wedge_count > progress.result_count
+            or run.lost_result_count < previous_lost_count
+            or (run.group_by is not None and run.metadata_chunk_count > progress.metadata_chunk_count)
+            or (bool(progress.blocked_wedges) and not run.blocking_frame_count)
+            or (progress.is_frame_count_uncertain and not run.is_frame_count_uncertain)
+        )
 
     def stop(self) -> None:
         with self._lock:
@@ -74,7 +82,11 @@ class _MergeProcess:
                         statistics = msgspec.json.decode(line, type=MergeStatistics)
                         self.view = create_merge_view(run.name, statistics)
             if statistics is not None and (progress := statistics.runs[run.name]).is_drained:
-                self._final_result_count = max(progress.result_count, run.completed_wedge_count)  # Some can be lost.
+                self._final_progress = msgspec.structs.replace(  # The merge does not count what is lost.
+                    progress,
+                    result_count=max(progress.result_count, run.completed_wedge_count),
+                    metadata_chunk_count=max(progress.metadata_chunk_count, run.metadata_chunk_count),
+                )
                 return
             stderr.seek(0)
             lines = stderr.read().decode(errors="replace").splitlines()

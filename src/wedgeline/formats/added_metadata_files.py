@@ -58,7 +58,7 @@ def read_added_metadata(layout: ExportLayout, manifest: Manifest) -> AddedMetada
             f"{manifest.metadata_chunk_count}; restore that directory from a backup"
         )
     try:
-        metadata = AddedMetadata(map(decode_chunk, payloads.values()))
+        metadata = AddedMetadata(decode_chunk(payloads[object_id]) for object_id in sorted(payloads))
     except InvalidRequestError as error:
         raise StorageError(f"the files in {path} contradict each other: {error}") from None
     metadata.lost_frames = get_interval_numbers(manifest.lost_metadata_frames or ())

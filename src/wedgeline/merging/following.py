@@ -21,7 +21,7 @@ from wedgeline.merging.selection import RunSelection
 from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.gaps import get_gap_frames
-from wedgeline.protocol.groups import normalize_group_by
+from wedgeline.protocol.groups import MISSING_GROUP, normalize_group_by, split_joint_name
 from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
@@ -71,6 +71,7 @@ class _RunCursor:
             self._lost_wedges,
             list(self._blocked_wedges - self._read_wedges),  # An archive's results can be ahead of its manifest.
             self._is_frame_count_uncertain,
+            self._grouper.chunk_count,
         )
 
     def poll_run(self) -> None:
@@ -185,6 +186,8 @@ class _Merge:
         self._detector = DuplicateDetector(selection.duplicate_remedy)
         self._cursors: dict[tuple[str, str, int], _RunCursor] = {}  # The keys are those of `_get_run_key`.
         self._grouped_run: tuple[ReadableRun, list[str]] | None = None  # This is the first run with keys, and those.
+        # No merged frame has a value for these keys. This is None until a result with groups is merged.
+        self._unknown_keys: list[str] | None = None
         self._reporter = _Reporter(merger, records_history=follows)
 
     def _update_runs(self) -> None:
@@ -209,7 +212,19 @@ class _Merge:
         return {cursor.run.name: cursor.get_progress() for cursor in self._cursors.values()}
 
     def _create_report(self, is_final: bool, outage_warnings: list[str]) -> MergeStatistics:
-        return self._reporter.create_report(is_final, self._get_progress(), self._selection.warnings + outage_warnings)
+        key_warnings = [
+            f"no merged frame has the metadata key {key!r}; check its spelling, or add its values"
+            for key in self._unknown_keys or ()
+        ]
+        warnings = key_warnings + self._selection.warnings + outage_warnings
+        return self._reporter.create_report(is_final, self._get_progress(), warnings)
+
+    def _update_unknown_keys(self, result: Result) -> None:
+        if self._grouped_run and result.groups and self._unknown_keys != []:
+            keys = self._grouped_run[1]
+            rows = [dict(zip(keys, split_joint_name(name, len(keys)), strict=True)) for name in result.groups]
+            candidates = self._unknown_keys or keys
+            self._unknown_keys = [key for key in candidates if all(row[key] == MISSING_GROUP for row in rows)]
 
     def _iter_polls(self, outage_warnings: list[str]) -> Iterator[tuple[_RunCursor, Callable[[], None]]]:
         """Yield each cursor with a function that completes its poll. Later polls start early once one has succeeded."""
@@ -240,6 +255,7 @@ class _Merge:
                     self._merger.move_crystals(cursor.run, result, old_groups)
                 else:
                     raise _RestartError
+                self._update_unknown_keys(result)
                 self._reporter.extend_history()
                 yield
         except RunNotFoundError:

@@ -52,6 +52,7 @@ class RunProgress(msgspec.Struct, frozen=True):
     lost_wedges: list[int]  # Their accepted results cannot be read, so the figures lack them.
     blocked_wedges: list[int] = []  # They lack a frame that is not excluded, so they have no result.
     is_frame_count_uncertain: bool = False  # The run may have had further frames, which the figures lack.
+    metadata_chunk_count: int = 0  # The groups follow from this many chunks of added metadata.
 
 
 class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):

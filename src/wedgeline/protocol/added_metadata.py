@@ -4,6 +4,7 @@ Rules:
 - The values belong to a frame set, so every run over it has them. A frame need not exist to have values.
 - A value is a boolean, a number or a text. None stands for a value that has not come, and is never stored over one.
 - A frame's value of a key never changes. Equal numbers are one value, whatever their types. A boolean is no number.
+  A 32-bit float that is not a whole number equals the shortest decimal that rounds to it.
 - The values are stored in immutable *chunks*. A chunk lies within one *block* of `BLOCK_SIZE` frame numbers.
 - If the image's own metadata has a key too, and the two values name different groups, the frame is in `CONFLICT_GROUP`.
 """
@@ -83,8 +84,16 @@ def trim_chunk(chunk: MetadataChunk) -> MetadataChunk:
     return MetadataChunk(chunk.first_frame + start, {key: column[start:stop] for key, column in chunk.columns.items()})
 
 
+def _normalize_value(value: Value) -> Value:
+    if isinstance(value, float) and not value.is_integer():
+        return groups.find_float32_decimal(value) or value
+    return value
+
+
 def are_values_equal(first: Value, second: Value) -> bool:
-    return first == second and (type(first) is bool) == (type(second) is bool)
+    """The relation is transitive, so chunks that were accepted in one order can be loaded in any other."""
+    is_equal = first == second or _normalize_value(first) == _normalize_value(second)
+    return is_equal and (type(first) is bool) == (type(second) is bool)
 
 
 def _has_value(values: Column) -> bool:

@@ -146,6 +146,14 @@ def sort_groups(groups: Mapping[str, _Value]) -> dict[str, _Value]:
     return {name: groups[name] for name in sorted(groups, key=get_sort_key)}
 
 
+def find_float32_decimal(value: float) -> float | None:
+    """Return the shortest decimal whose 32-bit float is `value`, or None if `value` is no 32-bit float."""
+    if ctypes.c_float(value).value != value:
+        return None
+    decimals = (float(f"{value:.{digit_count}g}") for digit_count in range(1, FLOAT32_DIGIT_COUNT + 1))
+    return next((decimal for decimal in decimals if ctypes.c_float(decimal).value == value), None)
+
+
 def _normalize_numbers(value: object) -> object:
     """Give each float the value that its author wrote, and a whole one the type `int`.
 
@@ -157,9 +165,7 @@ def _normalize_numbers(value: object) -> object:
     if not isinstance(value, float) or not math.isfinite(value):
         return value
     if not (value.is_integer() and abs(value) <= MAX_EXACT_INTEGER):
-        decimals = (float(f"{value:.{digit_count}g}") for digit_count in range(1, FLOAT32_DIGIT_COUNT + 1))
-        float32_decimals = (decimal for decimal in decimals if ctypes.c_float(decimal).value == value)
-        value = next(float32_decimals, float(f"{value:.{sys.float_info.dig}g}"))
+        value = find_float32_decimal(value) or float(f"{value:.{sys.float_info.dig}g}")
     return int(value) if value.is_integer() and abs(value) <= MAX_EXACT_INTEGER else value
 
 

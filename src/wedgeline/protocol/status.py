@@ -270,6 +270,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     group_by: GroupBy = None
     groups: dict[str, GroupStatus] = {}  # This maps a group name to its sums over the accepted results. See groups.py.
     added_metadata_keys: list[str] = []  # `add_frame_metadata` has stored a value for each of these keys.
+    metadata_chunk_count: int = 0  # This count grows whenever `add_frame_metadata` stores a new value.
     # The added metadata is still being joined with the results. Until then, frames count as having no value.
     are_groups_lagging: bool = False
     group_problem: str | None = None  # This says why that join cannot continue.

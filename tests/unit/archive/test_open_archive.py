@@ -530,3 +530,24 @@ def test_table_warns_of_lost_added_metadata_in_its_rows(directory):
     (warning,) = open_run(directory).get_frame_table().warnings
     assert warning.startswith("added metadata of frames 4-8 is lost")
     assert open_run(directory).get_frame_table(range(4)).warnings == []
+
+
+def test_merge_warns_of_a_key_that_no_frame_has(directory):
+    def list_key_warnings():
+        statistics = merge_directory(directory, group_by=["laser.on", "delay"])
+        return [warning.partition(";")[0] for warning in statistics.warnings if "metadata key" in warning]
+
+    assert list_key_warnings() == ["no merged frame has the metadata key 'delay'"]
+    directory.add_metadata_chunks({1: encode_chunk(MetadataChunk(5, {"delay": [10]}))})
+    assert list_key_warnings() == []
+
+
+def test_table_has_the_added_values_that_only_the_directory_of_a_stage_has(tmp_path):
+    parent = create_run(tmp_path / "run", stage_names=["index"])
+    stage = create_run(tmp_path / "run.index", "run.index", 2, parent_run_id=1, frame_set_id=1)
+    payloads = {1: encode_chunk(MetadataChunk(0, {"delay": [5]})), 2: encode_chunk(MetadataChunk(1, {"delay": [10]}))}
+    for chunk_count, directory in enumerate((parent, stage), 1):
+        directory.add_metadata_chunks({key: payloads[key] for key in range(1, chunk_count + 1)})
+        write_manifest(directory, metadata_chunk_count=chunk_count)
+    table = wedgeline.open_archive(tmp_path).get_run("run").get_frame_table()
+    assert (table["delay"].compressed().tolist(), table.warnings) == ([5, 10], [])

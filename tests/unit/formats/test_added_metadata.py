@@ -3,6 +3,7 @@
 import enum
 
 import numpy as np
+import pandas
 import pytest
 from pyroaring import BitMap
 
@@ -40,6 +41,8 @@ def split_groups(metadata, keys, detector_groups):
             [True, 3, 0.5, "a", 1, None, None],
         ),
         (range(3), [0, 1, 2]),
+        (pandas.Series([True, None], dtype="boolean"), [True, None]),
+        (pandas.Series(["a", None], dtype="string"), ["a", None]),
     ],
 )
 def test_values_keep_their_types_across_a_block_boundary(column, expected):
@@ -81,6 +84,14 @@ def test_contradiction_names_frame_key_and_both_values_and_changes_nothing(store
     with pytest.raises(InvalidRequestError, match=f"frame 7 .* {stored!r} for the key 'key', .* {new!r}"):
         metadata.add_chunk(MetadataChunk(6, {"other": [1, 1], "key": [1, new]}))
     assert (metadata.keys, metadata.get_values("key", [6, 7])) == (["key"], [None, stored])
+
+
+def test_32_bit_float_equals_its_shortest_decimal_and_no_other():
+    rounded_value = np.float32(0.1).item()
+    for stored, new in ((rounded_value, 0.1), (0.1, rounded_value)):
+        assert not create_metadata(0, {"key": [stored]}).compare_chunk(MetadataChunk(0, {"key": [new]}))
+    with pytest.raises(InvalidRequestError, match="contradicts"):
+        create_metadata(0, {"key": [rounded_value]}).compare_chunk(MetadataChunk(0, {"key": [0.1000000001]}))
 
 
 def test_repeat_has_no_new_value_and_none_erases_nothing():

@@ -206,6 +206,7 @@ class RunReporter:
             group_by=info.group_by,
             groups=sort_groups(group_counts),
             added_metadata_keys=sorted(frame_set.chunks.keys),
+            metadata_chunk_count=len(frame_set.chunks.entries),
             are_groups_lagging=are_groups_lagging,
             group_problem=run.tally_problem,
             ingest_frames_per_second=frame_rate,
