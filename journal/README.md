@@ -374,6 +374,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deleted-part-loses-start](bugs/gateway/deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
 - [deletion-without-the-shared-calibration](bugs/gateway/deletion-without-the-shared-calibration.md): `run delete` accepted an export that lacked a short run's calibration
 - [detector-link-outage](bugs/gateway/detector-link-outage.md): An outage of the detector's link lost its queued images
+- [early-stop-after-silence-or-restart](bugs/gateway/early-stop-after-silence-or-restart.md): An early stop got a false gap if its series had been silent or resumed
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
 - [excluded-losses-were-green](bugs/gateway/excluded-losses-were-green.md): Half of a JUNGFRAU run was lost, and status, log, metrics and exit status showed nothing
@@ -513,6 +514,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [no-dump-unreachable-frames](bugs/restore/no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
 - [recovered-run-attachments](bugs/restore/recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bugs/restore/recovered-run-lacks-geometry.md): A recovered run was exported without its mask and geometry
+- [refused-metadata-call-is-exported](bugs/restore/refused-metadata-call-is-exported.md): `export cluster` exported a part of a refused call of `add_frame_metadata`
 - [repeated-deletion-of-a-partly-archived-run](bugs/restore/repeated-deletion-of-a-partly-archived-run.md): Repeating the deletion of a partly archived run removed the frames that the archive lacked
 - [repeated-deletion-removes-shared-frames](bugs/restore/repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
 - [repeated-deletion-trusts-the-dump](bugs/restore/repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory

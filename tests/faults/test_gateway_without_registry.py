@@ -320,6 +320,42 @@ def test_series_that_stops_early_is_finished_while_the_receivers_are_down(cluste
         assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
 
 
+class WrongFrameCountError(AssertionError):
+    """Only this error is the expected failure, so a timeout of an earlier step still fails the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=WrongFrameCountError, reason="The finish of such a series awaits the registry")
+@pytest.mark.parametrize("history", ["silence_finish", "resumed"])
+def test_early_stop_of_an_interrupted_series_keeps_its_count(cluster, start_gateway, detector, history):
+    gateway = start_gateway(*(["--silence-timeout", "2s"] if history == "silence_finish" else []))
+    gateway.wait_for_events("granted")
+    detector.send_messages((series := create_series(20)).encode_start(), *map(series.encode_image, range(6)))
+    gateway.wait_for_events("run_created")
+    with wedgeline.connect(cluster.config_path) as client:
+        (run,) = client.list_runs()
+        wait_until(lambda: run.get_status().saved_frame_count == 6)
+        if history == "resumed":
+            gateway.kill()
+            (gateway := start_gateway(prefix=gateway.prefix)).wait_for_events("granted")
+        detector.send_messages(series.encode_image(6))
+        wait_until(lambda: run.get_status().saved_frame_count == 7)
+        if history == "silence_finish":
+            wait_until(lambda: (status := run.get_status()).is_finished and not status.sender_count)
+    kill_registry(cluster, gateway)
+    stall_count = len(gateway.list_events("stalled"))
+    detector.send_messages(series.encode_end())
+    wait_until(lambda: gateway.list_events("saved_without_registry") or gateway.list_events("stalled")[stall_count:])
+    gateway.kill()
+    cluster.start_registry_nodes()
+    start_gateway(prefix=gateway.prefix).wait_for_events("granted")
+    detector.send_series(create_series(1, series_id=2))
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.get_run(f"{gateway.prefix}-1")
+        frame_count, gaps = wait_for_declared_count(run).frame_count, list_gaps(run)
+    if (frame_count, gaps) != (7, []):
+        raise WrongFrameCountError(f"the series stopped after 7 images, but {frame_count=} and {gaps=}")
+
+
 def test_saved_series_gets_no_empty_run_after_a_reset(cluster, start_gateway, detector):
     end_series_during_outage(cluster, gateway := start_gateway(), detector, create_series(20))
     reset_registry(cluster)

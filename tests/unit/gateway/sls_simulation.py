@@ -136,6 +136,12 @@ class Simulation:
             self.schedule(time, self.tracker.set_assemblers, availabilities, frozenset([name]))
         self.schedule(self.now + link_timeout, self._update_assemblers)
 
+    def pause_assembler(self, duration):
+        """The first assembler is silent for `duration` seconds, and then continues with the pieces that it holds."""
+        name, collector = next(iter(self._collectors.items()))
+        self.schedule(self.now + duration, self._collectors.__setitem__, name, collector)
+        self.lose_assembler_host(link_timeout=duration)
+
     def set_availability(self, index, is_available):
         """Report an assembler to the leader as silent, or as available again. It keeps working."""
         availabilities = dict.fromkeys(self._collectors, True)

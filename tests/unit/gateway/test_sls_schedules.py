@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from tests.unit.gateway.sls_simulation import TIMEOUT, Simulation, TrueAcquisition
+from tests.unit.gateway.sls_simulation import SILENCE_TIMEOUT, TIMEOUT, Simulation, TrueAcquisition
 from wedgeline.gateway.series import FrameCount
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 
@@ -419,6 +419,22 @@ def test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout(lin
     simulation.schedule(1.5, simulation.lose_assembler_host, link_timeout)
     (run,) = simulation.run()
     assert [image_id for image_id in range(80, 100) if image_id not in run.frames] == []
+
+
+SPLIT_FRAME_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Readers keep no piece that they sent")
+
+
+@pytest.mark.parametrize(
+    "duration", [SILENCE_TIMEOUT / 4, pytest.param(SILENCE_TIMEOUT * 0.75, marks=SPLIT_FRAME_MARK)]
+)
+def test_frames_of_a_paused_assembler_stay_whole(duration):
+    """The second port lags, so the assembler has only the first port's pieces of some frames when it is paused."""
+    simulation = Simulation(2)
+    simulation.lags = [0, 0.1]
+    simulation.add_acquisitions([TrueAcquisition(1, 100, period=0.02, armed_count=100)])
+    simulation.schedule(0.7, simulation.pause_assembler, duration)
+    (run,) = simulation.run()
+    assert [image_id for image_id in range(100) if len(run.frames.get(image_id, {})) < 2] == []
 
 
 def test_skipped_numbers_exclude_the_frames_that_other_ports_have():
