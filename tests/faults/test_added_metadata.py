@@ -5,6 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 import wedgeline
 from tests.support import run_cli, wait_until
@@ -70,7 +71,10 @@ def test_values_that_the_receivers_have_lost_come_from_an_export_or_can_be_added
             for path in receiver.data_directories[0].glob("*.segment"):
                 path.unlink()
             cluster.start_node(receiver.name)
-        wait_until(lambda: store.list_chunks().is_loss_final)
+        listing = wait_until(lambda: (listing := store.list_chunks()).is_loss_final and listing)
+        for lost_object_ids in ([], listing.lost_object_ids):  # After a takeover, and while a receiver counts as down.
+            outdated_listing = replace(listing, lost_object_ids=lost_object_ids, is_loss_final=False)
+            assert [chunk.first_frame for _, chunk in store.iter_chunks(outdated_listing, 120)] == [0]
         assert read_values(client, run, 2) == [1, None]
         assert list(run.read_added_metadata(120).lost_frames) == [1]
         run_cli("export", "frames", run.name, tmp_path, "--jobs", 1, cluster=cluster)

@@ -11,7 +11,7 @@ import itertools
 import logging
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -23,7 +23,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import AddedMetadata, MetadataChunk, decode_chunk, encode_chunk
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, convert_timeout
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE
-from wedgeline.protocol.records import ObjectPointer, format_ranges, pack_rows
+from wedgeline.protocol.records import ObjectPointer, Row, format_ranges, pack_rows
 from wedgeline.rpc.object_upload import OutgoingObject
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
@@ -32,6 +32,10 @@ ALL_FRAMES = range(MAX_FRAME_COUNT)
 CANCEL_TIMEOUT = 2.0
 
 logger = logging.getLogger(__name__)
+
+
+class _OutdatedListingError(Exception):
+    """Its argument is a later listing, which has a further lost chunk, or shows that the losses are final."""
 
 
 def get_chunk_frames(entries: Iterable[control.ChunkEntry]) -> BitMap:
@@ -52,24 +56,47 @@ class ChunkStore:
         request = control.ListChunks(self._info.run_id, frame_numbers.start, frame_numbers.stop, after)
         return self._registry.call(request, control.ChunkList, timeout)
 
-    def iter_stored_payloads(self, entries: Sequence[control.ChunkEntry], timeout: float) -> Iterator[bytes]:
+    def iter_stored_payloads(
+        self,
+        entries: Sequence[control.ChunkEntry],
+        timeout: float,
+        check_missing: Callable[[list[Row]], None] | None = None,
+    ) -> Iterator[bytes]:
         """Yield the payload of each of `entries` from the receivers. No chunk is ever released."""
         for series, group in itertools.groupby(entries, lambda entry: entry.pointer.series):
             table = pack_rows(entry.pointer.row for entry in group)
             records = self._records.iter_records(
-                series.collection_id, series.origin, table, OBJECT_STRIPE_SIZE, self._info.primaries, timeout=timeout
+                *series, table, OBJECT_STRIPE_SIZE, self._info.primaries, timeout=timeout, check_missing=check_missing
             )
             yield from (payload for _, payload in records)
 
     def iter_chunks(self, listing: control.ChunkList, timeout: float) -> Iterator[tuple[int, MetadataChunk]]:
         """Yield each chunk with its object id. One that no receiver has comes from the archive or from an export.
 
-        A chunk that is lost for good is omitted, so its values count as unknown and can be added again.
+        A chunk that is lost for good is omitted, so its values count as unknown and can be added again. The registry
+        may learn of a loss only after `listing`, as it does after a takeover. The read then goes on with a later one.
         """
+        unread_entries = {entry.pointer.object_id: entry for entry in listing.entries}
+        while True:
+            try:
+                for object_id, chunk in self._iter_listed_chunks(listing, timeout):
+                    del unread_entries[object_id]
+                    yield object_id, chunk
+                return
+            except _OutdatedListingError as error:
+                listing = replace(error.args[0], entries=list(unread_entries.values()))
+
+    def _iter_listed_chunks(self, listing: control.ChunkList, timeout: float) -> Iterator[tuple[int, MetadataChunk]]:
+        def check_missing(_: list[Row]) -> None:
+            current = self.list_chunks(timeout=timeout)
+            has_become_final = current.is_loss_final and not listing.is_loss_final
+            if has_become_final or not lost_ids.issuperset(current.lost_object_ids):
+                raise _OutdatedListingError(current)
+
         lost_ids = set(listing.lost_object_ids)
         entries = [entry for entry in listing.entries if entry.pointer.object_id not in lost_ids]
         entries.sort(key=lambda entry: entry.pointer.object_id)
-        for entry, payload in zip(entries, self.iter_stored_payloads(entries, timeout), strict=True):
+        for entry, payload in zip(entries, self.iter_stored_payloads(entries, timeout, check_missing), strict=True):
             yield entry.pointer.object_id, decode_chunk(payload)
         lost_entries = {each.pointer.object_id: each for each in listing.entries if each.pointer.object_id in lost_ids}
         for object_id, payload in self._iter_file_payloads(timeout) if lost_entries else ():
@@ -84,7 +111,8 @@ class ChunkStore:
             logger.warning("%s; those values are unknown until they are added again", problem)
             return
         try:  # A receiver may return within `timeout`.
-            yield from zip(lost_entries, map(decode_chunk, self.iter_stored_payloads(entries, timeout)), strict=True)
+            payloads = self.iter_stored_payloads(entries, timeout, check_missing)
+            yield from zip(lost_entries, map(decode_chunk, payloads), strict=True)
         except UnavailableError:
             raise UnavailableError(f"{problem}; start the receivers that are down") from None
 
