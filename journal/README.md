@@ -276,6 +276,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [metadata-block-overflow](bugs/clients/metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
 - [mixed-metadata-text](bugs/clients/mixed-metadata-text.md): Equal metadata values had different texts in a master file
 - [pools-exceed-memory-limit](bugs/clients/pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
+- [read-of-added-metadata-after-a-takeover](bugs/clients/read-of-added-metadata-after-a-takeover.md): A read of added metadata failed if the registry learned of a loss only after the listing
 - [read-waits-for-each-receiver-of-a-dead-domain](bugs/clients/read-waits-for-each-receiver-of-a-dead-domain.md): A read waited for each receiver of a dead failure domain in turn
 - [repair-takes-space-of-senders](bugs/clients/repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
 - [repair-takes-space-of-unordered-sender](bugs/clients/repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks (open)
@@ -573,6 +574,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
+- [tests-that-a-pause-failed](bugs/tests/tests-that-a-pause-failed.md): Three tests failed after a pause of a few seconds
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
 
 ## Bugs: workers

@@ -30,11 +30,13 @@ start_archiver = test_archive.start_archiver
 
 @pytest.mark.timeout(400)
 def test_lost_file_without_hits_is_written_again_from_an_export(cluster, client, archive, start_archiver, tmp_path):
-    start_archiver("--release", "--keep", "hits")
+    archiver = start_archiver("--release", "--keep", "hits")
     release_run(client, run := commit_wedges(client, create_image_run(client, "run"), hit_frames=[1]))
     run_cli("export", "frames", "run", tmp_path / "export", cluster=cluster)
+    stop_archiver(client, archiver)  # Its scrub could restore the file before the first verification.
     shutil.rmtree(archive / "run/data/run_data_000001")
     assert not verify_run(client, run).is_valid
+    start_archiver("--release", "--keep", "hits")
     wait_until(lambda: verify_run(client, run).is_valid)
 
 

@@ -12,6 +12,7 @@ from tests.support.workers import WorkerPool, assert_results_are_correct, list_e
 
 SCRIPT = "trap 'echo partial; exit 0' TERM HUP USR1; echo $PPID $$ > new; mv new pids; while :; do sleep 0.02; done"
 PROGRAM = shlex.join(["sh", "-c", SCRIPT])
+LONG_COMMIT_DELAY_MODULE = "from wedgeline.worker import settings; settings.COMMIT_DELAY = 3600"
 
 
 @pytest.fixture
@@ -90,10 +91,18 @@ def test_python_handler_discards_the_result_and_the_process_without_a_signal_to_
     assert_results_are_correct(run)
 
 
-def test_slot_processes_further_wedges_during_the_commit_delay(pool):
+def test_leases_outlast_the_commit_delay(pool):
     run = pool.create_run(3)
-    worker = pool.start_worker("--command", "echo whole", "--scratch", pool.directory, "--lease-duration", "3s")
+    pool.start_worker("--command", "echo whole", "--scratch", pool.directory, "--lease-duration", "3s")
     run.wait_until_complete(120)
     assert [list_event_kinds(run, index) for index in range(3)] == [["granted", "committed"]] * 3
-    first_commit = worker.list_events("commit_started")[0]
-    assert worker.list_events("granted")[2]["monotonic_time"] < first_commit["monotonic_time"]
+
+
+def test_slot_processes_further_wedges_during_the_commit_delay(pool):
+    """The delay outlasts the test, so the order of the events does not depend on the latency of the claims."""
+    (hook_directory := pool.directory / "hook").mkdir()
+    (hook_directory / "sitecustomize.py").write_text(LONG_COMMIT_DELAY_MODULE)
+    pool.create_run(3)
+    worker = pool.start_worker("--command", "echo whole", "--scratch", pool.directory, PYTHONPATH=str(hook_directory))
+    wait_until(lambda: {event["wedge"] for event in worker.list_events("granted")} == {0, 1, 2})
+    assert worker.list_events("commit_started") == []

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from tests.integration.test_gateway_sls import LONG_TIMEOUT, write_calibration
-from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
+from tests.support import WEDGELINE_COMMAND, find_paths, run_cli, wait_until
 from tests.support.gateway import manage_gateways
 from tests.support.registry_loss import destroy_registry, export_cluster
 from tests.support.sls import ScriptedPorts
@@ -19,7 +19,7 @@ def test_each_directory_of_a_scan_has_the_calibration(cluster, tmp_path):
     options = (*LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
 
     def count_calibrations(root):
-        paths = root.glob(f"*/*_attachments/{CALIBRATION_ATTACHMENT}")
+        paths = find_paths(root, f"*/*_attachments/{CALIBRATION_ATTACHMENT}")
         return sum(each.read_bytes() == path.read_bytes() for each in paths)
 
     with (

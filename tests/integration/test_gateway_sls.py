@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import sys
 from datetime import datetime
 from pathlib import Path
 
@@ -26,6 +27,13 @@ from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REAS
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 
 LONG_TIMEOUT = ("--reorder-timeout", "60s")  # No frame of these tests waits for a silent port.
+UNLIMITED_LOOKUP_PROGRAM = """
+from wedgeline.__main__ import main
+from wedgeline.gateway.sls import service
+
+service.LOOKUP_TIMEOUT = float("inf")
+main()
+"""
 
 
 @pytest.fixture
@@ -38,6 +46,12 @@ def start_gateway(shared_cluster, tmp_path):
             return gateway
 
         yield start_subscribed_gateway
+
+
+@pytest.fixture
+def unlimited_lookup(monkeypatch):
+    """Make each gateway wait for its lookup of a run to resume. After `LOOKUP_TIMEOUT`, it would start a new run."""
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", UNLIMITED_LOOKUP_PROGRAM])
 
 
 def read_images(run):
@@ -216,6 +230,7 @@ def test_frames_after_a_change_of_the_readout_mode_are_stored(start_gateway, cli
     assert not gateway.list_events("rejected_message") + gateway.list_events("late_pieces")
 
 
+@pytest.mark.usefixtures("unlimited_lookup")
 def test_restart_resumes_the_converted_run_and_keeps_storing_unconverted_frames(start_gateway, client, tmp_path):
     write_calibration(path := tmp_path / "detector.calibration", 100)
     options = (*LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
@@ -232,7 +247,7 @@ def test_restart_resumes_the_converted_run_and_keeps_storing_unconverted_frames(
         wait_until(lambda: sum(run.get_status().saved_frame_count for run in successor.list_runs(client)) == 4)
         successor.stop()
     saved_numbers = [sorted(read_images(run)) for run in successor.list_runs(client)]
-    assert sorted(saved_numbers) in ([[0, 2], [1], [3]], [[0], [1], [2], [3]])  # The lookup has a timeout.
+    assert sorted(saved_numbers) == [[0, 2], [1], [3]]
 
 
 def test_invalid_messages_cost_no_other_frame(start_gateway, client):
@@ -294,6 +309,7 @@ def test_dead_port_is_masked_and_its_run_is_declared(start_gateway, client):
 
 
 @pytest.mark.parametrize(("first_number", "is_resumed"), [(500, True), (1, False)])
+@pytest.mark.usefixtures("unlimited_lookup")
 def test_restart_resumes_a_run_only_if_its_numbering_identifies_it(start_gateway, client, first_number, is_resumed):
     with ScriptedPorts((1, 2), 256) as ports:
         gateway, numbers = start_gateway(ports, *LONG_TIMEOUT), range(first_number, first_number + 12)
