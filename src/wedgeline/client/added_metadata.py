@@ -66,7 +66,13 @@ class ChunkStore:
         for series, group in itertools.groupby(entries, lambda entry: entry.pointer.series):
             table = pack_rows(entry.pointer.row for entry in group)
             records = self._records.iter_records(
-                *series, table, OBJECT_STRIPE_SIZE, self._info.primaries, timeout=timeout, check_missing=check_missing
+                series.collection_id,
+                series.origin,
+                table,
+                OBJECT_STRIPE_SIZE,
+                self._info.primaries,
+                timeout=timeout,
+                check_missing=check_missing,
             )
             yield from (payload for _, payload in records)
 
