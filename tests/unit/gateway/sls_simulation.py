@@ -239,7 +239,8 @@ class Simulation:
                 self.schedule(self.now + TICK_INTERVAL, self._route_piece, port, reader, image)
                 return
             facts = image.header.bunch_id, image.header.timestamp, 0, None, image.monotonic_first_id
-            piece = messages.Piece(image.acquisition, port, image.image_id, 1, 0, 0, *facts, image.first_timestamp)
+            position = image.acquisition, image.header.port_index, image.image_id
+            piece = messages.Piece(*position, 1, 0, 0, *facts, image.first_timestamp)
             self._send((port, name), self._collectors[name].add_piece, piece, image.pixels, has_time=True)
         reader.release_image(image.segment, image.image_id)
 
@@ -258,7 +259,9 @@ class Simulation:
         for port in self._readers:
             self._send(("leader", port), self._routes.__setitem__, port, self.tracker.list_routes())
 
-    def _assign_segment(self, endpoint, port, assignment):
+    def _assign_segment(self, endpoint, _, assignment):
+        port = int(endpoint)
+
         def apply_assignment(reader):
             reader.assign_segment(assignment)
             self._send_pieces(port, reader)

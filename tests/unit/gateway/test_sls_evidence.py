@@ -71,7 +71,7 @@ def test_pieces_after_a_loss_are_kept_despite_unsynchronized_clocks():
     assert set(list_stored_pieces(simulation.runs)) == simulation.delivered
 
 
-@pytest.mark.xfail(strict=True, reason="Timestamps are compared only after a port has skipped frame numbers.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Timestamps are compared only after a skip.")
 def test_pieces_of_a_module_that_has_missed_a_trigger_are_masked():
     acquisition = TrueAcquisition(1, 30, period=0.01, armed_count=30)
     for index in range(10, 30):
@@ -110,7 +110,13 @@ def test_wrong_last_header_costs_only_its_own_piece(first_numbers, frame_index, 
 
 @pytest.mark.parametrize(
     "lags",
-    [[0, 0.01], pytest.param([0.3, 0], marks=pytest.mark.xfail(strict=True, reason="The other port comes too late."))],
+    [
+        [0, 0.01],
+        pytest.param(
+            [0.3, 0],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The other port comes too late."),
+        ),
+    ],
 )
 def test_wrong_position_in_the_only_header_of_an_acquisition_is_rejected(lags):
     acquisitions = [TrueAcquisition(number, 1, pause=2) for number in (10, 11, 12)]
