@@ -238,6 +238,7 @@ class RecordClient:
             round_count += 1
             scale = compute_backoff(round_count, initial=1, maximum=8)
             failed_names = set()
+            silent_receivers = _SilentReceivers()
             remaining_attempts = deque(attempts)
             while remaining_attempts:
                 receiver, table = remaining_attempts.popleft()
@@ -266,6 +267,10 @@ class RecordClient:
                     else:
                         self._health.record_failure(receiver)
                         remaining_attempts = _defer_domain(remaining_attempts, receiver.failure_domain)
+                        if isinstance(error, BlockingIOError | TimeoutError):
+                            for other in silent_receivers.record_timeout(receiver):
+                                failed_names.discard(other.name)
+                                remaining_attempts.appendleft((other, None))
                 if all(map(payloads.__contains__, numbers)):
                     return zip(numbers, map(payloads.__getitem__, numbers), strict=True)
                 missing_table = pack_rows(row for row in unpack_rows(missing_table) if row[0] not in payloads)
@@ -292,6 +297,27 @@ class RecordClient:
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
         preferred = placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)
         return self._health.sort_receivers(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
+
+
+class _SilentReceivers:
+    """The receivers that have timed out in one pass of a read.
+
+    A pass through a large, silent failure domain can outlast the read's timeout, while the other copy is on a receiver
+    that was silent only briefly. So a receiver that is the only silent one of its domain is asked again after the
+    2nd, 4th, 8th (and so on) timeout in another domain. That only adds attempts: the pass omits no receiver.
+    """
+
+    def __init__(self) -> None:
+        self._receivers_by_domain: dict[str, list[ReceiverInfo]] = defaultdict(list)
+
+    def record_timeout(self, receiver: ReceiverInfo) -> list[ReceiverInfo]:
+        """Return the receivers to ask again now."""
+        if receiver in (peers := self._receivers_by_domain[receiver.failure_domain]):
+            return []
+        peers.append(receiver)
+        if len(peers) == 1 or len(peers).bit_count() > 1:
+            return []
+        return [receivers[0] for receivers in self._receivers_by_domain.values() if len(receivers) == 1]
 
 
 def _defer_domain(attempts: Iterable[_Attempt], failure_domain: str) -> deque[_Attempt]:

@@ -4,6 +4,7 @@ import io
 import random
 import threading
 import time
+from collections import Counter
 
 import pytest
 
@@ -82,22 +83,39 @@ def test_read_tries_the_rest_of_a_silent_failure_domain_last(holder_index, expec
     assert len(timed_out_names) == expected_timeout_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A pass asks every silent receiver before any retry")
-def test_read_retries_a_slow_holder_before_the_rest_of_a_silent_failure_domain():
+@pytest.mark.parametrize("holder_timeout_count", [1, 2, 3, 4])
+def test_read_retries_a_slow_holder_before_the_rest_of_a_silent_failure_domain(holder_timeout_count):
     receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(192)]
     silent_domain, holder = "rack-5", receivers[0]
     timed_out_names = []
 
     def run_exchange(receiver, *_):
-        if receiver == holder and holder.name in timed_out_names:
+        if receiver == holder and timed_out_names.count(holder.name) == holder_timeout_count:
             return pack_rows(ROWS), [b"frame"]
         if receiver == holder or receiver.failure_domain == silent_domain:
             timed_out_names.append(receiver.name)
-            raise TimeoutError
+            raise BlockingIOError if receiver == holder else TimeoutError  # The timeouts of `recv` and of `connect`.
         return b"", []
 
     assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
     assert len(timed_out_names) * record_client.READ_SILENCE_TIMEOUT < record_client.DEFAULT_TIMEOUT
+
+
+def test_retries_of_a_silent_receiver_omit_no_other_receiver_from_the_pass():
+    """The holder is the last receiver that the pass asks in a domain whose other receivers are silent."""
+    receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(96)]
+    asked_names = []
+
+    def run_exchange(receiver, *_):
+        asked_names.append(receiver.name)
+        if len(set(asked_names)) == len(receivers):
+            return pack_rows(ROWS), [b"frame"]
+        if receiver == receivers[0] or receiver.failure_domain == "rack-5":
+            raise TimeoutError
+        return b"", []
+
+    assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
+    assert {name: count for name, count in Counter(asked_names).items() if count > 1} == {"receiver-0": 4}
 
 
 class ModelReceivers:
