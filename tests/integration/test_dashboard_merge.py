@@ -195,6 +195,11 @@ def test_page_shows_the_warning_or_error_of_the_merge(page, shared_cluster, clie
         expect(page.locator("#merge-problems li")).to_have_text([re.compile(expected_text)])
 
 
+def test_page_loads_its_logo(page, url):
+    page.goto(url)
+    assert page.evaluate("document.querySelector('img').naturalWidth") > 0
+
+
 def test_invalid_options_and_runs_are_refused(shared_cluster, url):
     result = run_cli("dashboard", "--space-group", "P7", cluster=shared_cluster, expected_status=2)
     assert "'P7' is not a space group" in result.stderr

@@ -289,3 +289,28 @@ def test_spot_that_masked_rows_cut_is_one_peak():
     for row in {row for row, _ in SPOTS}:
         image[row - 1 : row + 2] = -32768
     assert classify_image(image)["peak_count"] == len(SPOTS)
+
+
+NO_RIM_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peak needs a valid maximum")
+
+
+@pytest.mark.parametrize("value", [900, pytest.param(2000, marks=NO_RIM_XFAIL)])
+def test_spot_above_saturation_value_is_no_evidence_of_a_blank_frame(value):
+    """2000 is no marker of uint16, and the start message has a mask without these pixels."""
+    image = np.ones(SHAPE, "u2")
+    for row, column in SPOTS:
+        image[row : row + 2, column : column + 2] = value
+    result = classify_image(image, saturation_value=1000, pixel_mask=np.zeros(SHAPE, "u4"))
+    assert result["is_hit"], result
+
+
+@pytest.mark.parametrize("masked_value", [0, 65535])
+def test_value_of_masked_pixels_does_not_change_the_peak_count(masked_value):
+    image, mask = np.ones(SHAPE, "u2"), np.zeros(SHAPE, "u4")
+    for row, column in SPOTS[:6]:
+        mask[row + 2, column : column + 20] = 1
+        for offset in (1, 17):
+            image[row : row + 2, column + offset : column + offset + 2] = [[200, 201], [202, 300]]
+    image[mask != 0] = masked_value
+    result = classify_image(image, pixel_mask=mask)
+    assert (result["peak_count"], result["is_hit"]) == (12, True)

@@ -27,7 +27,7 @@ from wedgeline.formats.peakfinder_parameters import PeakfinderParameters, parse_
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_cached_start, parse_image
 from wedgeline.peakfinder.resolution import ResolutionModel
-from wedgeline.peakfinder.saturation import merge_saturated_peaks
+from wedgeline.peakfinder.saturation import SaturationRule, merge_saturated_peaks
 from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, PeakSearch, compile_kernels
 from wedgeline.worker.wedge import Wedge
 
@@ -46,7 +46,7 @@ class FrameResult(msgspec.Struct, omit_defaults=True):
 class _Detector(NamedTuple):
     search: PeakSearch
     resolution_model: ResolutionModel
-    highest_valid_value: float
+    saturation_rule: SaturationRule
 
 
 def compute_source_digest() -> str:
@@ -65,7 +65,9 @@ def _load_detector(
     pixel_mask = pixel_validity.require_pixel_mask(start, channel, shape)
     valid_range = pixel_validity.get_valid_range(start, dtype)
     search = PeakSearch(shape, dtype, parameters, valid_range, pixel_mask)
-    return _Detector(search, ResolutionModel(start, shape), valid_range[1])
+    is_unmasked = np.ones(shape, bool) if pixel_mask is None else pixel_mask == 0
+    saturation_rule = SaturationRule(valid_range[1], is_unmasked.reshape(-1, *shape[-2:]))
+    return _Detector(search, ResolutionModel(start, shape), saturation_rule)
 
 
 def classify_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParameters) -> FrameResult:
@@ -78,7 +80,7 @@ def classify_frame(frame: Frame, start: StartMessage, parameters: PeakfinderPara
         return FrameResult(frame.number, True, None, None, str(error))
     peaks, searched_count = detector.search.search_image(image)
     if 1 < len(peaks) < peakfinder_parameters.MAX_PEAK_COUNT:  # A count at the limit shows that the search has ended.
-        peaks = merge_saturated_peaks(peaks, image.reshape(-1, *image.shape[-2:]), detector.highest_valid_value)
+        peaks = merge_saturated_peaks(peaks, image.reshape(-1, *image.shape[-2:]), detector.saturation_rule)
     resolution = detector.resolution_model.compute_resolution(peaks)
     result = FrameResult(frame.number, True, len(peaks), resolution and round(resolution, 2))
     if len(peaks) >= parameters.min_peak_count:

@@ -6,6 +6,7 @@ import json
 import google_crc32c
 import pytest
 from aetcd.rpc import rpc_pb2
+from google.protobuf.wrappers_pb2 import BytesValue
 
 from wedgeline.cluster import etcd_log
 from wedgeline.cluster.etcd_log import commit_whole_log, read_log_summary
@@ -59,8 +60,9 @@ class LogWriter:
         request = rpc_pb2.TxnRequest()
         request.compare.add(key=HEAD_KEY, target="VALUE", result="EQUAL", value=encode_stored(expected_head))
         request.success.add(request_put={"key": HEAD_KEY, "value": encode_stored(new_head)})
-        entry_request = etcd_log._RaftRequest(transaction=request.SerializeToString())
-        self.append_entries(1, is_committed, data=entry_request.SerializeToString())
+        # The transaction is field 6 of an `InternalRaftRequest`. A `BytesValue` supplies the size after that tag.
+        data = b"\x32" + BytesValue(value=request.SerializeToString()).SerializeToString()[1:]
+        self.append_entries(1, is_committed, data=data)
 
     def save_snapshot(self):
         members = {
