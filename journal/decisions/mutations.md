@@ -68,3 +68,22 @@ another call when etcd stopped, and read no status until it was back. It now cov
 - The catches by scenarios depend on timing, and three runs bound their miss rate only loosely.
 - The promises of a run are checked against its read-back. If a qualification stops before that, it fails, but names no
   violation in that run's history.
+
+## A mutation that a real cluster caught only by chance
+
+`answer-reads-before-confirmation` was caught by another symptom than the expected one in a CI run. The scenario needs a reader to see an unconfirmed count, and then the successor's lower one. Each attempt below ran 10 to 24 copies at once, on a loaded machine.
+
+| Attempt | The count fell in |
+|---|---|
+| The scenario as it was | 8 of 10 runs |
+| A slow worker, so that it holds leases when etcd stops | 7 of 20 |
+| That worker is paused too, so that it cannot repeat its commits | 16 of 20 |
+| The first scenario, with four readers that poll every 20 ms | 15 of 24 |
+| All of these | 14 of 24 |
+| All of these, with a mutation of the status request alone | 7 of the first 17 to end |
+
+The first three ideas were guesses. The histories then showed that etcd took 13 s to return under load, and that the successor's first answer already had the old count, probably because it had adopted the unreported frames.
+In one run the mutation also crashed each coordinator, because it let a parked request's exception escape.
+
+The scenario is unchanged, and runs on the unmutated product as an ordinary fault test. The mutation is now checked by a scripted test of the coordinator, which has no timing. The checker's own rule has unit tests.
+What is no longer shown in each CI run is that this scenario would catch this bug.

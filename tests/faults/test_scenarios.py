@@ -103,6 +103,10 @@ def test_unreported_frames_survive_two_successive_disk_losses(tmp_path):
     assert (counts["faults"]["empty-disk receiver"], counts["read_back_frame_count"]) == (2, 203)
 
 
+def test_readers_see_nothing_that_a_coordinator_without_etcd_has_applied(tmp_path):
+    assert run_scenario("unconfirmed-batch", tmp_path)["read_back_frame_count"] == 600
+
+
 def test_scenario_that_times_out_is_read_back_and_checked(tmp_path):
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(LATE_CRASH_SCENARIO.replace('"2s"', '"10min"') + 'checks = { timeout = "20s" }')

@@ -201,8 +201,8 @@ MUTATIONS = {
         ],
     ),
     "answer-reads-before-confirmation": Mutation(
-        "unconfirmed-batch",
-        "fell from",
+        "tests/unit/registry/test_takeover.py::test_status_shows_a_change_only_after_etcd_has_confirmed_it",
+        "the status showed an unconfirmed change",
         [
             Replacement(
                 "registry/core.py",

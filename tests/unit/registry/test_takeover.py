@@ -109,6 +109,19 @@ def test_read_is_not_confirmed_by_a_batch_that_began_before_it(harness, admin, r
     assert (first.reply, second.reply) == (run, None)
 
 
+def test_status_shows_a_change_only_after_etcd_has_confirmed_it(harness, admin, run):
+    node = harness.active_node
+    node.is_store_reachable = False
+    change = admin.send(control.SetPaused(run.run_id, True))
+    read = admin.send(control.GetRunStatus(run.run_id, 0))
+    harness.advance_time(0.1)
+    assert read.reply is None, "the status showed an unconfirmed change"
+    assert change.reply is None
+    node.is_store_reachable = True
+    harness.advance_time(0.1)
+    assert read.reply.status.is_paused
+
+
 def test_store_outage_ends_no_lease_or_session_and_causes_no_takeover(harness, admin, run, worker):
     grant, session_id = worker.claim_wedge(duration=1), admin.open_session(run)
     harness.advance_time(0.5)
