@@ -48,3 +48,10 @@ The same pair of worlds, with d between -T and 0, shows that no rule can both jo
 `tests/unit/gateway/test_sls_schedules.py::test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind`,
 `tests/unit/gateway/test_sls_schedules.py::test_leading_port_that_has_missed_an_acquisition_of_a_scan_is_not_joined` and
 `tests/unit/gateway/test_sls_schedules.py::test_acquisitions_that_have_waited_longer_than_the_silence_timeout_are_stored`.
+
+## A lag of a whole acquisition
+
+A second reader showed that a lag above `--reorder-timeout` is no unknowable case. With a lag of 2 s and one start every 2 s, the real gateway mixed 22 of 30 frames, although each acquisition had its own `rx_jsonpara` and armed count.
+Sequences of different ports with restarted numbers must now agree in both, as the segments of one port already had to. The cost is that modules with different `rx_jsonpara` values are not joined in such a scan.
+
+**Open.** With equal headers the pieces are still mixed. Separating the port would be safe, so this is a known issue and not a limit.

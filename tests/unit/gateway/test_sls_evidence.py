@@ -195,3 +195,25 @@ def test_frames_of_the_first_part_of_a_split_acquisition_are_not_counted_as_lost
     dropped = {(port, index) for port in range(2) for index in range(20, 35)}
     simulation = run_schedule(2, [TrueAcquisition(1, 5), TrueAcquisition(1, 50, 3, dropped=dropped)])
     assert (len(simulation.runs), simulation.tracker.lost_frame_count) == (3, 15)
+
+
+EQUAL_HEADERS_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Each burst has one start of each port"
+)
+
+
+@pytest.mark.parametrize("difference", ["parameters", "armed count", pytest.param("none", marks=EQUAL_HEADERS_MARK)])
+def test_port_that_lags_by_a_whole_acquisition_is_not_joined_to_the_next(difference):
+    simulation, acquisitions = Simulation(3), []
+    simulation.lags[2] = 2.0
+    for index in range(6):
+        frame_count = 10 + index * (difference == "armed count")
+        acquisition = TrueAcquisition(
+            1, frame_count, pause=2 - frame_count / 500, period=0.002, armed_count=frame_count
+        )
+        acquisition.sample = f"point-{index}" * (difference == "parameters")
+        acquisitions.append(acquisition)
+    simulation.add_acquisitions(acquisitions)
+    frames = [pieces for run in simulation.run() for pieces in run.frames.values()]
+    assert sum(map(len, frames)) == len(simulation.delivered)
+    assert all(len({index for index, _ in pieces.values()}) == 1 for pieces in frames)

@@ -11,8 +11,8 @@ Rules:
 - If the numbering has continued, two sequences are of one acquisition exactly if their numbers overlap.
 - If the numbering has restarted, overlap proves nothing, and the order decides. A *burst* lasts until no port has
   started a sequence for `timeout`. No port lags by that much, so each has then started every acquisition of the burst
-  that it will. Two sequences are of one acquisition if they have the same index in a burst in which their ports have
-  started as many as most ports. A port that has missed an acquisition has fewer.
+  that it will. Two sequences are of one acquisition if they have the same parameters and armed count, and the same
+  index in a burst in which their ports have started as many as most ports. A port that has missed one has fewer.
 - A burst that goes on is judged after twice `timeout`, and an acquisition that runs on two ports at once after
   `LEAD_FRAME_COUNT` frames, because a scan can last for hours. Two sequences must then also have started closer to each
   other than to a later one. That is wrong only if a port misses a whole acquisition while another lags by more than
@@ -175,8 +175,7 @@ class Sequence:
         own = self.start
         if self.last_frame_number + 1 < own.origin + (own.armed_count or 0) <= start.first_frame_number:
             return False  # The port would have skipped past the armed number.
-        has_other_count = len({own.armed_count, start.armed_count} - {None}) > 1
-        if self.may_repeat_numbers and (has_other_count or start.parameters != own.parameters):
+        if self.may_repeat_numbers and _have_other_settings(own, start):
             return False
         return start.first_frame_number > self.last_frame_number and have_same_source(start, own)
 
@@ -422,7 +421,10 @@ class SequenceMatcher:
             return False
         if first.is_identified and second.is_identified:
             return first.has_common_bunch_id(second)
-        if not (first.has_restarted or second.has_restarted):
+        if first.has_restarted or second.has_restarted:
+            if _have_other_settings(first.start, second.start):
+                return False
+        else:
             if not first.overlaps(second):
                 return False
             if first.is_numbering_continued or second.is_numbering_continued:
@@ -515,6 +517,10 @@ def _find_continued_sequence(port: Port, start: SegmentStarted) -> Sequence | No
     if latest.is_continued_by(start):
         return previous if continues_previous and start.first_frame_number == previous.last_frame_number + 1 else latest
     return previous if continues_previous else None
+
+
+def _have_other_settings(first: SegmentStarted, second: SegmentStarted) -> bool:
+    return len({first.armed_count, second.armed_count} - {None}) > 1 or first.parameters != second.parameters
 
 
 def _are_nearest_in_time(first: Sequence, second: Sequence) -> bool:
