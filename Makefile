@@ -37,7 +37,7 @@ install: .venv/installed
 	$(PYTHON) -m venv --clear .venv-lowest
 	$(PYTHON) -m tests.lowest_versions > .venv-lowest/constraints.txt
 	.venv-lowest/bin/pip install --quiet --only-binary :all: --constraint .venv-lowest/constraints.txt \
-		--editable '.[api,bluesky,gateway,merge]' hypothesis nxmx pytest pytest-timeout pytest-xdist
+		--editable '.[api,bluesky,gateway,merge]' hypothesis nxmx pandas pytest pytest-timeout pytest-xdist
 	touch $@
 
 test: TEST_PROCESSES = $(shell nproc)

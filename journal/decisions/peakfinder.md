@@ -70,7 +70,7 @@ The same test found that a spot with a saturated center counts as 3 to 7 peaks, 
 An independent test then found the opposite error, a missed hit: of 14 spots with a sigma of 0.3 pixels in 8 bits, 6 were peaks once they saturated. The one bright pixel that remained looked like a hot pixel.
 The kernel now marks a value above the valid range with a NaN of its own, and a maximum beside it needs no second pixel. That gives 12 to 14 of those spots. With a sigma of 0.2 it gives 8 to 13, because some have no bright pixel left. Counting every enclosed region as a peak was rejected, because a detector that applies its
 mask without sending it has thousands of such dead pixels. The lower threshold of a neighbor was rejected too: by a rough calculation, noise along unmasked gaps would then give tens of false peaks.
-The comparison with peakfinder8 was not repeated after this change, which can only add peaks.
+The comparison with peakfinder8 was not repeated after this change, which can only add peaks. On the real EIGER image without diffraction, whose mask is absent, it adds one false peak to two: a hot pixel beside a dead one.
 
 The same test timed the first flood fill, which was plain Python. It now fills all regions together, with one integer for each row. CPU time for a 4M frame with decoding, best of four, on a loaded VM and not alternated:
 

@@ -219,7 +219,8 @@ def test_impossible_or_incomplete_geometry_costs_only_the_resolution(fields):
 
 def test_real_eiger_image_without_diffraction_is_no_hit():
     (record,) = process_payloads([read_sample("image")], read_sample("start"))[1]
-    assert record == {"frame": 0, "is_hit": False, "peak_count": 2, "resolution": 1.53}
+    # The sample has no mask. One of these peaks is a hot pixel beside a dead one, which could be a saturated center.
+    assert record == {"frame": 0, "is_hit": False, "peak_count": 3, "resolution": 1.53}
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,9 @@ The matcher also opened a complete acquisition before an earlier one that awaite
 
 **Fix.** The tracker hands a series to its writer after the earlier ones of its ports, and records `acquisition_index` and `acquisition_time`. `CreationTurn` serializes the taking of the grants and the sending of the bindings.
 
+The first version stored the descriptors concurrently, and its test failed in CI: the registry binds a grant by itself when a receiver lists its descriptor, so a later run could get an earlier suffix.
+A delay of 3 s in the fourth writer reproduced that. The descriptors are now stored in turn too. The cost of that to the number of runs a second was not measured.
+
 | Considered | Why not |
 |---|---|
 | Open the acquisitions in order | The later ones would wait in the readers, whose queues hold less than a second at full rate. The gateway's buffer is much larger |

@@ -1,7 +1,8 @@
 """Makes concurrent writers create their runs in the order of their series.
 
 The grant gives a run its id, which orders `list_runs`. The registry gives it its suffix `.2`, `.3` and so on in the
-order of the `BindGrant` calls. Only these two steps are serialized, so the descriptors are still stored concurrently.
+order in which it binds the grants. It also binds a grant by itself as soon as a receiver lists the run's descriptor, so
+a writer stores its descriptor only after the previous writer has sent its `BindGrant`.
 """
 
 import threading

@@ -102,10 +102,10 @@ class GrantPool:
             ids = control.RunReservation(
                 grant.run_id, grant.attachment_ids, primaries, grant.frame_set_id, membership.registry_id, creation_time
             )
+            turn.wait_for_previous_binding()
             creation = store_granted_objects(
                 client.records, ids, grant.stage_run_ids, request, attachments, stages, NO_TIMEOUT
             )
-            turn.wait_for_previous_binding()
             run = GrantedRun(client, grant, control.BindGrant(creation, primaries, has_unordered_frames))
         except BaseException:
             release_grant()
