@@ -3,6 +3,7 @@
 import errno
 import mmap
 import os
+import socket
 
 import h5py
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 import wedgeline
 from tests.integration.test_deletion import create_run
+from tests.support import wait_until
 from tests.support.export_slots import create_slot
 from wedgeline.archive.destination import Destination, check_file_system
 from wedgeline.archive.results import ResultExporter
@@ -21,6 +23,25 @@ from wedgeline.formats.result_file import ResultFile, get_index_path
 from wedgeline.protocol import control
 from wedgeline.storage import disk_reader
 from wedgeline.storage.fenced_file import Staging
+
+
+def test_deletion_returns_only_after_the_job_that_writes_into_its_directory(cluster, tmp_path, monkeypatch):
+    def end_job_after_first_wait(request, *arguments):
+        if not isinstance(request, control.AwaitArchiveJobs):
+            return call_any(request, *arguments)
+        job_counts.append((reply := call_any(replace(request, wait_seconds=0), *arguments)).job_count)
+        archiver.registry.call(claim, control.Done)
+        return reply
+
+    with wedgeline.connect(cluster.config_path) as client, wedgeline.connect(cluster.config_path) as archiver:
+        (run := client.create_run("run", None)).finish(0)
+        request = control.OpenArchive(control.HostPath(socket.gethostname(), bytes(tmp_path)), "marker", False, False)
+        claim = control.ClaimArchiveJob(archiver.registry.call(request, control.ArchiveSettings), 0)
+        wait_until(lambda: isinstance(archiver.registry.call_any(claim), control.RunJob))
+        call_any, job_counts = client.registry.call_any, []
+        monkeypatch.setattr(client.registry, "call_any", end_job_after_first_wait)
+        run.delete(force=True)
+    assert job_counts == [1, 0]
 
 
 def test_export_counts_only_once_its_master_file_is_current(client, tmp_path):

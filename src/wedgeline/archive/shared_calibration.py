@@ -46,7 +46,7 @@ def update_shared_calibration(directory: RunDirectory, iter_calibrations: Callab
             payloads = (each for each in iter_calibrations(run_name) if has_calibration_checksum(each, descriptor))
             if (payload := next(payloads, None)) is None:
                 return False
-            _write_file(path, payload)
+            _write_file(path, payload, descriptor)
     _latest_paths[key] = path
     return True
 
@@ -64,10 +64,13 @@ def _link_intact_file(source_path: Path, path: Path, descriptor: RunDescriptor) 
     return False
 
 
-def _write_file(path: Path, payload: bytes) -> None:
+def _write_file(path: Path, payload: bytes, descriptor: RunDescriptor) -> None:
+    """Another slot may have published the file since the caller's check, and an intact file is never removed."""
+
     def publish_file(staging: Staging) -> None:
-        temporary_path = write_staged_file(path, payload, staging)
-        staging.remove_file(path)
-        publish_once(temporary_path, path)
+        if read_intact_calibration(path, descriptor) is None:
+            temporary_path = write_staged_file(path, payload, staging)
+            staging.remove_file(path)
+            publish_once(temporary_path, path)
 
     update_file(path, publish_file)

@@ -243,6 +243,7 @@ class Run(RunReader):
 
         Without `force`, all of that is first read back from its recorded exports, and no sender may be open.
         `map_files` can be the `map` of a process pool, to read several wedge files at once.
+        The call returns once the archivers have ended their jobs for the run, so that its directory can be removed.
         """
         from wedgeline.audit.export_audit import ExportAudit  # Imports h5py, which would slow the start of a worker.
 
@@ -264,3 +265,6 @@ class Run(RunReader):
             pass  # Repeating a deletion succeeds.
         except PreconditionError as error:
             raise PreconditionError("; ".join(filter(None, [str(error), audit.describe_problems()]))) from None
+        request = control.AwaitArchiveJobs(self.info.run_id, limits.ARCHIVE_LEASE_DURATION)
+        while self._call(request, control.ArchiveJobCount, timeout).job_count:
+            pass

@@ -712,6 +712,17 @@ class ClaimArchiveJob(Message, frozen=True):
     marker_conflict: Text = ""
 
 
+class AwaitArchiveJobs(Message, frozen=True):
+    """Reply: `ArchiveJobCount`, once no archiver's slot may still write into the directory of the deleted run."""
+
+    run_id: Identifier
+    wait_seconds: WaitSeconds
+
+
+class ArchiveJobCount(Message, frozen=True):
+    job_count: int
+
+
 class ExportEnded(Message, frozen=True):
     pass
 
@@ -1388,6 +1399,7 @@ AdminRequest = (
     | OpenExport
     | PlanDeletion
     | DeleteRun
+    | AwaitArchiveJobs
     | OpenArchive
     | ForgetArchive
     | ClaimArchiveJob
@@ -1447,6 +1459,7 @@ Reply = (
     | MarkerRequest
     | ExportOpened
     | ExportEnded
+    | ArchiveJobCount
     | ClusterStatusReply
     | WorkerDemand
     | RegistryIdentity

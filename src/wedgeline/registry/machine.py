@@ -232,6 +232,7 @@ class StateMachine:
             control.PlanDeletion: deleter.plan_deletion,
             control.WithdrawResultExport: deleter.withdraw_result_export,
             control.DeleteRun: deleter.delete_run,
+            control.AwaitArchiveJobs: archive.await_jobs,
             control.FinishRun: self._finisher.finish_run,
             control.OpenSession: self._session_opener.open_session,
             control.ReportFrames: self._report_handler.report_frames,

@@ -47,3 +47,14 @@ def test_parts_of_a_calibration_are_listed_in_order(monkeypatch, part_size):
     monkeypatch.setattr(attachments, "MAX_OBJECT_SIZE", part_size)
     parts = dict(sorted({"other": b"x", **attachments.split_calibration(PAYLOAD)}.items()))
     assert b"".join(parts[name] for name in attachments.list_calibration_parts(parts)) == PAYLOAD
+
+
+def test_file_that_another_slot_has_published_meanwhile_stays(tmp_path):
+    def publish_in_other_slot(name):
+        get_path(directory).write_bytes(PAYLOAD)
+        (tmp_path / "link").hardlink_to(get_path(directory))
+        return [PAYLOAD]
+
+    directory = create_directory(tmp_path, 1)
+    assert update_shared_calibration(directory, publish_in_other_slot)
+    assert get_path(directory).samefile(tmp_path / "link")

@@ -332,3 +332,20 @@ def test_job_that_loses_each_lease_is_a_stall_although_others_commit(harness, ad
         harness.advance_time(2 * ARCHIVE_LEASE_DURATION)
     idle_archiver.complete_jobs()
     assert admin.get_cluster_status().archive.stalled_seconds < 2
+
+
+@pytest.mark.parametrize("frame_count", [0, 10], ids=["run job", "wedge job"])
+@pytest.mark.parametrize("is_archiver_paused", [False, True])
+def test_deletion_awaits_the_jobs_that_write_into_the_directory(harness, admin, frame_count, is_archiver_paused):
+    run, archiver = create_finished_run(admin, frame_count=frame_count), ModelArchiver(harness)
+    job = archiver.claim_wedge() if frame_count else archiver.claim_job()
+    admin.call(control.DeleteRun(run.run_id, force=True))
+    if frame_count:
+        with pytest.raises(StaleTokenError):
+            archiver.client.call(control.RenewArchiveJob(job.token))
+    assert admin.wait_for_reply(control.AwaitArchiveJobs(run.run_id, 1)) == control.ArchiveJobCount(1)
+    assert admin.call(control.AwaitArchiveJobs(run.run_id + 1, 1)) == control.ArchiveJobCount(0)
+    if not is_archiver_paused:
+        assert archiver.claim_job() is None
+    request = control.AwaitArchiveJobs(run.run_id, ARCHIVE_LEASE_DURATION if is_archiver_paused else 0)
+    assert admin.wait_for_reply(request) == control.ArchiveJobCount(0)

@@ -19,7 +19,7 @@ Rules:
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -38,7 +38,7 @@ from wedgeline.registry.archive.jobs import Job, Jobs
 from wedgeline.registry.archive.planning import JobKey, Planner
 from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.model.packed_parts import PartMissError
-from wedgeline.registry.parking import PendingCall, Topic, TopicKind
+from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.state import State
 
@@ -61,6 +61,8 @@ class Slot:
     options: control.OpenArchive | None  # The options are None for a slot of an export.
     deadline: float
     job: Job | None = None
+    # The slot may write into the directories of these runs until its next claim, even if its lease was revoked.
+    run_ids: Sequence[int] = ()
     restart_count: int = 0  # Outages have postponed `deadline` this often since the slot's last request.
 
 
@@ -202,11 +204,13 @@ class ArchiveScheduler:
                     slot.job = self._jobs.create_job(key, needs_release, is_in_archive)
                 except PartMissError:
                     break  # The results of this run are packed, and are being read.
+                message = slot.job.message
+                slot.run_ids = message.run_ids if isinstance(message, control.WedgeJob) else [message.run_id]
                 slot.job.is_last_attempt = not self._is_following(settings)
                 if slot.job.has_new_frames and key not in self._failures and key.wedge_index is not None:
                     # A job that is granted again keeps the deadline, so archivers that crash delay a wedge only once.
                     self._state.runs[key.run_id].archiving.setdefault(key.wedge_index, slot.deadline)
-                return slot.job.message
+                return message
         if isinstance(settings, control.ExportSettings) and not (is_due or self._is_following(settings)):
             return control.ExportEnded()
         if slot.options and not any(not key.export_id for key in leased_keys) and not self._get_error():
@@ -244,6 +248,12 @@ class ArchiveScheduler:
         return settings.follows and not self._state.runs[settings.run_id].frame_set.is_finished
 
     # Leases
+
+    def await_jobs(self, call: PendingCall, request: control.AwaitArchiveJobs) -> control.Reply | Topic:
+        job_count = sum(request.run_id in slot.run_ids for slot in self._slots.values() if slot.options)
+        if job_count and self._state.clock.monotonic < call.deadline:
+            return INVENTORY_TOPIC
+        return control.ArchiveJobCount(job_count)
 
     def _list_leased_keys(self) -> set[JobKey]:
         return {slot.job.key for slot in self._slots.values() if slot.job}
