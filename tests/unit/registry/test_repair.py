@@ -352,6 +352,20 @@ def test_drain_does_not_trust_listed_copies_that_are_corrupt(harness, admin, run
     assert harness.list_holders(series, 0) == [0, 1, 2]
 
 
+@pytest.mark.parametrize("is_reported", [True, False])
+def test_drain_verifies_the_copy_that_repair_has_not_read(harness, admin, run, is_reported):
+    series = Series(run.frame_set_id, admin.open_session(run))
+    harness.store_frames(run, series.origin, [0], holders=(0, 1))
+    if is_reported:
+        admin.report_frames(series.origin, [0])
+    harness.advance_time(1)
+    harness.receivers[1].corrupt[series] = BitMap([0])
+    admin.call(control.DrainReceiver("receiver-0", is_dead=False))
+    harness.wait_until(lambda: get_state(admin, 0) == ReceiverState.RETIRED)
+    assert [receiver.corrupt for receiver in harness.receivers] == [{}] * 3
+    assert harness.list_holders(series, 0) == [0, 1, 2]
+
+
 def test_drain_verifies_the_other_copies_of_a_record_that_is_reported_late(harness, admin, run):
     series = Series(run.frame_set_id, admin.save_frames(run, [0], holders=(1, 2)))
     harness.advance_time(1)

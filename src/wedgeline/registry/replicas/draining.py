@@ -6,36 +6,27 @@
 The copies on a draining receiver do not count towards a target, so repair replaces the required ones. A writer may be
 counting on an unclaimed record, so those are copied too, except for frames that are safe at another address.
 
-Retiring a receiver gives up its copies. Where repair makes no new copy, because enough others are listed already, those
-others are read from disk first, as before a `Drop`. A known disk that is absent, as after a failed mount, may hold any
-record, so its receiver is retired only when every record has two copies elsewhere.
-An unreadable segment counts alike for the records of its collection.
+Retiring a receiver gives up its copies, so two other copies of each needed record are read from disk first, as before a
+`Drop`. An inventory is not enough, because it also lists a copy that has become corrupt, and a repair reads only its
+source. A known disk that is absent, as after a failed mount, may hold any record, so its receiver is retired only when
+every record has two copies elsewhere. An unreadable segment counts alike for the records of its collection.
 
 No repair copies the records of an earlier registry, so no drain completes until `cluster purge` has removed them.
 """
 
-from collections.abc import Collection, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterator
 
 from pyroaring import BitMap
 
 from wedgeline.errors import PreconditionError
 from wedgeline.protocol.placement import ReceiverState
-from wedgeline.protocol.records import Series, count_overlaps
+from wedgeline.protocol.records import Series
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.inventory import Receiver, find_copies
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory, count_records
-from wedgeline.registry.replicas.copying import Task
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.state import State
 from wedgeline.units import format_size
-
-
-@dataclass(slots=True)
-class Drain:
-    requested: Inventory = field(default_factory=dict)  # The records that it has added to `Drainer.unverified`.
-    # The repair copies that were made or are running since its start, by target.
-    repair_copies: dict[Receiver, Inventory] = field(default_factory=dict)
 
 
 class Drainer:
@@ -43,61 +34,52 @@ class Drainer:
         self._state = state
         self._locations = state.locations
         self._space = space
-        self._drains: dict[Receiver, Drain] = {}  # Each draining receiver has one entry.
-        self.unverified: Inventory = {}  # `trimming` has yet to confirm the other copies of these required records.
+        # Each draining receiver maps to the records that its drain has added to `unverified`.
+        self._requested: dict[Receiver, Inventory] = {}
+        self.unverified: Inventory = {}  # `trimming` has yet to confirm the other copies of these records.
 
     def request_verifications(self) -> None:
         locations = self._locations
         draining = locations.list_draining_receivers()
-        self._drains = {receiver: self._drains.get(receiver) or Drain() for receiver in draining}
+        self._requested = {receiver: self._requested.get(receiver, {}) for receiver in draining}
         if not draining:
             self.unverified.clear()
         for series, numbers in list(self.unverified.items()):
             needed = (numbers & locations.required.get(series, BitMap())) - locations.lost.get(series, BitMap())
+            needed |= self._select_unclaimed(series, find_copies(series, numbers - needed, draining, 1)[0])
             if abandoned := numbers - needed:
-                bitmaps.remove_numbers(self.unverified, series, abandoned)
-                for drain in self._drains.values():
-                    bitmaps.remove_numbers(drain.requested, series, abandoned)
-        for receiver, drain in self._drains.items():
+                for records in (self.unverified, *self._requested.values()):
+                    bitmaps.remove_numbers(records, series, abandoned)
+        for receiver, requested in self._requested.items():
             if receiver.is_up and locations.has_all_inventories():
-                for series, numbers in self._iter_records_to_verify(receiver, drain):
-                    bitmaps.add_numbers(drain.requested, series, numbers)
+                for series, numbers in self._iter_records_to_verify(receiver):
+                    bitmaps.add_numbers(requested, series, numbers)
                     bitmaps.add_numbers(self.unverified, series, numbers)
 
-    def record_repair_copies(self, target: Receiver, running_tasks: Collection[Task]) -> None:
-        """Add the records of `running_tasks`, and remove those that an ended task has not stored on `target`."""
-        for drain in self._drains.values():
-            copies = drain.repair_copies[target] = {
-                series: numbers & target.inventory.get(series, BitMap())
-                for series, numbers in drain.repair_copies.get(target, {}).items()
-            }
-            for task in running_tasks:
-                bitmaps.add_numbers(copies, task.series, task.numbers)
-
-    def _iter_records_to_verify(self, receiver: Receiver, drain: Drain) -> Iterator[tuple[Series, BitMap]]:
-        """Yield the required addresses of the records on `receiver` that have two other copies without a repair.
+    def _iter_records_to_verify(self, receiver: Receiver) -> Iterator[tuple[Series, BitMap]]:
+        """Yield the current addresses of the records on `receiver` that have two other copies, and no request yet.
 
         Every input can change during a drain: either inventory, the state of another holder, and what is required.
         """
-        locations = self._locations
+        locations, requested = self._locations, self._requested.get(receiver, {})
+        holders = [holder for holder in locations.receivers.values() if holder.counts_as_replica]
         for series, numbers in receiver.inventory.items():
             required = numbers & locations.required.get(series, BitMap())
             superseded = locations.iter_current_addresses(series, numbers - required)
-            for current_series, held in ((series, required), *superseded):
-                unrequested = held - drain.requested.get(current_series, BitMap())
-                if unrequested and (replicated := self._select_replicated(current_series, unrequested, drain)):
+            needed = required | self._select_unclaimed(series, numbers - required)
+            for current_series, held in ((series, needed), *superseded):
+                unrequested = held - requested.get(current_series, BitMap())
+                if unrequested and (replicated := find_copies(current_series, unrequested, holders)[1]):
                     yield current_series, replicated
 
-    def _select_replicated(self, series: Series, numbers: BitMap, drain: Drain) -> BitMap:
-        """Return the `numbers` that are in `COPY_COUNT` failure domains without `drain.repair_copies`."""
-        by_domain: dict[str, BitMap] = {}
-        for holder in self._locations.receivers.values():
-            if holder.counts_as_replica and series in holder.inventory:
-                repaired = drain.repair_copies.get(holder, {}).get(series, BitMap())
-                bitmaps.add_numbers(
-                    by_domain, holder.info.failure_domain, (numbers & holder.inventory[series]) - repaired
-                )
-        return count_overlaps(by_domain.values(), COPY_COUNT)[-1]
+    def _select_unclaimed(self, series: Series, numbers: BitMap) -> BitMap:
+        """Return the unclaimed `numbers` that a writer may be counting on, and that have no other address."""
+        locations = self._locations
+        if numbers := numbers & locations.unclaimed.get(series, BitMap()):
+            numbers -= locations.get_droppable_records(series)
+            superseded = () if locations.predates_restore(series) else locations.iter_current_addresses(series, numbers)
+            numbers = numbers - bitmaps.compute_union(frames for _, frames in superseded)
+        return numbers
 
     def validate_drain(self, receiver: Receiver) -> None:
         locations, name = self._locations, receiver.info.name
@@ -150,8 +132,7 @@ class Drainer:
         refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
         if not (refuses_writes and self._locations.has_all_inventories()) or self.unverified:
             return False
-        records_to_verify = self._iter_records_to_verify(receiver, self._drains.get(receiver) or Drain())
-        if self._holds_needed_copy(receiver) or any(records_to_verify):
+        if self._holds_needed_copy(receiver) or any(self._iter_records_to_verify(receiver)):
             return False
         has_unlisted_records = receiver.has_absent_disk or receiver.unreadable_collection_ids
         return not has_unlisted_records or self._is_everything_replicated(receiver)

@@ -76,13 +76,11 @@ class Reconciler:
             self._unreported.find_repairable_frames(),
             *self._draining_records,
         ]
-        tasks: list[ReplicaTask] = [
+        return [
             *self._issue_drops(receiver),
             *self.trimmer.take_verifications(receiver),
             *self.copier.plan_copies(receiver, unclaimed_records),
         ]
-        self.drainer.record_repair_copies(receiver, self.copier.tasks.get(receiver.info.name, {}).values())
-        return tasks
 
     def list_deleted_collections(self, receiver: Receiver) -> list[int]:
         """Return the collections with a tombstone of which `receiver` still holds a record."""

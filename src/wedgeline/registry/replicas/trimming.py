@@ -23,6 +23,7 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory
+from wedgeline.registry.replicas.copying import UNKNOWN_RECORD_SIZE
 from wedgeline.registry.state import State
 
 TRIM_SIZE = 128_000_000
@@ -86,8 +87,7 @@ class Trimmer:
         locations = self._locations
         locations.assess_series(series)
         if series in self._unverified:
-            numbers = self._unverified[series] & locations.required.get(series, BitMap())
-            yield series, numbers - locations.repairable.get(series, BitMap())
+            yield series, self._unverified[series] - locations.repairable.get(series, BitMap())
         if series in locations.surplus:
             yield series, locations.surplus[series]
         # The sender of an active session may be counting a repeat that it has not reported.
@@ -109,11 +109,15 @@ class Trimmer:
             return False
         metadata = numbers & locations.metadata.get(series, BitMap())
         copy_count = locations.metadata_copy_count if metadata and not is_for_drain else COPY_COUNT
-        record_size = max(locations.get_mean_size(kept_series), 1)
+        record_size = (
+            max(locations.get_mean_size(kept_series), 1) if kept_series in locations.required else UNKNOWN_RECORD_SIZE
+        )
         numbers = bitmaps.take_lowest(metadata or numbers, max(TRIM_SIZE // record_size, 1))
         trim = Trim(series, kept_series, state.clock.service + TRIM_TIMEOUT)
         holders = {receiver.info.name: receiver for receiver in receivers if kept_series in receiver.inventory}
-        for stripe, names in itertools.islice(self._iter_stripes(kept_series, numbers, record_size), MAX_STRIPE_COUNT):
+        # A drain drops no copy, so any two will do. Its records need not belong to a run yet.
+        stripes = [(numbers, list(holders))] if is_for_drain else self._iter_stripes(kept_series, numbers, record_size)
+        for stripe, names in itertools.islice(stripes, MAX_STRIPE_COUNT):
             self._select_kept_copies(trim, stripe, [holders[name] for name in names if name in holders], copy_count)
         for receiver in () if is_for_drain else receivers:
             dropped = receiver.select_stored(series, trim.numbers)
