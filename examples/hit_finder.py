@@ -67,6 +67,7 @@ def find_hits(wedge):
     for frame in wedge.iter_frames():
         image = frame.to_array()
         records.append(describe_frame(frame.number, image, wedge.find_valid_pixels(image), settings))
+    wedge.processed_frames.update(record["frame"] for record in records)
     wedge.hit_frames.update(list_hit_frames(records))
     wedge.counters["hits"] += len(wedge.hit_frames)
     return encode_lines(records)

@@ -43,7 +43,11 @@ def test_hits_and_unclassified_frames_reach_a_stage_with_the_parameters_of_each_
     assert [record["frame"] for record in records if record["is_hit"]] == [1, 4, 7]
     assert records[1]["peak_count"] > 50 and 1 < records[1]["resolution"] < 10
     assert run.get_status().counters == {"hits": 2, "unclassified": 1}
+    assert (run.get_result(0).hit_frames, run.get_result(0).unclassified_frames) == ([1, 4], [7])
+    assert run.get_frame_table()["is_hit"].tolist() == [False, True, False, False, True, False, False, None]
     assert list(client.claim_wedge(name).frame_numbers) == [1, 4, 7]
+    run.reprocess(f"{name}-c", f"{name}-c", hits_only=True, keeps_stages=False)
+    assert list(client.claim_wedge(f"{name}-c").frame_numbers) == [1, 4, 7]
     assert client.get_run(f"{name}-b").get_status().counters == {"hits": 0, "unclassified": 1}
     assert gateway_run.metadata["peakfinder"] == {"min_peak_count": 12}
     labels = [record["is_hit"] for record in export_records(gateway_run, shared_cluster, tmp_path)]

@@ -59,6 +59,7 @@ def test_result_that_declares_other_frames_is_refused(pool, tmp_path, processed_
     [
         ("read_all", True),
         ("read_first", False),
+        ("read_nothing", False),
         ("read_first,declare", True),
         ("read_all,start_program", False),
         ("read_all,start_program,declare", True),
@@ -68,3 +69,4 @@ def test_completeness_of_a_python_processor(pool, steps, is_complete):
     run = pool.create_run(1, {0: f"mark_first_frame {steps}"})
     pool.start_worker()
     assert wait_for_result(run) == ([0], is_complete)
+    assert run.get_status().undeclared_wedge_count == (is_complete and "declare" not in steps)

@@ -165,7 +165,7 @@ MUTATIONS = {
     "discard-hits": Mutation(
         "archive-release",
         "were discarded, but no result marks them as no hit",
-        [Replacement("registry/retention/discards.py", "(wedge_index) - hit_frames", "(wedge_index)")],
+        [Replacement("registry/retention/discards.py", "(wedge_index) - kept_frames", "(wedge_index)")],
     ),
     "skip-token-check": Mutation(
         "leases",
@@ -369,7 +369,7 @@ MUTATIONS = {
         "discarded without a classification",
         [
             Replacement(
-                "registry/retention/discards.py", "BitMap() if hit_frames is None", "frames if hit_frames is None"
+                "registry/retention/discards.py", "BitMap() if kept_frames is None", "frames if kept_frames is None"
             )
         ],
     ),

@@ -137,6 +137,7 @@ def truncate_in_native_handler(wedge, _):
 def mark_first_frame(wedge, steps):
     functions = {
         "read_all": lambda: list(wedge.iter_frames()),
+        "read_nothing": lambda: None,
         "read_first": lambda: next(wedge.iter_frames()),
         "start_program": lambda: subprocess.run(["true"], check=True),
         "declare": lambda: wedge.processed_frames.update(wedge.frame_numbers),

@@ -56,7 +56,9 @@ def process_payloads(payloads, start=None, **parameters):
     )
     records = [json.loads(line) for line in processor.find_hits(wedge).splitlines()]
     assert verify_declaration(wedge)
-    assert wedge.hit_frames.get_marked_frames() == {record["frame"] for record in records if record["is_hit"]}
+    assert wedge.hit_frames.get_marked_frames() ^ wedge.unclassified_frames == {
+        record["frame"] for record in records if record["is_hit"]
+    }
     return wedge, records
 
 
@@ -171,10 +173,11 @@ BLANK_PAYLOAD, START = encode_run(draw_counts(2))
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
-def test_frame_that_cannot_be_classified_is_kept_as_a_hit(payload, start, reason):
+def test_frame_that_cannot_be_classified_is_unclassified(payload, start, reason):
     wedge, (record,) = process_payloads([payload], start)
     assert record["is_hit"] and reason in record["unclassified_reason"]
     assert wedge.counters == {"hits": 0, "unclassified": 1}
+    assert (wedge.hit_frames.get_marked_frames(), wedge.unclassified_frames) == (set(), {record["frame"]})
 
 
 def test_frames_of_one_run_may_differ_in_shape_and_dtype():

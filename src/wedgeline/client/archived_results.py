@@ -81,6 +81,7 @@ class ArchivedResults:
             is_complete=part.is_complete,
             groups=None if groups is None else {name: BitMap(frames).serialize() for name, frames in groups.items()},
             crystal_counts=None if part.crystal_counts is UNSET else part.crystal_counts,
+            unclassified_frames=BitMap(part.unclassified_frames).serialize() if part.unclassified_frames else None,
         )
 
     def read_payload(self, entry: AcceptedResult) -> bytes:

@@ -26,7 +26,7 @@ from wedgeline.protocol.added_metadata import AddedMetadata
 from wedgeline.protocol.control import AcceptedResult, format_stage_run_name
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.groups import format_group_name
-from wedgeline.protocol.records import decode_bitmap, find_wedges, format_numbers
+from wedgeline.protocol.records import decode_bitmap, decode_optional_bitmap, find_wedges, format_numbers
 
 CRYSTAL_COLUMN = "crystal_count"
 
@@ -131,6 +131,7 @@ class _TableBuilder:
             if entry.hit_frames is not None:
                 hit_frames |= decode_bitmap(entry.hit_frames)
                 classified_frames |= get_wedge_frames(entry, run.wedge_size) if entry.is_complete else BitMap()
+                classified_frames -= decode_optional_bitmap(entry.unclassified_frames)
         self.add_flags(f"{prefix}is_hit", hit_frames | (classified_frames & self._saved_frames), hit_frames)
         columns = self._read_result_columns(run, entries, counts_crystals)
         columns.pop("is_hit", None)  # The result's `hit_frames` decide, because stages and the archive follow those.

@@ -57,6 +57,7 @@ class Result(msgspec.Struct, frozen=True):
     is_complete: bool = False  # It accounts for every other frame. If not, no frame counts as a non-hit.
     # This maps a group name to its sorted frame numbers. It is empty unless the run has `group_by`.
     groups: dict[str, list[int]] = {}
+    unclassified_frames: list[int] = []  # These sorted frames are neither hits nor non-hits.
 
 
 class ReadableRun(ABC):
@@ -229,6 +230,7 @@ class ReadableRun(ABC):
                 decode_frame_numbers(entry.excluded_frames),
                 entry.is_complete,
                 {name: list(frames) for name, frames in groups.items()},
+                decode_frame_numbers(entry.unclassified_frames),
             )
 
     # Frames

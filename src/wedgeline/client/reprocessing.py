@@ -12,7 +12,7 @@ from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, decode_bitmap
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, decode_bitmap, decode_optional_bitmap
 from wedgeline.protocol.status import RunStatus
 
 GEOMETRY_KEY_PARTS = ("distance", "clen", "wavelength", "beamcenter", "beamcentre", "pixelsize")
@@ -27,7 +27,7 @@ def find_non_hits(status: RunStatus, wedge_size: int, results: Iterable[control.
             frames = BitMap(range(first_frame, min(first_frame + wedge_size, MAX_FRAME_COUNT)))
             if result.excluded_frames is not None:
                 frames -= decode_bitmap(result.excluded_frames)
-            non_hits |= frames - decode_bitmap(result.hit_frames)
+            non_hits |= frames - decode_bitmap(result.hit_frames) - decode_optional_bitmap(result.unclassified_frames)
             classified_count += 1
     if not (classified_count or status.non_hit_frame_count):
         raise PreconditionError(

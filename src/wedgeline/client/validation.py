@@ -39,6 +39,12 @@ def encode_hit_frames(hit_frames: Iterable[int] | None, frame_numbers: Iterable[
     return None if hit_frames is None else _encode_wedge_frames("hit_frames", hit_frames, frame_numbers)
 
 
+def encode_unclassified_frames(unclassified_frames: set[int], frame_numbers: Iterable[int]) -> bytes | None:
+    if not unclassified_frames:
+        return None
+    return _encode_wedge_frames("unclassified_frames", unclassified_frames, frame_numbers)
+
+
 def validate_crystals(
     crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], frame_numbers: Sequence[int]
 ) -> tuple[dict[int, int], BitMap]:

@@ -19,7 +19,7 @@ from wedgeline.formats.result_file import ExportedResult, format_checksum
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import decode_bitmap, find_wedges
+from wedgeline.protocol.records import decode_bitmap, decode_optional_bitmap, find_wedges
 
 MAGIC = b"WDGLRES1"
 FOOTER = struct.Struct("<Q8s")  # The size of the index in bytes, and `MAGIC`.
@@ -59,6 +59,7 @@ def create_entry(result: AcceptedResult) -> ExportedResult:
         result.cursor,
         UNSET if result.groups is None else {name: list(decode_bitmap(each)) for name, each in result.groups.items()},
         UNSET if result.crystal_counts is None else dict(sorted(result.crystal_counts.items())),
+        list(decode_optional_bitmap(result.unclassified_frames)) or UNSET,
     )
 
 

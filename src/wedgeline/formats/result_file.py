@@ -11,7 +11,7 @@ from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.formats.part_reader import PartReader
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap, find_wedges
+from wedgeline.protocol.records import Payload, compute_checksum, decode_bitmap, decode_optional_bitmap, find_wedges
 from wedgeline.protocol.status import Gap
 
 INDEX_SUFFIX = ".index.json"
@@ -38,6 +38,8 @@ class ExportedResult(msgspec.Struct, frozen=True):
     groups: dict[str, list[int]] | msgspec.UnsetType = msgspec.UNSET
     # This maps each indexed frame to its number of crystals. It is set only if the run has `group_by`.
     crystal_counts: dict[int, int] | msgspec.UnsetType = msgspec.UNSET
+    # These frames are neither hits nor non-hits. The list is set only if there are any.
+    unclassified_frames: list[int] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ResultIndex(msgspec.Struct, kw_only=True):
@@ -147,6 +149,8 @@ class ResultFile:
             return False
         part = self._parts[result.wedge_index, result.pointer.object_id]
         if (part.worker_id, part.counters) != (result.worker_id, result.counters):
+            return False
+        if (part.unclassified_frames or []) != list(decode_optional_bitmap(result.unclassified_frames)):
             return False
         excluded_frames = [number for number in part.excluded_frames if frame_count is None or number < frame_count]
         return (part.checksum, part.hit_frames, excluded_frames, part.is_complete) == (

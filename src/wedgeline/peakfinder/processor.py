@@ -5,7 +5,7 @@ A stage skips a non-hit, and `archive --keep hits` may discard it. So a frame is
 - It has fewer peaks than `min_peak_count`, after that number is scaled by the fraction of the unmasked pixels that were
   searched, because a frame with lost rows or modules shows fewer of its peaks.
 
-Any frame that fails the first rule is *unclassified*. It is in `hit_frames`, and its line has the reason.
+Any frame that fails the first rule is *unclassified*. It is in `unclassified_frames`, and its line has the reason.
 
 Importing this module compiles every kernel that a frame can need, so a slot is ready before it claims a wedge.
 """
@@ -103,9 +103,9 @@ def find_hits(wedge: Wedge) -> bytes:
     else:
         results = [classify_frame(frame, start, parameters) for frame in wedge.iter_frames()]
     wedge.processed_frames.update(result.frame for result in results)
-    wedge.hit_frames.update(result.frame for result in results if result.is_hit)
-    unclassified_count = sum(result.unclassified_reason is not None for result in results)
-    wedge.counters.update(hits=len(wedge.hit_frames) - unclassified_count, unclassified=unclassified_count)
+    wedge.unclassified_frames.update(result.frame for result in results if result.unclassified_reason is not None)
+    wedge.hit_frames.update({result.frame for result in results if result.is_hit} - wedge.unclassified_frames)
+    wedge.counters.update(hits=len(wedge.hit_frames), unclassified=len(wedge.unclassified_frames))
     return msgspec.json.Encoder().encode_lines(results)
 
 

@@ -1051,6 +1051,9 @@ class CommitResult(Message, frozen=True):
     code_digests: dict[str, bytes] = {}
     payload: bytes | None = None  # An inline result has at most `MAX_INLINE_RESULT_SIZE` bytes.
     attempt_seconds: float = 0.0  # The worker has spent this long on the wedge, without the others of its claim.
+    # This roaring bitmap holds the frames that are neither hits nor non-hits. It is ignored without `hit_frames`.
+    unclassified_frames: bytes | None = None
+    is_inferred: bool = False  # The worker has inferred `is_complete`, because the processor declared no frames.
 
 
 class CodeMismatch(Message, frozen=True):
@@ -1139,6 +1142,7 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     payload: bytes | None = None  # This is the result itself if it is inline. No receiver then has `pointer`.
     # This maps each indexed frame to its number of crystals. It is None without `group_by`, and before 0.4.1.
     crystal_counts: dict[int, int] | None = None
+    unclassified_frames: bytes | None = None  # This roaring bitmap holds the frames that are neither hits nor non-hits.
 
 
 class GetResult(Message, frozen=True):

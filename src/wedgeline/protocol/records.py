@@ -125,6 +125,10 @@ def decode_bitmap(data: bytes) -> BitMap:
         raise ProtocolError(f"invalid roaring bitmap of {len(data)} bytes: {error}") from None
 
 
+def decode_optional_bitmap(data: bytes | None) -> BitMap:
+    return BitMap() if data is None else decode_bitmap(data)
+
+
 def count_overlaps(groups: Iterable[BitMap], limit: int = 2) -> list[BitMap]:
     """Return the numbers that are in at least 1, 2, ... `limit` of `groups`."""
     levels = [BitMap() for _ in range(limit)]

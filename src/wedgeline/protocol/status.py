@@ -234,6 +234,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     unverified_result_count: int = 0
     # This counts the results that mark no frames or may be incomplete. They permit no discard.
     unmarked_wedge_count: int = 0
+    # This counts the other results that permit no discard, because their processor did not declare its frames.
+    undeclared_wedge_count: int = 0
 
     # --- Workers and their rates ---
     worker_count: int  # This counts the slots of this run's processor that hold a lease, wait for one or back off.
@@ -417,3 +419,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     problems: list[str]  # Each problem needs an operator, and says what to do. A healthy cluster has none.
     uncounted_record_count: int = 0  # This counts the records that are too new to be in the counts of copies.
     archive: ArchiveStatus | None = None
+
+
+def has_known_hit(hit_frame_count: int, counters: dict[str, int]) -> bool:
+    """Return whether a run's results mark a hit, and its counter `hits` does not contradict that.
+
+    A processor may put frames in `hit_frames` only to have them kept, as `peakfinder` did in 0.4.1.
+    """
+    return hit_frame_count > 0 and counters.get("hits") != 0

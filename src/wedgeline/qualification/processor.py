@@ -61,6 +61,7 @@ def process_wedge(wedge: Wedge) -> bytes:
     )
     read_end_time = time.time()
     if hit_frames is not None:
+        wedge.processed_frames.update(wedge.frame_numbers)
         wedge.hit_frames.update(hit_frames)
     # The cost belongs to the wedge, so that a slow wedge is slow on every attempt.
     generator = random.Random(f"{settings['seed']}/{wedge.wedge_index}")

@@ -231,6 +231,7 @@ class Packer:
             sum(wedge.result.is_complete for wedge in wedges if wedge.result),
             groups,
             len(wedges) - len(pointers),
+            sum(wedge.result.is_inferred for wedge in wedges if wedge.result),
         )
         run.parts.add_parts(parts, indexes)
         self._require_records(parts, [])
@@ -248,6 +249,7 @@ class Packer:
         add_group_counts(run.groups, summary.groups)
         run.hit_frame_count += summary.hit_frame_count
         run.marked_wedge_count += summary.marked_wedge_count
+        run.inferred_result_count += summary.inferred_result_count
         run.complete_result_count += summary.complete_result_count
         run.inline_result_count += summary.inline_result_count
         run.result_bytes += sum(size for _, size in summary.required)

@@ -466,6 +466,7 @@ class RunSummaryRecord(Record):
     complete_result_count: int = 0
     groups: dict[str, GroupStatus] = {}
     inline_result_count: int = 0  # The part holds these results itself, so `required` omits them.
+    inferred_result_count: int = 0  # This counts the results of `marked_wedge_count` that have `is_inferred`.
 
     @property
     def key(self) -> bytes:
@@ -514,10 +515,20 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     payload: bytes | None = None  # This is the result itself if it is inline. No receiver then has `pointer`.
     # If the wedge shared its claim, its attempt took this long. Otherwise it took from its grant to its commit.
     attempt_seconds: float | None = None
+    unclassified_frames: bytes | None = None  # This roaring bitmap holds the frames that are neither hits nor non-hits.
+    # The result has `hit_frames`, and the worker has inferred `is_complete`. That permits no discard.
+    is_inferred: bool = False
 
     def decode_hit_frames(self) -> BitMap | None:
-        """Return None unless the result shows that every other frame of its wedge is no hit."""
+        """Return None unless the result shows that no other frame of its wedge is a known hit."""
         return decode_bitmap(self.hit_frames) if self.is_complete and self.hit_frames is not None else None
+
+    def decode_selected_frames(self) -> BitMap | None:
+        """Return the hits and the unclassified frames, or None unless every other frame of the wedge is a non-hit."""
+        hit_frames = self.decode_hit_frames()
+        if hit_frames is None or self.unclassified_frames is None:
+            return hit_frames
+        return hit_frames | decode_bitmap(self.unclassified_frames)
 
 
 class WedgeRecord(Record):

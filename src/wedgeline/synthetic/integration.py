@@ -77,6 +77,7 @@ def integrate_wedge(wedge: Wedge) -> bytes:
         wedge.counters[READ_TIME_COUNTER] = round((total_seconds - busy_seconds) * 1e6)
         wedge.counters[SUPERVISOR_TIME_COUNTER] = round(_read_parent_cpu_seconds() * 1e6)
     wedge.counters["hits"] += len(hit_frames)
+    wedge.processed_frames.update(number for number, _, _ in rows)
     wedge.hit_frames.update(hit_frames)
     return encode_result(rows, settings, image_settings)
 

@@ -61,6 +61,8 @@ class Attempt:
             output.groups,
             code_digests,
             attempt_seconds=output.end_time - output.start_time,
+            unclassified_frames=output.unclassified_frames,
+            is_inferred=not output.is_declared,
         )
         self.commit = Commit(request, output.result)
         return self.commit

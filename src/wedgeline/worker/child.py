@@ -22,7 +22,12 @@ from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.lease import Frame, ReadTimer, decode_frame_numbers, get_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
-from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
+from wedgeline.client.validation import (
+    encode_hit_frames,
+    encode_unclassified_frames,
+    validate_counters,
+    validate_crystals,
+)
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, WedgelineError
 from wedgeline.protocol.control import ArchivedObjects, Grant
@@ -205,7 +210,8 @@ class JobRunner:
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         hit_frames = encode_hit_frames(wedge.hit_frames.get_marked_frames(), wedge.frame_numbers)
         is_declared = verify_declaration(wedge)
-        is_complete = is_declared or len(read_numbers) in (0, len(wedge.frame_numbers))
+        is_complete = is_declared or len(read_numbers) == len(wedge.frame_numbers)
+        is_complete |= not read_numbers and hit_frames is None  # The result is not about the frames.
         counters = validate_counters(wedge.counters)
         crystal_counts, indexed_frames = validate_crystals(
             wedge.crystal_counts, wedge.indexed_frames, wedge.frame_numbers
@@ -224,6 +230,7 @@ class JobRunner:
             self._archive.draft_error,
             groups,
             is_declared,
+            encode_unclassified_frames(wedge.unclassified_frames - wedge.hit_frames, wedge.frame_numbers),
         ), view
 
 

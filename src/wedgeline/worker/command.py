@@ -56,7 +56,14 @@ PLACEHOLDER_NAMES = (
 )
 ATTACHMENT_PREFIX = "attachment:"
 GEOMETRY_REMEDY = "; correct it with the options of `run reprocess`, or with `reprocess(geometry=...)`"
-_STATISTICS_FIELDS = ("counters", "hit_frames", "processed_frames", "crystal_counts", "indexed_frames")
+_STATISTICS_FIELDS = (
+    "counters",
+    "hit_frames",
+    "processed_frames",
+    "unclassified_frames",
+    "crystal_counts",
+    "indexed_frames",
+)
 
 
 def create_command_processor(

@@ -7,6 +7,8 @@ Rules:
 - Without a declaration, a result is complete only if the processor's return is evidence of its own: every thread was
   traced, no other process or hidden handler could have taken a signal (see interruption.py), and the processor did
   not stop reading frames before the last one.
+- A processor can read a frame and yet not examine it, so that inference only selects the frames of stages and of
+  `reprocess --hits-only`, which destroys nothing. `archive --keep hits` needs a declaration.
 """
 
 from pyroaring import BitMap

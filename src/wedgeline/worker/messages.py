@@ -78,6 +78,7 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     draft_error: str | None = None
     groups: dict[str, FrameGroup] = {}
     is_declared: bool = False
+    unclassified_frames: bytes | None = None  # The unclassified frames are a roaring bitmap.
     absorbed_signal_count: int = 0
     # The digests are keyed by name. See code_identity.py. On the socket, None stands for those of the previous result.
     code_digests: dict[str, CodeDigest] | None = None

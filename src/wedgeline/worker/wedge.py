@@ -50,6 +50,8 @@ class Wedge:
     counters: Counter[str] = field(default_factory=Counter)  # Committed with the result, as are `hit_frames`.
     hit_frames: MarkedFrames = field(default_factory=MarkedFrames)
     processed_frames: MarkedFrames = field(default_factory=MarkedFrames)  # If marked, it must have every frame.
+    # The processor could not tell whether these frames are hits. Stages get them, and the archive keeps them.
+    unclassified_frames: set[int] = field(default_factory=set)
     # The counts are keyed by frame number, and feed the groups of the run.
     crystal_counts: Counter[int] = field(default_factory=Counter)
     # The set is needed only for indexed frames that yield no crystal.

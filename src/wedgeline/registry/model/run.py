@@ -139,6 +139,7 @@ class Run:
         self.marked_wedge_count = 0
         self.hit_frame_count = 0  # This counts the hits of the results in `marked_wedge_count`.
         # This counts the results that are known to account for every frame of their wedge.
+        self.inferred_result_count = 0  # This counts the results in `marked_wedge_count` that declare no frames.
         self.complete_result_count = 0
         self.inline_result_count = 0
         self.result_bytes = 0  # This counts the bytes of the results that are not inline.
@@ -438,6 +439,7 @@ class Run:
         if (hit_frames := result.decode_hit_frames()) is not None:
             self.marked_wedge_count += 1
             self.hit_frame_count += len(hit_frames)
+        self.inferred_result_count += result.is_inferred
         self.complete_result_count += result.is_complete
         # The last two events are the grant and the commit.
         seconds = result.attempt_seconds or max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)

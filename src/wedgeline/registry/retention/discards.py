@@ -2,8 +2,11 @@
 
 A discard rests on the word of a processor, so a frame is a *non-hit* only if all of this holds:
 - The present archive keeps only hits, and the frame is not *protected*.
-- Each run over the frame has a complete result that marks hits and omits it, or was created over the hits of another.
-- Each of those runs has a hit. A wrong threshold, mask or geometry finds none, and must not cost the whole run.
+- A run *declares* it a non-hit: its processor has stated that it examined the frame, and the result lists the frame
+  neither as a hit nor as unclassified. The worker's inference that a result is complete is no declaration.
+- That run has a hit. A wrong threshold, mask or geometry finds none, and must not cost the whole run.
+- Every other run over the frame declares the same, or has only the hits of another run. Such a selection is no
+  evidence by itself, because it may rest on a result without a declaration.
 
 While a discarded frame is still on the receivers, a new run or a change of the archive cancels its discard.
 """
@@ -14,6 +17,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol.control import NON_HIT_REASON
+from wedgeline.protocol.status import has_known_hit
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
@@ -31,25 +35,27 @@ class DiscardPolicy:
             return BitMap()
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         frames = frames - copies.protected.numbers
-        if not any(map(self.has_hits, runs)):  # A discard stays valid after the deletion of the run that justified it.
-            frames &= copies.discarded.numbers
+        # A discard stays valid after the deletion of the run that justified it.
+        justified_frames = frames & copies.discarded.numbers
         for run in runs:
-            frames &= self._find_run_non_hits(run, frames)
-        return frames
+            non_hits = self._find_declared_non_hits(run, frames)
+            justified_frames |= non_hits
+            frames &= non_hits | (frames & run.exclusions.by_reason.get(NON_HIT_REASON, BitMap()))
+        return frames & justified_frames
 
     def has_hits(self, run: Run) -> bool:
-        return run.hit_frame_count > 0
+        return has_known_hit(run.hit_frame_count, run.counters)
 
-    def _find_run_non_hits(self, run: Run, frames: BitMap) -> BitMap:
-        non_hits = frames & run.exclusions.by_reason.get(NON_HIT_REASON, BitMap())
+    def _find_declared_non_hits(self, run: Run, frames: BitMap) -> BitMap:
+        non_hits = BitMap()
         if not self.has_hits(run):
             return non_hits
         for wedge_index in bitmaps.find_overlapping_blocks(frames, run.info.wedge_size) & run.completed:
             with contextlib.suppress(UnavailableError):  # The record of the result is lost.
                 wedge = run.get_wedge(wedge_index)
                 if wedge and wedge.result and not self._state.locations.is_object_lost(wedge.result.pointer):
-                    hit_frames = wedge.result.decode_hit_frames()
-                    non_hits |= BitMap() if hit_frames is None else run.get_wedge_frames(wedge_index) - hit_frames
+                    kept_frames = None if wedge.result.is_inferred else wedge.result.decode_selected_frames()
+                    non_hits |= BitMap() if kept_frames is None else run.get_wedge_frames(wedge_index) - kept_frames
         return non_hits
 
     def find_undecided_frames(self, frame_set: FrameSet) -> BitMap:
@@ -57,7 +63,7 @@ class DiscardPolicy:
         frames = BitMap()
         for run in self._state.list_runs(frame_set):
             if not run.is_drained:
-                awaits_hit = run.marked_wedge_count and not self.has_hits(run)
+                awaits_hit = run.marked_wedge_count > run.inferred_result_count and not self.has_hits(run)
                 frames |= frame_set.saved if awaits_hit else run.find_unprocessed_frames(not frame_set.is_closed)
         return frames
 

@@ -81,6 +81,9 @@ class Excluder:
             final_gaps -= writers.select_unassigned_frames(frame_set, final_gaps)
             gaps = frames if frames == listed_gaps else final_gaps
             self.add_exclusion(run, frames, request.reason, gaps)
+            if request.reason == control.NON_HIT_REASON:  # Only a result or `CreateRun` may consent to a discard.
+                copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
+                copies.protected.update_numbers(self._state.batches, frames)
         return control.ExcludedFrames(bitmaps.serialize_bitmap(frames))
 
     def _awaits_reports(self, call: PendingCall, frame_set: FrameSet, gaps: BitMap) -> bool:

@@ -46,12 +46,12 @@ def _get_hit_frames(run: Run, request: control.CommitResult) -> BitMap | None:
         return decode_bitmap(request.hit_frames)
     if run.info.parent_run_id is None:
         return None
-    if run.get_wedge_numbers(request.wedge_index).intersect(run.exclusions.by_reason[control.NON_HIT_REASON]):
-        return run.get_wedge_frames(request.wedge_index)
     with contextlib.suppress(UnavailableError):  # The record of the parent's result is lost.
         wedge = run.parent.get_wedge(request.wedge_index) if run.parent else None
         if wedge and wedge.result and wedge.result.hit_frames is not None:
             return decode_bitmap(wedge.result.hit_frames)
+    if run.get_wedge_numbers(request.wedge_index).intersect(run.exclusions.by_reason[control.NON_HIT_REASON]):
+        return run.get_wedge_frames(request.wedge_index)
     return None
 
 

@@ -61,11 +61,13 @@ class Lease:
     claim_size: int = 1  # The claim got this many leases. The size is not persisted.
 
 
-def normalize_hit_frames(lease: Lease, data: bytes) -> bytes:
-    hit_frames = decode_bitmap(data)
-    if other_frames := hit_frames - lease.run.get_wedge_frames(lease.wedge.wedge_index):
-        raise InvalidRequestError(f"hit frame {other_frames.min()} is not a frame of wedge {lease.wedge.wedge_index}")
-    return bitmaps.serialize_bitmap(hit_frames)
+def normalize_marked_frames(lease: Lease, kind: str, data: bytes | None) -> bytes | None:
+    if data is None:
+        return None
+    frames, wedge_index = decode_bitmap(data), lease.wedge.wedge_index
+    if other_frames := frames - lease.run.get_wedge_frames(wedge_index):
+        raise InvalidRequestError(f"{kind} frame {other_frames.min()} is not a frame of wedge {wedge_index}")
+    return bitmaps.serialize_bitmap(frames)
 
 
 def has_lost_lease(wedge: WedgeRecord | None) -> bool:
@@ -226,7 +228,8 @@ class Scheduler:
                 return self.permit_result(call, control.PermitResult(request.wedge_index, pointer))
         run, wedge = lease.run, lease.wedge
         validate_counters(run, request.counters)
-        hit_frames = None if request.hit_frames is None else normalize_hit_frames(lease, request.hit_frames)
+        hit_frames = normalize_marked_frames(lease, "hit", request.hit_frames)
+        unclassified_frames = normalize_marked_frames(lease, "unclassified", request.unclassified_frames)
         groups = count_groups(run, request)
         if request.code_digests:
             if mismatch := find_code_mismatch(run.record, request.code_digests):
@@ -252,12 +255,14 @@ class Scheduler:
             groups,
             payload,
             min(request.attempt_seconds, now - lease.start_time) if has_own_duration else None,
+            unclassified_frames,
+            request.is_inferred and request.is_complete and hit_frames is not None,
         )
         wedge.failure_reason = ""
         self._save_event(lease, "committed")
         run.add_result(wedge, wedge.result)
         if run.stages:
-            pass_result_to_stages(self._state, run, wedge.wedge_index, wedge.result.decode_hit_frames())
+            pass_result_to_stages(self._state, run, wedge.wedge_index, wedge.result.decode_selected_frames())
         if payload is None:
             self._state.locations.require_object(pointer, self._state.batches.position)
         else:

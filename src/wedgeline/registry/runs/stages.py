@@ -16,10 +16,10 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.state import State
 
 
-def pass_result_to_stages(state: State, parent: Run, wedge_index: int, hit_frames: BitMap | None) -> None:
-    """Call in the group of writes that stores the result. `hit_frames` is None unless all other frames are non-hits."""
+def pass_result_to_stages(state: State, parent: Run, wedge_index: int, selected_frames: BitMap | None) -> None:
+    """Call in the group of writes that stores the result. `selected_frames` is None if the result has no non-hits."""
     numbers = parent.get_wedge_range(wedge_index)
-    non_hits = BitMap() if hit_frames is None else parent.get_wedge_frames(wedge_index) - hit_frames
+    non_hits = BitMap() if selected_frames is None else parent.get_wedge_frames(wedge_index) - selected_frames
     for stage in parent.stages:
         if wedge_index in stage.granted:
             continue

@@ -44,6 +44,7 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
             result.groups.frames if result.groups else None,
             result.payload,
             result.groups.crystal_counts if result.groups else None,
+            result.unclassified_frames,
         )
         for wedge in wedges
         if (result := wedge.result)

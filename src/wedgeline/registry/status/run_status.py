@@ -158,6 +158,7 @@ class RunReporter:
             discarded_frame_count=len(copies.discarded.numbers),
             hit_frame_count=run.hit_frame_count,
             unmarked_wedge_count=len(run.completed) - run.marked_wedge_count,
+            undeclared_wedge_count=run.inferred_result_count,
             unverified_result_count=len(run.completed) - run.complete_result_count,
             unreachable_wedge_count=len(find_unreachable_wedges(self._state, run) - run.awaiting_parent),
             unreadable_wedge_count=self._scheduler.count_unreadable_wedges(run),

@@ -1,0 +1,81 @@
+"""`--keep hits` discards a frame only if a result declares that it is no hit. Wedges have 10 frames."""
+
+import pytest
+from pyroaring import BitMap
+
+from tests.unit.registry.harness import PACK_DELAY
+from tests.unit.registry.model_archiver import ModelArchiver
+from tests.unit.registry.test_archiving import get_counts
+from tests.unit.registry.test_retention import list_titles, release_frames
+from wedgeline.protocol import control
+
+
+def commit_marks(admin, hit_frames, unclassified_frames=(), **fields):
+    unclassified = BitMap(unclassified_frames).serialize() if unclassified_frames else None
+    grant = admin.claim_wedge(wait_seconds=1)
+    admin.commit_result(grant, hit_frames=BitMap(hit_frames).serialize(), unclassified_frames=unclassified, **fields)
+
+
+def create_hits_only_run(admin, source, hit_frames):
+    run_id = admin.call(control.ReserveRun("hits", 0)).run_id
+    non_hits = (BitMap(range(10)) - BitMap(hit_frames)).serialize()
+    admin.call(
+        control.CreateRun(run_id, "hits", "processor", 10, b"{}", {}, None, source.run_id, non_hit_frames=non_hits)
+    )
+
+
+@pytest.fixture
+def run(admin, run):
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    return run
+
+
+@pytest.mark.parametrize(
+    "marks",
+    [
+        {"hit_frames": [], "unclassified_frames": [4]},
+        {"hit_frames": [4], "counters": {"hits": 0, "unclassified": 1}},  # As `peakfinder` stored it in 0.4.1.
+    ],
+)
+def test_unclassified_frame_does_not_count_as_a_hit_of_its_run(harness, admin, run, marks):
+    commit_marks(admin, **marks)
+    release_frames(harness, keeps_only_hits=True)
+    assert get_counts(admin, run) == (10, 10, 0)
+    assert "No hits" in list_titles(admin, run)
+
+
+def test_unclassified_frame_is_archived_with_the_hits(harness, admin, run):
+    commit_marks(admin, [3], [4])
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [[3, 4]]
+    assert admin.get_status(run).hit_frame_count == 1
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_wedge_without_a_declaration_is_archived_whole_with_a_warning(harness, admin, run, is_packed):
+    commit_marks(admin, [3], is_inferred=True)
+    if is_packed:
+        harness.advance_time(PACK_DELAY + 2)
+        harness.restart_coordinator()
+    release_frames(harness, keeps_only_hits=True)
+    assert get_counts(admin, run) == (10, 10, 0)
+    (finding,) = (finding for finding in admin.get_status(run).findings if finding.title == "Frames not declared")
+    assert "processed_frames" in finding.detail
+
+
+def test_selection_by_an_undeclared_result_is_no_evidence_after_the_deletion_of_its_run(harness, admin, run):
+    commit_marks(admin, [3], is_inferred=True)
+    create_hits_only_run(admin, run, [3])
+    commit_marks(admin, [3])
+    admin.wait_for_reply(control.DeleteRun(run.run_id, True))
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [list(range(10))]
+
+
+@pytest.mark.parametrize("has_second_run", [False, True])
+def test_text_of_an_exclusion_reason_permits_no_discard(harness, admin, run, has_second_run):
+    if has_second_run:
+        commit_marks(admin, [3])
+        run = admin.create_run("second", source=run)
+    admin.wait_for_reply(control.ExcludeFrames(run.run_id, BitMap([5]).serialize(), control.NON_HIT_REASON))
+    commit_marks(admin, [3])
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [[3, 5]]
