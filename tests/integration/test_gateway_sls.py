@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import sys
+import time
 from datetime import datetime
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_sta
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
+from wedgeline.jungfrau.detector import ReadoutMode
 from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 
@@ -67,11 +69,11 @@ def create_image(ports, frame_number):
     return np.concatenate(pieces).reshape(-1, 512, 1024)
 
 
-def write_calibration(path, pedestal, module_count=1):
+def write_calibration(path, pedestal, module_count=1, **fields):
     """At 10 keV, a raw value in G0 converts to its difference from `pedestal`."""
     planes = np.ones((3, module_count, 512, 1024), np.float32)
     pedestals = planes * pedestal + np.arange(512, dtype=np.float32)[:, None]
-    calibration = Calibration(pedestals, planes / 10, planes, np.zeros(planes.shape[1:], np.uint32))
+    calibration = Calibration(pedestals, planes / 10, planes, np.zeros(planes.shape[1:], np.uint32), **fields)
     path.with_suffix(".new").write_bytes(encode_calibration(calibration))
     path.with_suffix(".new").rename(path)
 
@@ -503,3 +505,75 @@ def test_frames_that_no_port_delivers_are_logged_and_keep_a_warning_although_exc
     assert [number for text in logged_ranges for number in parse_frame_numbers("", text)] == [2, 3, 4]
     assert gateway.list_events("stopped")[0]["gateway_dropped_frames_total"] == 3
     assert run.get_status().gateway_lost_frame_count == 3
+
+
+def test_padded_pieces_cost_only_their_rows(start_gateway, client, tmp_path):
+    """slsReceiver sends them with zeros for the detector's fields. The calibration is for storage cell 15."""
+    write_calibration(path := tmp_path / "detector.calibration", 100, readout_mode=ReadoutMode(storage_cell=15))
+    padding, padded_pieces = np.full((256, 1024), 0xFFFF, "<u2"), {(0, 3), (1, 10), (1, 11)}
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number, index in itertools.product(range(1, 31), range(2)):
+            if (index, number) in padded_pieces:
+                ports.send_image(index, number, padding, origin=1, packetNumber=0, timestamp=0)
+            else:
+                ports.send_image(index, number, origin=1, detSpec3=1 << 16 | 15 << 8)
+        ports.send_ends()
+        gateway.wait_for_events("run_finished")
+        gateway.stop()
+    (run,) = gateway.list_runs(client)
+    entries = [metadata for _, metadata in read_images(run).values()]
+    assert [(each["event_code"], each["timestamp"]) for each in entries] == [(1, 10 * n) for n in range(1, 31)]
+    masked_pieces = {(i, each["detector_frame_number"]) for each in entries for i in each.get("incomplete_ports", ())}
+    assert masked_pieces == padded_pieces
+
+
+@pytest.mark.parametrize(
+    ("parameters", "other_energy"),
+    [({"photon_energy_kev": "20"}, 20), ({}, None), ({"photon_energy_kev": "10", "store_only": "true"}, None)],
+)
+def test_frames_after_a_change_of_the_parameters_stay_raw(start_gateway, client, tmp_path, parameters, other_energy):
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path)
+        for number, entries in enumerate([{"photon_energy_kev": "10"}, {"photon_energy_kev": "10.0"}, parameters], 1):
+            ports.send_image(0, number, origin=1, addJsonHeader=entries)
+        ports.send_ends()
+        gateway.wait_for_events("run_finished")
+        gateway.stop()
+    images, raw_images = map(read_images, gateway.list_runs(client))
+    assert (sorted(images), sorted(raw_images)) == ([0, 1], [2])
+    pixels, metadata = raw_images[2]
+    assert np.array_equal(pixels, create_image(ports, 3)) and metadata.get("other_photon_energy_kev") == other_energy
+
+
+def test_acquisition_that_waits_for_a_port_keeps_the_files_of_its_first_piece(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    first_payload = path.read_bytes()
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        ports.send_acquisition([1, 2], [0])
+        ports.sockets[0].send(b"{not json")  # Its rejection shows that the leader has had the images.
+        gateway.wait_for_events("rejected_message")
+        write_calibration(path, 200)
+        gateway.wait_for_events("file_loaded")
+        ports.send_acquisition([1, 2], [1])
+        run = gateway.wait_for_finished_runs(client, 1)["1"]
+    assert run.attachments[CALIBRATION_ATTACHMENT] == first_payload
+
+
+def test_sigterm_to_every_process_saves_the_acquisitions_that_wait_for_a_port(start_gateway, client):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, "--reorder-timeout", "3s")
+        commands = {pid: Path(f"/proc/{pid}/cmdline").read_text() for pid in gateway.list_reader_pids()}
+        (assembler_pid,) = [pid for pid, command in commands.items() if "sls.assembler" in command]
+        os.kill(assembler_pid, signal.SIGTERM)
+        time.sleep(1)  # The assembler's timeout then expires before that of the acquisitions.
+        for number in (1, 3, 5):
+            ports.send_acquisition([number, number + 1], [0])
+        ports.sockets[0].send(b"{not json")
+        gateway.wait_for_events("rejected_message")
+        for pid in commands.keys() - {assembler_pid}:
+            os.kill(pid, signal.SIGTERM)
+        gateway.stop()
+    assert [run.get_status().saved_frame_count for run in gateway.list_runs(client)] == [2, 2, 2]

@@ -143,3 +143,13 @@ def test_integration_recovers_the_intensities_of_a_crystal(model):
     assert 0.8 < is_integrated.mean() < 1
     assert np.corrcoef(crystal.intensities, expected.intensities[is_integrated])[0, 1] > 0.99
     assert crystal.intensities.sum() == pytest.approx(expected.intensities[is_integrated].sum(), rel=0.02)
+
+
+def test_image_without_packets_is_padded_between_two_received_ones(model):
+    acquisition = Acquisition(5, lost_packets={(1, number): range(128) for number in (1, 3, 5)})
+    images = list(SlsPort(model, 1).iter_images(acquisition))
+    assert [image is None for image in images] == [True, False, False, False, True]
+    header, pixels = json.loads(images[2][0]), images[2][1]
+    zero_fields = ("packetNumber", "timestamp", "detSpec1", "detSpec3", "modId", "expLength")
+    assert [header[name] for name in zero_fields] == [0] * 6 and (pixels == 0xFFFF).all()
+    assert (header["frameNumber"], header["frameIndex"], header["row"]) == (3, 1, 1)

@@ -38,7 +38,7 @@ class SlsOptions:
     packet_loss
         The fraction of each port's images that lose some packets.
     image_loss
-        The fraction of each port's images that are omitted.
+        The fraction of each port's images that lose every packet. They are sent padded, as slsReceiver sends them.
     start_time
         The Unix time at which the first frame is due, so that partitions start together.
     detector_files

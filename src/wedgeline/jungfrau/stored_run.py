@@ -14,12 +14,13 @@ from wedgeline.formats.pixels import create_array_item, is_unsigned
 from wedgeline.formats.stream_v2 import StartMessage, parse_image, parse_start
 from wedgeline.formats.wedge_file import get_image_times
 from wedgeline.jungfrau.calibration import Calibration
-from wedgeline.jungfrau.conversion import COUNT_DTYPE, Converter, get_photon_energy
+from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, Converter, get_photon_energy
 from wedgeline.protocol.records import Payload
 
 MODULE_IDS_FIELD = "module_ids"  # In the start message.
 DAQ_INFO_KEY = "daq_info"  # In the metadata of a frame.
 OTHER_MODE_PORTS_KEY = "other_mode_ports"  # These ports of a frame have another readout mode than its `daq_info`.
+OTHER_ENERGY_KEY = "other_photon_energy_kev"  # The header of a frame has stated this energy, which its run has not.
 
 
 def get_module_ids(start: StartMessage | None) -> list[int | None]:
@@ -60,6 +61,7 @@ class MessageConverter:
     def __init__(self, calibration: Calibration, photon_energy_kev: float) -> None:
         self._converter = Converter(calibration, photon_energy_kev)
         self._scope, self._pixel_mask = calibration.scope, calibration.pixel_mask
+        self._photon_energy = photon_energy_kev
 
     def convert_start(self, payload: bytes) -> bytes:
         """Return the start message with the type of the counts, and with the calibration's mask added to its own."""
@@ -87,8 +89,18 @@ class MessageConverter:
         pixels = message.get_channel()
         self._scope.validate_detector(pixels.shape)
         self._scope.validate_readout_mode(get_daq_info(message.metadata))
+        self._validate_photon_energy(message.metadata)
         encoder = ImageEncoder(ImageFormat(pixels.shape, COUNT_DTYPE, channel=message.default_channel))
         header = encoder.encode_unvalidated_header(message.image_id, message.raw_metadata, **get_image_times(message))
         output = np.empty(encoder.get_max_message_size(header), np.uint8).data
         size = self._converter.compress_blocks(pixels.to_array(), output)
         return encoder.create_prefix(header, size) + output[:size]
+
+    def _validate_photon_energy(self, frame_metadata: object) -> None:
+        """The gateway records the energy in each frame whose header states another one than its run."""
+        energy = frame_metadata.get(OTHER_ENERGY_KEY) if isinstance(frame_metadata, Mapping) else None
+        if energy not in (None, self._photon_energy):
+            raise InvalidRequestError(
+                f"the frame was taken at {energy!r:.100} keV, but the run has {self._photon_energy:g} keV; reprocess "
+                f"the run with that {PHOTON_ENERGY_KEY} and wavelength, and exclude the frames of other energies"
+            )

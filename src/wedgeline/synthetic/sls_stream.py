@@ -29,6 +29,7 @@ ROWS_PER_PACKET = 4
 HIGH_WATER_MARK = 1000  # Messages for each subscriber. This is slsReceiver's default.
 BLOCKING_HIGH_WATER_MARK = 16  # It applies without a rate, and bounds the memory of the queued images.
 TICKS_PER_SECOND = 10_000_000  # This is the unit of `timestamp` and `expLength`.
+EXPOSURE_LENGTH = 100
 NOMINAL_RATE = 1000.0  # The timestamps of an acquisition without a rate have this many frames per second.
 LASER_EVENT_CODE = 1  # A frame has this event code if the laser is on, and 0 otherwise.
 _DARK_STAGES: dict[AcquisitionKind, GainStage] = {"dark-g0": 0, "dark-g1": 1, "dark-g2": 2}
@@ -37,7 +38,7 @@ _EVENT_CODE_SHIFT = 16
 _IMAGE_HEADER = (
     '{"jsonversion":5, "bitmode":16, "fileIndex":0, "detshape":[%d, %d], "shape":[1024, %d], "size":%d, '
     '"acqIndex":%d, "frameIndex":%d, "progress":%g, "fname":"/run", "data":1, "completeImage":%d, "frameNumber":%d, '
-    '"expLength":100, "packetNumber":%d, "detSpec1":%d, "timestamp":%d, "modId":%d, "row":%d, "column":%d, '
+    '"expLength":%d, "packetNumber":%d, "detSpec1":%d, "timestamp":%d, "modId":%d, "row":%d, "column":%d, '
     '"detSpec2":0, "detSpec3":%d, "detSpec4":0, "detType":3, "version":2, "flipRows":0, "quad":0, '
     '%s"rx_roi":[0, 1023, 0, %d]}\n'
 )
@@ -59,10 +60,10 @@ class Acquisition:
     rate: float | None = None  # Frames per second. With None, the slowest subscriber sets the rate.
     pedestal_period: int = 2  # This is F of `pedestalmode F L`, which takes 2 * F * L frames.
     json_parameters: Mapping[str, str] = field(default_factory=dict)  # These are the values of `rx_jsonpara`.
-    # For a port's index and a frame number, the indexes of the packets that are lost. If all are, nothing is sent.
+    # For a port's index and a frame number, the indexes of the packets that are lost.
     lost_packets: Mapping[tuple[int, int], Collection[int]] = field(default_factory=dict)
     packet_loss_rate: float = 0.0  # This fraction of each port's other images loses some consecutive packets.
-    omission_rate: float = 0.0  # This fraction of each port's other images is not sent.
+    omission_rate: float = 0.0  # This fraction of each port's other images loses every packet.
 
     def __post_init__(self) -> None:
         validate_range("frame_count", self.frame_count, 0, MAX_FRAME_COUNT)
@@ -138,13 +139,18 @@ class SlsPort:
         self._cached_pixels: dict[tuple[int, bool], NDArray[np.uint16]] = {}
 
     def iter_images(self, acquisition: Acquisition) -> Iterator[tuple[bytes, NDArray[np.uint16], bool] | None]:
-        """For each frame, yield the header, the pixels and whether they are complete, or None if it is omitted."""
+        """For each frame, yield the header, the pixels and whether they are complete, or None if it is omitted.
+
+        With its default `rx_discardpolicy`, slsReceiver pads an image that has lost every packet, and sends it with
+        zeros for the detector's fields. It omits such images only before its first packet and after its last one.
+        """
         parameters = ", ".join(f'"{key}":"{value}"' for key, value in sorted(acquisition.json_parameters.items()))
         parameters = f'"addJsonHeader": {{{parameters} }} , ' if parameters else ""
-        first_sent_number = None
+        first_sent_number, last_sent_number = None, self._find_last_sent_number(acquisition)
         for index, number in enumerate(acquisition.frame_numbers):
             lost_packets = acquisition.get_lost_packets(self.index, number, self.packet_count)
-            if len(lost_packets) == self.packet_count:
+            has_packets = len(lost_packets) < self.packet_count
+            if not has_packets and (first_sent_number is None or number > last_sent_number):
                 yield None
                 continue
             first_sent_number = first_sent_number or number
@@ -163,17 +169,25 @@ class SlsPort:
                 100 * (number - first_sent_number + 1) / acquisition.frame_count,
                 not lost_packets,
                 number,
+                EXPOSURE_LENGTH * has_packets,
                 self.packet_count - len(lost_packets),
-                FIRST_PULSE_ID + number,
-                round(index * TICKS_PER_SECOND / (acquisition.rate or NOMINAL_RATE)),
-                self.module_index,
+                (FIRST_PULSE_ID + number) * has_packets,
+                round(index * TICKS_PER_SECOND / (acquisition.rate or NOMINAL_RATE)) * has_packets,
+                self.module_index * has_packets,
                 self._row,
                 self._column,
-                _FORCED_GAIN_FLAGS[stage] | event_code << _EVENT_CODE_SHIFT,
+                (_FORCED_GAIN_FLAGS[stage] | event_code << _EVENT_CODE_SHIFT) * has_packets,
                 parameters,
                 self.row_count - 1,
             )
             yield header.encode(), pixels, not lost_packets
+
+    def _find_last_sent_number(self, acquisition: Acquisition) -> int:
+        """Return the number of the last frame of which the port receives a packet, or 0 if there is none."""
+        for number in reversed(acquisition.frame_numbers):
+            if len(acquisition.get_lost_packets(self.index, number, self.packet_count)) < self.packet_count:
+                return number
+        return 0
 
     def get_pixels(self, frame_number: int, dark_stage: GainStage | None = None) -> NDArray[np.uint16]:
         if dark_stage is not None:

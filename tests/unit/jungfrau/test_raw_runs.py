@@ -32,9 +32,10 @@ MASK[0, 4:6] = MaskBit.NOISY, MaskBit.DOUBLE_SIZE
 CALIBRATION = encode_calibration(create_uniform_calibration(SHAPE, MASK, module_ids=(7,)))
 
 
-def create_wedge(metadata=ENERGY, image_format=RAW_FORMAT, daq_info=0, **start_fields):
+def create_wedge(metadata=ENERGY, image_format=RAW_FORMAT, daq_info=0, frame_metadata=(), **start_fields):
     image = create_raw_image(image_format.shape)
-    frames = [create_raw_frame(number, image, {"id": number, "daq_info": daq_info}) for number in (4, 5)]
+    entries = dict(frame_metadata, daq_info=daq_info)
+    frames = [create_raw_frame(number, image, {"id": number, **entries}) for number in (4, 5)]
     attachments = {"start.cbor": encode_raw_start(image_format, **start_fields), "jungfrau.calibration": CALIBRATION}
     return Wedge(
         run_name="raw",
@@ -96,6 +97,7 @@ def test_runs_with_one_calibration_read_it_once():
         ({"daq_info": 1}, "frame 4 cannot be converted: .* high gain and storage cell 0, but .* normal gain"),
         ({"daq_info": 2}, "a fixed gain stage"),
         ({"daq_info": 3 << 8}, "storage cell 3"),
+        ({"frame_metadata": {"other_photon_energy_kev": 12.0}}, "taken at 12.0 keV, but the run has 10 keV"),
     ],
 )
 def test_calibration_that_does_not_apply_is_refused(options, message):

@@ -55,7 +55,11 @@ class Assembler:
         self._is_stopping = True
 
     def serve(self) -> None:
-        """Return after `stop`, when no piece has arrived for the timeout, and the leader has released every image."""
+        """Return after `stop`, when no piece has arrived for the timeout, and the leader has released every image.
+
+        If the leader is stopping too, as under a service manager, the readers have no other assembler for the pieces
+        that they still hold. The process then serves until the leader closes its link.
+        """
         follow_leader(self._leader.iter_messages(), self._handle_message, self._is_finished)
         name = f"assembler-{secrets.token_hex(4)}"
         port = start_listener(LeaderAddress(self._host, 0, name), self._credential, self._accept_reader)
@@ -65,7 +69,7 @@ class Assembler:
             self._report_status()
         self._leader.send_message(messages.AssemblerLeaving())
         self._piece_time = self._now
-        while not self._is_finished() or self._now - self._piece_time < self._start.timeout:
+        while self._is_leader_stopping or not self._is_finished() or self._now - self._piece_time < self._start.timeout:
             self._report_status()
         self._leader.send_message(link.ReaderStatus(is_drained=True))
         self._leader.close(STATUS_INTERVAL)

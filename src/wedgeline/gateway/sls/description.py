@@ -28,7 +28,7 @@ from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name
-from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile, validate_geometry_shape
+from wedgeline.gateway.sls.detector_files import DetectorFiles, LoadedCalibration, WatchedFile, validate_geometry_shape
 from wedgeline.gateway.sls.matching import Acquisition
 from wedgeline.gateway.sls.messages import AcquisitionInfo
 from wedgeline.gateway.sls.tracker import Description
@@ -95,15 +95,24 @@ class AcquisitionDescriber:
         self.earlier_run: EarlierRun | None = None
         self._store = store
         self.skipped_number_count = 0
-        if calibration_file:  # This checks the files against each other, and compiles the kernels.
-            calibration = calibration_file.get_content().calibration
-            geometry = geometry_file and validate_geometry_shape(geometry_file.get_content(), calibration.shape)
+        files = self.get_files()
+        if files.calibration:  # This checks the files against each other, and compiles the kernels.
+            calibration = files.calibration.get_content().calibration
+            geometry = files.geometry and validate_geometry_shape(files.geometry.get_content(), calibration.shape)
             _encode_format(calibration.shape, calibration, geometry)
         _encode_format((1, 1, 1), None, None)
         if PHOTON_ENERGY_KEY in settings.metadata:
             get_photon_energy(settings.metadata, None)
 
+    def get_files(self) -> DetectorFiles:
+        calibration_file, geometry_file = self._calibration_file, self._geometry_file
+        return DetectorFiles(
+            calibration_file.get_snapshot() if calibration_file else None,
+            geometry_file.get_snapshot() if geometry_file else None,
+        )
+
     def describe_acquisition(self, acquisition: Acquisition) -> Description:
+        files = min(acquisition.members.values(), key=lambda member: member.arrival_time).files
         members = sorted(acquisition.members.values(), key=lambda member: member.start.port_index)
         layout, first_frame_number = acquisition.layout, acquisition.first_frame_number
         if 2 * len(members) <= layout.port_count:
@@ -123,12 +132,12 @@ class AcquisitionDescriber:
             self.skipped_number_count += len(numbers)
             message = "frames before this acquisition have reached no port, unless nextframenumber skipped them"
             logger.error(message, extra={"event": "skipped_frame_numbers", "frame_numbers": format_ranges([numbers])})
-        geometry, calibration, energy = self._select_geometry(layout.image_shape, metadata), None, None
+        geometry, calibration, energy = _select_geometry(files, layout.image_shape, metadata), None, None
         is_processed = not is_store_only({"user_data": parameters})
         try:
             energy, geometry = self._select_energy(parameters, geometry)
-            if self._calibration_file and is_processed:
-                calibration = _validate_calibration(self._calibration_file.get_content(), acquisition, module_ids)
+            if files.calibration and is_processed:
+                calibration = _validate_calibration(files.calibration.get_content(), acquisition, module_ids)
                 metadata["calibration_checksum"] = f"{calibration.checksum:016x}"
         except InvalidRequestError as error:
             if is_processed:
@@ -138,7 +147,8 @@ class AcquisitionDescriber:
         if energy is not None:
             metadata[PHOTON_ENERGY_KEY] = energy
         checksum = calibration and calibration.checksum
-        info = AcquisitionInfo(acquisition.number, first_frame_number, layout, checksum, energy or 0.0)
+        stated_energy = parameters.get(PHOTON_ENERGY_KEY)
+        info = AcquisitionInfo(acquisition.number, first_frame_number, layout, checksum, energy or 0.0, stated_energy)
         identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
         fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
         first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number
@@ -182,12 +192,13 @@ class AcquisitionDescriber:
             return get_photon_energy({}, geometry.wavelength if geometry else None), geometry
         return None, None
 
-    def _select_geometry(self, shape: tuple[int, ...], metadata: dict[str, Any]) -> Geometry | None:
-        """If the geometry file is unusable for `shape`, return None and add the cause to `metadata`."""
-        try:
-            return validate_geometry_shape(self._geometry_file.get_content(), shape) if self._geometry_file else None
-        except InvalidRequestError as error:
-            metadata["geometry_error"] = str(error)
-            message = "the run is saved without a geometry; add one with `wedgeline run reprocess`"
-            logger.error(message, extra={"event": "wrong_geometry", "error": str(error)})
-            return None
+
+def _select_geometry(files: DetectorFiles, shape: tuple[int, ...], metadata: dict[str, Any]) -> Geometry | None:
+    """If the geometry file is unusable for `shape`, return None and add the cause to `metadata`."""
+    try:
+        return validate_geometry_shape(files.geometry.get_content(), shape) if files.geometry else None
+    except InvalidRequestError as error:
+        metadata["geometry_error"] = str(error)
+        message = "the run is saved without a geometry; add one with `wedgeline run reprocess`"
+        logger.error(message, extra={"event": "wrong_geometry", "error": str(error)})
+        return None

@@ -5,7 +5,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar
 
@@ -64,6 +64,26 @@ def validate_geometry_shape(geometry: Geometry, shape: tuple[int, ...]) -> Geome
     return convert_geometry(geometry, shape)
 
 
+@dataclass(frozen=True, slots=True)
+class FileSnapshot(Generic[_Content]):
+    """What a `WatchedFile` had loaded at one time."""
+
+    content: _Content | str  # Text says why the file was unusable.
+
+    def get_content(self) -> _Content:
+        """Raise `InvalidRequestError` if the file was unusable: its earlier content could give wrong results."""
+        if isinstance(self.content, str):
+            raise InvalidRequestError(self.content)
+        return self.content
+
+
+class DetectorFiles(NamedTuple):
+    """The files that were loaded when the first piece of an acquisition arrived. None is an option that is not set."""
+
+    calibration: FileSnapshot[LoadedCalibration] | None = None
+    geometry: FileSnapshot[Geometry] | None = None
+
+
 class WatchedFile(threading.Thread, Generic[_Content]):
     """The constructor raises `InvalidRequestError` unless `load` accepts the file.
 
@@ -76,11 +96,8 @@ class WatchedFile(threading.Thread, Generic[_Content]):
         self._version = self._read_version()
         self._content: _Content | str = self._read_content()  # Text says why the file is unusable.
 
-    def get_content(self) -> _Content:
-        """Raise `InvalidRequestError` if the file is now unusable: its earlier content could give wrong results."""
-        if isinstance(content := self._content, str):
-            raise InvalidRequestError(content)
-        return content
+    def get_snapshot(self) -> FileSnapshot[_Content]:
+        return FileSnapshot(self._content)
 
     def run(self) -> None:
         while True:

@@ -7,6 +7,7 @@ A piece to which the calibration of its acquisition does not apply stays raw, an
 An image has one pixel type, so the raw pieces of such a frame form an image of their own.
 """
 
+import contextlib
 import functools
 import threading
 from collections import deque
@@ -21,10 +22,18 @@ from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.gateway.sls.assembly import Frame
 from wedgeline.gateway.sls.header import COLUMN_COUNT, MODULE_ROW_COUNT, Header, Layout, count_missing_rows
 from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetCalibration
+from wedgeline.gateway.user_data import is_store_only
 from wedgeline.jungfrau.calibration import Calibration, decode_calibration, encode_calibration
-from wedgeline.jungfrau.conversion import COUNT_DTYPE, INVALID_COUNT, RAW_DTYPE, Converter
+from wedgeline.jungfrau.conversion import (
+    COUNT_DTYPE,
+    INVALID_COUNT,
+    PHOTON_ENERGY_KEY,
+    RAW_DTYPE,
+    Converter,
+    get_photon_energy,
+)
 from wedgeline.jungfrau.detector import GAIN_CODES, PADDING_VALUE, ReadoutMode
-from wedgeline.jungfrau.stored_run import OTHER_MODE_PORTS_KEY
+from wedgeline.jungfrau.stored_run import OTHER_ENERGY_KEY, OTHER_MODE_PORTS_KEY
 from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 
@@ -75,12 +84,14 @@ class PieceEncoder:
             size = converter.compress_blocks(raw, scratch)
         blocks = bytes(scratch[:size])
         facts = missing_row_count, header.bunch_id, header.timestamp, header.daq_info, conversion_error
-        return Piece(info, port_index, image_id, size, compute_checksum(blocks), *facts), blocks
+        checksum, other_energy = compute_checksum(blocks), _find_other_energy(info, header)
+        return Piece(info, port_index, image_id, size, checksum, *facts, other_energy=other_energy), blocks
 
     def _select_converter(self, info: AcquisitionInfo, header: Header) -> Converter | None:
         """Return None for a raw acquisition. Raise `InvalidRequestError` if the calibration does not apply."""
         if info.calibration_id is None:
             return None
+        _validate_parameters(info, header)
         with self._lock:
             calibration, converter = self._create_converter(
                 info.calibration_id, info.photon_energy, info.layout, header.port_index
@@ -96,6 +107,33 @@ class PieceEncoder:
         rows = range(piece_index * layout.piece_row_count, (piece_index + 1) * layout.piece_row_count)
         calibration = decode_calibration(self._payloads[calibration_id, module_index])
         return calibration, Converter(calibration.select_rows(rows), photon_energy)
+
+
+def _get_stated_energy(header: Header) -> str | None:
+    return None if (value := header.add_json_header.get(PHOTON_ENERGY_KEY)) is None else str(value)
+
+
+def _find_other_energy(info: AcquisitionInfo, header: Header) -> float | None:
+    """Return the photon energy that `header` states, if it is valid and is not that of the acquisition."""
+    if _get_stated_energy(header) != info.stated_energy:
+        with contextlib.suppress(InvalidRequestError):
+            energy = get_photon_energy(header.add_json_header, None)
+            return None if energy == info.photon_energy else energy
+    return None
+
+
+def _validate_parameters(info: AcquisitionInfo, header: Header) -> None:
+    """Raise `InvalidRequestError` if `rx_jsonpara` has changed so that the conversion of `info` does not apply."""
+    parameters, stated_energy = header.add_json_header, _get_stated_energy(header)
+    if is_store_only({"user_data": parameters}):
+        raise InvalidRequestError("rx_jsonpara has set store_only within the acquisition")
+    if stated_energy != info.stated_energy and (
+        stated_energy is None or get_photon_energy(parameters, None) != info.photon_energy
+    ):
+        raise InvalidRequestError(
+            f"{PHOTON_ENERGY_KEY} is {stated_energy or 'no longer set'}, "
+            f"but the acquisition is converted with {info.photon_energy:g} keV"
+        )
 
 
 @functools.cache
@@ -152,6 +190,8 @@ def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
         modes = {index: ReadoutMode.from_daq_info(piece.daq_info) for index, (piece, _) in frame.pieces.items()}
         if other_ports := sorted(index for index, mode in modes.items() if mode != modes[first_piece.port_index]):
             metadata[OTHER_MODE_PORTS_KEY] = other_ports
+    if energy := next(filter(None, (piece.other_energy for piece, _ in frame.pieces.values())), None):
+        metadata[OTHER_ENERGY_KEY] = energy
     if missing_row_count:
         metadata["incomplete_ports"] = [index for index, count in enumerate(missing_row_counts) if count]
     blocks_size = sum(map(len, parts))

@@ -81,6 +81,11 @@ class Header(msgspec.Struct, rename="camel", kw_only=True):
         return self.frame_number - self.frame_index
 
     @property
+    def is_padding(self) -> bool:
+        """Whether slsReceiver has made up the image, of which no packet arrived. The detector's fields are then 0."""
+        return self.packet_number == 0
+
+    @property
     def layout(self) -> Layout:
         return Layout(*self.detshape, self.shape[1])
 

@@ -38,6 +38,7 @@ from pyroaring import BitMap
 
 from wedgeline.gateway.messages import ConnectionEnded
 from wedgeline.gateway.settings import DEFAULT_REORDER_TIMEOUT
+from wedgeline.gateway.sls.detector_files import DetectorFiles
 from wedgeline.gateway.sls.header import COLUMN_COUNT, Layout
 from wedgeline.gateway.sls.messages import (
     MIN_OVERFLOW_FRAME_COUNT,
@@ -98,6 +99,7 @@ class Sequence:
     is_doubtful: bool
     previous_frame_number: int | None  # The previous sequence of the port ended at this number.
     follows_end: bool  # The previous sequence of the port has had its end message.
+    files: DetectorFiles
     unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
     frame_indexes: BitMap = field(default_factory=BitMap)  # The port has delivered these, counted from the origin.
     min_frame_number: int = 0
@@ -221,6 +223,7 @@ class SequenceMatcher:
         self._pending_by_index: defaultdict[tuple[Burst, int], list[Sequence]] = defaultdict(list)
         self._pending_by_bunch: dict[Sequence, list[Sequence]] = {}  # It also groups those with overlapping bunch ids.
         self.max_waiting_bytes = 0  # A reader can hold this many bytes of pending sequences, and still read.
+        self.get_files: Callable[[], DetectorFiles] = DetectorFiles
 
     def add_event(self, endpoint: str, event: PortEvent, now: float) -> None:
         port = self._ports.setdefault(endpoint, Port(endpoint))
@@ -263,6 +266,11 @@ class SequenceMatcher:
             and acquisition.has_space_for(sequence)
             and not _is_of_other_acquisition(sequence, acquisition)
         ]
+
+    def flush_sequences(self, now: float) -> None:
+        """Give every pending sequence an acquisition, so that a stop reports its frames."""
+        self.max_waiting_bytes = 0
+        self.match_sequences(now + 3 * self._timeout)
 
     def match_sequences(self, now: float) -> None:
         self._pending_by_index.clear()
@@ -315,6 +323,7 @@ class SequenceMatcher:
             is_doubtful=is_doubtful,
             previous_frame_number=latest.last_frame_number if latest else None,
             follows_end=bool(latest and latest.has_ended),
+            files=self.get_files(),
         )
         if latest:
             latest.successor = sequence

@@ -24,6 +24,7 @@ class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
     layout: Layout
     calibration_id: int | None = None  # The pixels stay raw if it is None.
     photon_energy: float = 0.0  # keV.
+    stated_energy: str | None = None  # This is `photon_energy_kev` in the `rx_jsonpara` values of the first frame.
 
 
 # Each entry has a first image id, and the names of the assemblers that get the stripes from there on in turn.
@@ -199,6 +200,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     # From this image id on, the port has delivered every image of one measurement, with increasing timestamps.
     monotonic_first_id: int = 0
     first_timestamp: int | None = None  # This is the timestamp of image id 0, if the port has delivered that.
+    other_energy: float | None = None  # The header states this photon energy, which is not that of the acquisition.
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True):

@@ -156,6 +156,8 @@ class Reader:
         for part in parts:
             for event in self._parser.parse_part(part):
                 with self._lock:
+                    if isinstance(event, ImageReceived) and event.header.is_padding:
+                        continue
                     if isinstance(event, ImageReceived):
                         self._port.shedder.lag_meter.record_arrival(event.header, time.monotonic())
                         self._port.add_image(event)

@@ -129,6 +129,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             self._assign_segment,
             lambda endpoint, rejection: self._readers[endpoint].send_message(rejection),
         )
+        self._tracker.matcher.get_files = self._describer.get_files
         self._readers: dict[str, LinkedProcess] = {}  # The keys are endpoints.
         self._assemblers: dict[str, LinkedProcess] = {}  # The keys are names.
         self._reader_supervisors, self._assembler_supervisors = create_supervisors(
@@ -227,7 +228,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
     def _add_process(
         self, process: LinkedProcess, message: messages.JoinAsReader | messages.JoinAsAssembler, now: float
     ) -> None:
-        if self._is_stopping:
+        if self._is_stopping and isinstance(message, messages.JoinAsReader):
             raise UnavailableError("the leading gateway is stopping")
         if isinstance(message, messages.JoinAsAssembler):
             process.address, process.available_time, process.response_time = message.address, now, now
@@ -236,6 +237,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             self._resize_buffer()
             self._start_process(process)
             self._update_assemblers(now)
+            if self._is_stopping:
+                process.request_drain()
         elif (other := self._readers.get(message.endpoint)) and other.is_available:
             raise InvalidRequestError(f"{message.endpoint} already has a reader; list each port on one gateway only")
         else:
@@ -362,10 +365,11 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
 
     def _has_unassembled_frames(self) -> bool:
         with self._lock:
-            return bool(self._readers or self._tracker.has_unassembled_frames()) and bool(self._assemblers)
+            return bool(self._readers or self._tracker.has_unassembled_frames())
 
     def _drain_sources(self, deadline: float) -> None:
-        for supervisor in (*self._reader_supervisors, *self._assembler_supervisors):
+        """An assembler that has had its own SIGTERM first is restarted, because the readers may still hold pieces."""
+        for supervisor in self._reader_supervisors:
             supervisor.prevent_restart()
         self._tracker.outlier_filter.stop_holding()
         for process in self._list_processes():
@@ -374,6 +378,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         self._handle_tick()
 
     def _close_links(self) -> None:
+        for supervisor in self._assembler_supervisors:
+            supervisor.prevent_restart()
         with self._lock:
             self._report_losses()
         for process in self._list_processes():

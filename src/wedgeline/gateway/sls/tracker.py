@@ -258,7 +258,8 @@ class AcquisitionTracker:
 
     def close_all(self) -> None:
         """Call when every reader has ended. An acquisition that no port is past is left to the next gateway."""
-        self._announce_acquisitions(timeout=0)
+        self.matcher.flush_sequences(self._now)
+        self._announce_acquisitions(timeout=-math.inf)
         for tracked in list(self.open_acquisitions.values()):
             self._record_gaps(tracked, tracked.extent)
             members, finish = tracked.acquisition.members.values(), tracked.series.finish
