@@ -184,3 +184,15 @@ def test_wait_never_returns_the_run_that_took_the_name(shared_cluster, client, t
         gateway.kill()
         assert f"the series is stored as run {name}.2" in api.wait_for_result(name, 409)
         assert api.wait_for_result(other_name)["name"] == other_name
+
+
+def test_metadata_keys_are_no_fields_of_the_log(beamline, client):
+    (detector, gateway, api), name = beamline, create_name()
+    metadata = {"filename": "a", "name": "b", "event": "overflow", "run": "c", "log_rows": [{"event": "stopped"}]}
+    api.set_next_run(name, metadata=metadata)
+    detector.send_series(create_series(1, series_id=6))
+    assert wait_for_frames(client, name, 1).metadata.items() >= metadata.items()
+    assert api.wait_for_next_run("created")["run_name"] == name
+    event = wait_until(lambda: next((each for each in gateway.list_events("run_created") if each["run"] == name), None))
+    assert event["series_id"] == 6 and "filename" not in event
+    assert not gateway.list_events("overflow") and not gateway.list_events("stopped")

@@ -139,13 +139,13 @@ class RunCreator:
         )
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
         run = self._index.grants.start_run(client, request, attachments, stages, is_unordered, series.creation_turn)
-        fields = {key: value for key, value in metadata.items() if key != "user_data"} | {"processor": processor}
+        fields = {"processor": processor, "number_of_images": expected_count, **series.key._asdict()}
         problems = list_geometry_problems(start.message) if start else []
 
         def log_creation() -> None:
-            logger.info("created a run", extra={"event": "run_created", "run": run.name, **fields})
             if hand_over and REQUESTED_NAME_KEY in metadata:
                 hand_over.record.record_run(run.name, geometry_error)
+            logger.info("created a run", extra={"event": "run_created", "run": run.name, **fields})
             for problem in problems:
                 logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})
 
