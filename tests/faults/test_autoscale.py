@@ -159,6 +159,6 @@ def test_refused_and_failing_scripts_are_explained(site):
     assert "Invalid partition name" in wait_for_event(autoscaler, "submission_failed")["reason"]
     replace_script("#!/bin/sh\nexit 7\n")
     failure = wait_for_event(autoscaler, "job_failed")
-    assert (
-        f"exit status 7, node node, output in {site.pool.directory}/slurm-{failure['job_id']}.out" in failure["reason"]
-    )
+    output_path = failure["reason"].partition("exit status 7, node node, output in ")[2].partition(")")[0]
+    # Slurm 25.11 and later print a path that is relative to the directory of the job.
+    assert site.pool.directory / output_path == site.pool.directory / f"slurm-{failure['job_id']}.out"

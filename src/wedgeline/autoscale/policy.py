@@ -11,6 +11,9 @@ Rules:
 - Pending jobs are cancelled first. A running job is *drained*: its workers finish their wedges, and then exit. It is
   cancelled only if it is still running after it has drained and held no lease for `DRAIN_TIMEOUT`.
 - After a failure, submissions wait for a backoff. Then one job at a time *probes*, until a worker of it connects.
+- A job is *refused* while it idles and a run with work grants it nothing, as for other code. Only a new job can show
+  whether that would do better. So one refused job is replaced after `REFUSAL_TIMEOUT`, and after twice that time for
+  each further attempt. The others may serve other runs, so they stay until a newer job works and is not refused.
 
 See journal/decisions/autoscaling.md.
 """
@@ -35,6 +38,8 @@ FAILURE_RESET_SECONDS = 300.0  # A failure this long after the previous one gets
 MIN_RUN_SECONDS = 30.0  # A job that ends earlier by itself has failed, whatever its exit status.
 CONNECT_TIMEOUT = 300.0  # A running job has failed once the registry has known no slot of it for this long.
 DRAIN_TIMEOUT = 60.0
+REFUSAL_TIMEOUT = 30.0
+MAX_REFUSAL_TIMEOUT = 3600.0
 PENDING_WARNING_SECONDS = 60.0
 # The registry does not know a slot between two claims, so other workers count with their maximum over this time.
 OTHER_SLOT_SECONDS = 15.0
@@ -105,6 +110,8 @@ class _JobRecord:
     is_ending: bool = False  # The policy has cancelled or drained the job.
     is_probe: bool = True  # The job is newer than the last failure.
     has_pending_warning: bool = False
+    refusal_time: float = math.inf  # The job has been refused since this time.
+    was_refused: bool = False
 
 
 class _WindowMaximum:
@@ -136,6 +143,9 @@ class ScalingPolicy:
         self._is_probing = False
         self._failure_count = 0
         self._failure_time = self._retry_time = -math.inf
+        self._replacement_count = 0  # This many refused jobs were replaced since the queue was last empty.
+        self._replacement_time = -math.inf
+        self._needs_replacement = False  # A refused job has been ended, and its successor is not submitted yet.
 
     def record_outage(self) -> None:
         """Call instead of `plan_actions` if the jobs or the demand are unknown. That time counts for no timeout."""
@@ -143,6 +153,7 @@ class ScalingPolicy:
 
     def record_submission(self, now: float, job_index: int, job_id: int) -> None:
         self._records[job_id] = _JobRecord(Job(job_id, job_index, JobState.PENDING), now, now, now)
+        self._needs_replacement = False
 
     def record_refusal(self, now: float) -> float:
         """Return the seconds until the next submission."""
@@ -156,9 +167,11 @@ class ScalingPolicy:
             self._demand_time = now
             for record in self._records.values():
                 record.contact_time = record.work_time = now
+                record.refusal_time = math.inf
         actions = self._update_jobs(now, jobs)
         idle_count, other_count = self._update_slots(now, demand)
         actions += self._supervise_jobs(now)
+        actions += self._replace_refused_jobs(now, demand)
 
         active_records = self._list_active_records()
         # The rates of a recovering registry include what its clients had queued, so they show only that there is work.
@@ -195,6 +208,7 @@ class ScalingPolicy:
         idle_count = other_count = 0
         busy_ids, refused_ids = set(demand.busy_worker_ids), set(demand.refused_worker_ids)
         worker_sizes: dict[tuple[int, str], int] = {}  # The slot counts are keyed by job id and worker name.
+        refused_job_ids = {slot.job_id for slot in map(parse_worker_id, refused_ids) if slot}
         for record in self._records.values():
             record.is_busy = False
         for worker_id in demand.busy_worker_ids + demand.idle_worker_ids:
@@ -214,6 +228,10 @@ class ScalingPolicy:
                 record.contact_time = now
             if record.is_busy or not record.is_ending:
                 record.work_time = now
+            if job_id in refused_job_ids and not record.is_busy:
+                record.refusal_time, record.was_refused = min(record.refusal_time, now), True
+            elif job_sizes[job_id]:
+                record.refusal_time = math.inf
             if record.is_probe and record.slot_count:
                 self._is_probing = False
         if sizes := [record.slot_count for record in self._records.values() if record.slot_count]:
@@ -241,6 +259,26 @@ class ScalingPolicy:
                     actions.append(Warn("job_delayed", job.job_id, reason))
                 record.has_pending_warning = True
             used_indexes.add(job.job_index)
+        return actions
+
+    def _replace_refused_jobs(self, now: float, demand: WorkerDemand) -> list[Action]:
+        if not demand.queued_wedge_count and not demand.refused_worker_ids:
+            self._replacement_count, self._needs_replacement = 0, False
+        records = sorted(self._list_active_records(), key=lambda record: record.job.job_id)
+        refused_records = [record for record in records if now - record.refusal_time > REFUSAL_TIMEOUT]
+        accepted_id = max((each.job.job_id for each in records if each.is_busy and not each.was_refused), default=0)
+        ended_records = [record for record in refused_records if record.job.job_id < accepted_id]
+        timeout = compute_backoff(self._replacement_count + 1, REFUSAL_TIMEOUT, MAX_REFUSAL_TIMEOUT)
+        awaits_new_job = self._needs_replacement or any(not record.slot_count for record in records)
+        if refused_records and not ended_records and not awaits_new_job and now - self._replacement_time > timeout:
+            ended_records = refused_records[-1:]
+            self._replacement_count, self._replacement_time = self._replacement_count + 1, now
+            self._needs_replacement = True
+        actions: list[Action] = []
+        for record in ended_records:
+            job_id = record.job.job_id
+            reason = f"job {job_id} is replaced, because a run with work refuses it; the job's output says why"
+            actions += [Warn("job_refused", job_id, reason), *self._end_job(record)]
         return actions
 
     def _update_retained_slots(self, now: float, demanded_count: float) -> float:
@@ -276,7 +314,7 @@ class ScalingPolicy:
             job_count = math.ceil(shortfall / job_size)
         else:  # The first job shows the size of the others.
             job_count = int(shortfall > 0 and not active_records)
-        job_count = max(job_count, self._limits.min_job_count - len(active_records))
+        job_count = max(job_count, self._limits.min_job_count - len(active_records), int(self._needs_replacement))
         if self._is_probing:
             job_count = min(job_count, 1 - sum(record.is_probe for record in active_records))
         used_indexes = {record.job.job_index for record in self._records.values()}

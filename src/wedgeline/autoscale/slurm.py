@@ -33,6 +33,12 @@ JOB_STATES = (
 )
 # These would hide jobs from `squeue` or `scancel`, or make `sbatch` do something else than queue one job here.
 IGNORED_VARIABLES = re.compile(r"SQUEUE_.*|SCANCEL_.*|SBATCH_(ARRAY_INX|CLUSTERS|WAIT)")
+# Slurm sets these for the autoscaler's own job, if it has one. `srun` in another job would read them as options.
+# The exceptions say how to reach slurmctld.
+ALLOCATION_VARIABLES = re.compile(
+    r"(?!SLURM_(CONF|CONF_SERVER|CLUSTERS|JWT|SACK_.*)$)(SLURMD?|SRUN|PMIX?)_.*"
+    r"|(CUDA|ROCR)_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|ZE_AFFINITY_MASK"
+)
 REFUSED_DIRECTIVE = re.compile(
     rb"""^#SBATCH(?:(?:"[^"\n]*"|'[^'\n]*'|\\.|[^#"'\\\n])*[ \t])?"""  # Quoted and escaped text is part of a value.
     rb"(-[aMW]|--(?:array|clusters?|wait|test-only)(?![\w-])|hetjob\b)",
@@ -73,25 +79,43 @@ def read_script(path: Path) -> bytes:
 
 
 def parse_jobs(output: str, name_prefix: str) -> list[Job]:
-    """Return the pool's jobs from the output of `squeue` for `FIELDS`."""
-    jobs = []
+    """Return the pool's jobs from the output of `squeue` for `FIELDS`.
+
+    In a federation, a job has a line for each cluster that may start it. When one has, the others revoke their copies.
+    """
+    ranked_jobs = []
     for line in output.split("\n"):
         if not (match := re.match(rf"{re.escape(name_prefix)}([0-9]+)\|", line)):
             continue
         try:
             _, job_id, state, cpus, time_used, status, nodes, reason, path = line.split("|", len(FIELDS) - 1)
             job = Job(int(job_id), int(match[1]), JOB_STATES.get(state, JobState.INACTIVE), int(cpus))
-            exit_status = int(status)
+            exit_status, signal_number = _parse_exit_code(status)
         except ValueError:
             raise SlurmError(f"squeue printed {line!r:.300}, expected the fields {', '.join(FIELDS)}") from None
         details = [state] if reason == "None" else [state, f"reason {reason}"]
-        if exit_status:  # This is a status as `waitpid` returns it.
-            details.append(f"signal {exit_status & 0x7F}" if exit_status & 0x7F else f"exit status {exit_status >> 8}")
+        if signal_number or exit_status:
+            details.append(f"signal {signal_number}" if signal_number else f"exit status {exit_status}")
         if nodes:
             path = path.removesuffix("|").replace("%j", job_id).replace("%x", match[0][:-1])
             details += [f"node {nodes}", f"output in {path}"]
-        jobs.append(job._replace(run_seconds=_parse_time_used(time_used), description=", ".join(details)))
-    return jobs
+        job = job._replace(run_seconds=_parse_time_used(time_used), description=", ".join(details))
+        ranked_jobs.append(((state != "REVOKED", state != "PENDING"), job))
+    jobs_by_id = {job.job_id: job for _, job in sorted(ranked_jobs, key=lambda entry: entry[0])}
+    return sorted(jobs_by_id.values())
+
+
+def _parse_exit_code(text: str) -> tuple[int, int]:
+    """Return the exit status and the signal.
+
+    Slurm 23.02 and later print `STATUS:SIGNAL`, or nothing for a job without either. Slurm 22.05 prints one number, as
+    `waitpid` returns it.
+    """
+    status, separator, signal_number = text.partition(":")
+    if separator:
+        return int(status), int(signal_number)
+    wait_status = int(text or 0)
+    return wait_status >> 8, wait_status & 0x7F
 
 
 def _parse_time_used(text: str) -> float:
@@ -105,12 +129,15 @@ class SlurmPool:
         self.name_prefix = name_prefix
         self._script_path = script_path
         inherited = {name: value for name, value in os.environ.items() if not IGNORED_VARIABLES.fullmatch(name)}
+        if "SLURM_JOB_ID" in inherited:
+            inherited = {name: value for name, value in inherited.items() if not ALLOCATION_VARIABLES.fullmatch(name)}
         self._environment = inherited | dict(job_variables)
 
     def list_jobs(self) -> list[Job]:
-        """Return the pool's jobs, including those that have ended recently, and those in hidden partitions."""
+        """Return the pool's jobs, also those that have ended recently, in hidden partitions or on sibling clusters."""
         field_list = ",".join(f"{field}:|" for field in FIELDS)
-        output = self._run_command(["squeue", "--me", "--all", "--states=all", "--noheader", f"--Format={field_list}"])
+        options = ["--me", "--all", "--sibling", "--states=all", "--noheader", f"--Format={field_list}"]
+        output = self._run_command(["squeue", *options])
         return parse_jobs(output, self.name_prefix)
 
     def submit_job(self, job_index: int) -> int:

@@ -1,5 +1,6 @@
 """`wedgeline autoscale`."""
 
+import contextlib
 import fcntl
 import logging
 import shutil
@@ -69,15 +70,21 @@ def run_autoscaler(
     job_variables = {CLUSTER_VARIABLE: str(config.get_path()), PROCESSOR_VARIABLE: processor}
     pool = SlurmPool(compute_name_prefix(config.load_credential(), processor), script_path, job_variables)
     # Two autoscalers cannot exceed the limit, but with different options each would undo the actions of the other.
-    lock_path = get_cache_directory() / f"{pool.name_prefix}lock"
-    with lock_path.open("a") as lock_file:
+    with contextlib.ExitStack() as stack:
+        lock_problem = None
         try:
+            lock_path = get_cache_directory() / f"{pool.name_prefix}lock"
+            lock_file = stack.enter_context(lock_path.open("a"))
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise PreconditionError(
                 f"another autoscaler of this cluster and of processor {processor!r} holds {lock_path}; stop it first"
             ) from None
+        except OSError as error:  # Lustre and NFS can be mounted without file locks.
+            lock_problem = f"a second autoscaler would not be noticed, because the lock file is unusable: {error}"
         configure_logging("autoscale")
+        if lock_problem:
+            logger.warning("lock unavailable", extra={"event": "lock_unavailable", "reason": lock_problem})
         logger.info("started", extra={"event": "started", "processor": processor, "job_name_prefix": pool.name_prefix})
         policy = ScalingPolicy(Limits(min_job_count, max_job_count, scale_down_delay, idle_timeout))
         try:

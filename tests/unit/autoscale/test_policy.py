@@ -153,3 +153,33 @@ def test_running_job_without_a_worker_is_reported_and_replaced():
     assert "has had no worker of this processor at the registry for 300 s" in warning.reason
     assert drain == Drain(10, False)
     assert policy.plan_actions(CONNECT_TIMEOUT + 6, jobs, demand) == [Drain(10, True), Submit(1)]
+
+
+def create_refusal(busy_job_ids, refused_job_ids):
+    busy_ids, refused_ids = ([f"host:1@{job_id}/0" for job_id in ids] for ids in (busy_job_ids, refused_job_ids))
+    return WorkerDemand(3, 100, busy_ids, refused_ids, refused_worker_ids=refused_ids)
+
+
+def test_one_refused_job_is_replaced_and_the_others_once_its_successor_is_accepted():
+    policy, jobs, demand = ScalingPolicy(Limits(0, 8)), create_jobs(*[RUNNING] * 3), create_refusal([], [10, 11, 12])
+    assert policy.plan_actions(0, jobs, demand) == policy.plan_actions(30, jobs, demand) == []
+    warning, *actions = policy.plan_actions(31, jobs, demand)
+    assert (warning.event, actions) == ("job_refused", [Drain(12, False), Submit(3)])
+    policy.record_submission(31, 3, 13)
+    jobs = create_jobs(RUNNING, RUNNING, ENDED, RUNNING)
+    actions = policy.plan_actions(35, jobs, create_refusal([13], [10, 11]))
+    assert [action for action in actions if isinstance(action, Drain)] == [Drain(10, False), Drain(11, False)]
+    assert Submit(2) in policy.plan_actions(40, jobs, create_refusal([13], [10, 11]))
+
+
+def test_run_that_refuses_every_job_costs_one_job_at_growing_intervals():
+    policy, jobs, replacement_times = ScalingPolicy(Limits(2, 2)), create_jobs(RUNNING, RUNNING), []
+    for now in range(0, 2000, 5):
+        for action in policy.plan_actions(now, jobs, create_refusal([], [job.job_id for job in jobs])):
+            if isinstance(action, Drain):
+                assert jobs.pop().job_id == action.job_id != 10
+                replacement_times.append(now)
+            elif isinstance(action, Submit):
+                jobs.append(Job(100 + now, action.job_index, RUNNING, 1))
+                policy.record_submission(now, action.job_index, 100 + now)
+    assert replacement_times == [35, 100, 225, 470, 955, 1920] and len(jobs) == 2

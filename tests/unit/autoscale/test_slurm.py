@@ -1,11 +1,22 @@
 """The names of jobs, the output of `squeue`, and the checks of the batch script and the options."""
 
+import errno
+import os
+import subprocess
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from wedgeline.autoscale.policy import Job, JobState
-from wedgeline.autoscale.slurm import MAX_SCRIPT_SIZE, SlurmError, compute_name_prefix, parse_jobs, read_script
+from wedgeline.autoscale.slurm import (
+    MAX_SCRIPT_SIZE,
+    SlurmError,
+    SlurmPool,
+    compute_name_prefix,
+    parse_jobs,
+    read_script,
+)
 from wedgeline.cli.autoscale import run_autoscaler
 from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError, InvalidRequestError
@@ -37,6 +48,52 @@ def test_only_jobs_with_the_prefix_and_an_index_are_parsed():
         Job(8, 12, JobState.PENDING, 2, 0, "PENDING, reason Priority"),
         Job(9, 1, JobState.INACTIVE, 2, 0, "SUSPENDED, signal 9, node n2, output in /dev/null"),
     ]
+
+
+@pytest.mark.parametrize(
+    ("exit_code", "expected"), [("0:0", ""), ("", ""), ("3:0", ", exit status 3"), ("0:9", ", signal 9")]
+)
+def test_exit_code_of_slurm_23_02_and_later_is_parsed(exit_code, expected):
+    (job,) = parse_jobs(f"pool-0|7|FAILED|4|0:05|{exit_code}||None|/dev/null|\n", "pool-")
+    assert job == Job(7, 0, JobState.ENDED, 4, 5, f"FAILED{expected}")
+
+
+@pytest.mark.parametrize(
+    ("states", "expected_state"),
+    [
+        (["PENDING", "PENDING"], JobState.PENDING),
+        (["RUNNING", "REVOKED"], JobState.RUNNING),
+        (["RUNNING", "PENDING"], JobState.RUNNING),
+        (["REVOKED", "COMPLETED"], JobState.ENDED),
+        (["REVOKED"], JobState.INACTIVE),
+    ],
+)
+def test_copies_of_a_federated_job_are_one_job(states, expected_state):
+    output = "".join(f"pool-0|67108865|{state}|4|0:05|0:0||None|/dev/null|\n" for state in states)
+    assert [(job.job_id, job.state) for job in parse_jobs(output, "pool-")] == [(67108865, expected_state)]
+
+
+@pytest.mark.parametrize("is_in_job", [False, True])
+def test_jobs_get_no_variable_of_the_allocation_of_the_autoscaler(monkeypatch, is_in_job):
+    kept = {"SLURM_CONF": "/site/slurm.conf", "SBATCH_ACCOUNT": "beamline"}
+    allocated = {"SLURM_MEM_PER_CPU": "600", "SLURM_CPU_BIND": "mask_cpu:0x3", "CUDA_VISIBLE_DEVICES": "2"}
+    monkeypatch.setattr(os, "environ", kept | allocated | ({"SLURM_JOB_ID": "16"} if is_in_job else {}))
+    run_command = Mock(return_value=subprocess.CompletedProcess([], 0, b"17\n"))
+    monkeypatch.setattr(subprocess, "run", run_command)
+    assert SlurmPool("pool-", EXAMPLE_PATH, {}).submit_job(0) == 17
+    assert run_command.call_args.kwargs["env"] == (kept if is_in_job else kept | allocated)
+
+
+def test_autoscaler_runs_without_file_locks(monkeypatch, tmp_path, caplog):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr("fcntl.flock", Mock(side_effect=OSError(errno.ENOLCK, "No locks available")))
+    monkeypatch.setattr("shutil.which", str)
+    monkeypatch.setattr("wedgeline.cli.autoscale.load_config", lambda _: Mock(load_credential=lambda: CREDENTIAL))
+    monkeypatch.setattr("wedgeline.cli.autoscale.configure_logging", Mock())
+    monkeypatch.setattr("wedgeline.cli.autoscale.Autoscaler", autoscaler_type := Mock())
+    run_autoscaler(processor="p", max_job_count=2, script_path=EXAMPLE_PATH)
+    autoscaler_type.return_value.run_until_signal.assert_called_once()
+    assert "No locks available" in next(record.reason for record in caplog.records if record.levelname == "WARNING")
 
 
 def test_unreadable_line_of_the_pool_is_an_error():
