@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import numbers
 import os
 import secrets
 import time
@@ -25,12 +26,13 @@ from wedgeline.errors import (
     WedgelineError,
 )
 from wedgeline.protocol.control import format_numbered_name
+from wedgeline.protocol.next_run import describe_held_settings
 
 try:
     import httpx
     from bluesky import plan_stubs
-    from bluesky.protocols import Readable
-    from bluesky.utils import MsgGenerator
+    from bluesky.protocols import Locatable, Movable, Readable
+    from bluesky.utils import Msg, MsgGenerator, get_hinted_fields
     from ophyd_async.core import (
         AsyncStatus,
         StandardReadable,
@@ -46,6 +48,8 @@ DEFAULT_RESULT_TIMEOUT = 600.0
 REQUEST_TIMEOUT = 60.0  # The API answers well within this time, also if the registry or the gateway is down.
 CHANGE_TIMEOUT = 60.0  # This covers a restart of the API or of the gateway.
 RETRY_DELAY = 0.5
+SERIES_POLL_INTERVAL = 0.05
+MAX_WAIT_SECONDS = 10.0  # A host that loses power closes no connection, so no request waits for the whole result.
 ERROR_TYPES: dict[int, type[WedgelineError]] = {
     401: AuthenticationError,
     404: RunNotFoundError,
@@ -75,6 +79,8 @@ class Pipeline(StandardReadable):
         self._ssl_context = httpx.create_ssl_context()  # Each request would otherwise load the certificates again.
         self.run_prefix, self.result_timeout = run_prefix, result_timeout
         self._prepared_name: str | None = None  # No `trigger` has returned the result of this run yet.
+        self._held_names: list[str] = []  # The gateway may still hold settings with one of these names.
+        self._is_point_abandoned = False  # The plan was paused, or `trigger` has failed, since the last `prepare`.
         self._change_lock = asyncio.Lock()  # A withdrawal must not overtake the `PUT` that is in progress.
         self._restart_names()
         with self.add_children_as_readables():
@@ -97,21 +103,34 @@ class Pipeline(StandardReadable):
     async def unstage(self) -> None:
         """Withdraw the settings of a plan that has ended before their series, so that no later series gets them."""
         await super().unstage()
+        self._prepared_name = None
         await self._withdraw_settings()
+
+    def pause(self) -> None:
+        """The RunEngine calls this. A plan that resumes repeats its last `prepare`, which may have had no series."""
+        self._is_point_abandoned = True
+
+    def resume(self) -> None:
+        """The RunEngine calls `pause` only on a device that has this method too."""
 
     @AsyncStatus.wrap
     async def prepare(self, value: Mapping[str, Any]) -> None:
         """Send `value` as the body of `PUT /next-run`. The detector may be armed once the status is done.
 
-        A `name` that this plan has already prepared gets `.2`, `.3` and so on.
+        The request waits until the series of the previous one has reached the gateway. A `name` that this plan has
+        already prepared gets `.2`, `.3` and so on.
         """
         settings = {key: _convert_to_json(key, entry) for key, entry in value.items() if entry is not None}
         base_name = str(settings.get("name", f"{self.run_prefix}-{self._scan_id}-{next(self._run_numbers):04}"))
         self._name_counts[base_name] += 1
         name = settings["name"] = format_numbered_name(base_name, self._name_counts[base_name])
-        await self._withdraw_settings(name)  # A plan that resumes after a pause repeats its last `prepare`.
+        self._prepared_name = name
+        if self._is_point_abandoned:
+            self._is_point_abandoned = False
+            await self._withdraw_settings()
         if self._prepared_name != name:  # The plan has ended, or has prepared another run after a pause.
             return
+        self._held_names.append(name)
         try:
             status = await self._change_next_run("PUT", lambda: self._prepared_name == name, json=settings)
         except WedgelineError as error:
@@ -119,8 +138,13 @@ class Pipeline(StandardReadable):
                 return
             if not isinstance(error, UnavailableError):  # Otherwise the gateway may hold the settings.
                 self._prepared_name = None
+                self._forget_settings(name)
                 self._name_counts[base_name] -= 1
+            else:
+                self._is_point_abandoned = True
             raise
+        if self._prepared_name == name:
+            self._held_names = [name]
         for warning in status["warnings"]:
             self.log.warning(warning)
 
@@ -136,10 +160,11 @@ class Pipeline(StandardReadable):
             status = await self._wait_for_result(name)
         except WedgelineError:
             if self._prepared_name == name:
+                self._is_point_abandoned = True
                 raise
         if self._prepared_name != name:  # The plan has ended, or has prepared another run after a pause.
             return
-        self._prepared_name, statuses = None, [status, *status["stage_statuses"]]
+        self._prepared_name, self._held_names, statuses = None, [], [status, *status["stage_statuses"]]
         self._set_run_name(status["name"])
         self._set_frame_count(status["saved_frame_count"])
         self._set_missing_frame_count(status["missing_frame_count"])
@@ -154,14 +179,19 @@ class Pipeline(StandardReadable):
         The name and the position of each motor are added to the labels. This device must be among the detectors.
         """
 
+        motor_labels: dict[Any, str] = {}  # A motor keeps its label until it moves again.
+
         def take_step(
-            detectors: Sequence[Readable[Any]], step: Mapping[Any, Any] = {}, pos_cache: Any = None
+            detectors: Sequence[Readable[Any]],
+            step: Mapping[Any, Any] | Movable[Any] = {},  # noqa: B006
+            pos_cache: Any = None,
         ) -> MsgGenerator[None]:
             if self not in detectors:
                 raise InvalidRequestError(f"the detectors of the scan lack {self.name}; add it to their list")
-            yield from plan_stubs.move_per_step(step, pos_cache)
-            labels = {motor.name: _format_position(position) for motor, position in step.items()}
-            labels |= settings.get("labels") or {}
+            if not isinstance(step, Mapping):  # `log_scan` passes its motor and the position.
+                step, pos_cache = {step: pos_cache}, {step: None}
+            motor_labels.update((yield from _move_motors(step, pos_cache)))
+            labels = {motor.name: motor_labels[motor] for motor in step} | (settings.get("labels") or {})
             yield from plan_stubs.prepare(self, settings | {"labels": labels}, wait=True)
             yield from plan_stubs.trigger_and_read([*detectors, *step])
 
@@ -172,20 +202,29 @@ class Pipeline(StandardReadable):
         self._run_numbers = itertools.count(1)
         self._name_counts: Counter[str] = Counter()
 
-    async def _withdraw_settings(self, next_name: str | None = None) -> None:
-        name, self._prepared_name = self._prepared_name, next_name
-        if name is not None:
+    async def _withdraw_settings(self) -> None:
+        for name in list(self._held_names):
             await self._change_next_run("DELETE", lambda: True, name=name)
+            self._forget_settings(name)
+
+    def _forget_settings(self, name: str) -> None:
+        self._held_names = [other for other in self._held_names if other != name]
 
     async def _change_next_run(self, method: str, may_repeat: Callable[[], bool], **options: Any) -> Any:
-        """Repeat the request for `CHANGE_TIMEOUT`, while the API or the gateway is unavailable and `may_repeat`."""
+        """Repeat the request for `CHANGE_TIMEOUT` while `may_repeat`.
+
+        It is repeated if the API or the gateway is unavailable, or if the gateway awaits the previous series.
+        """
         deadline = time.monotonic() + CHANGE_TIMEOUT
         async with self._change_lock:
             while True:
                 try:
                     return await self._call_api(method, "/next-run", **options)
-                except UnavailableError:
-                    await asyncio.sleep(RETRY_DELAY)
+                except (UnavailableError, PreconditionError) as error:
+                    awaits_series = any(describe_held_settings(name) in str(error) for name in self._held_names)
+                    if isinstance(error, PreconditionError) and not awaits_series:
+                        raise
+                    await asyncio.sleep(SERIES_POLL_INTERVAL if awaits_series else RETRY_DELAY)
                     if time.monotonic() >= deadline or not may_repeat():
                         raise
 
@@ -194,16 +233,18 @@ class Pipeline(StandardReadable):
         deadline = time.monotonic() + self.result_timeout
         while True:
             try:
-                seconds = max(deadline - time.monotonic(), RETRY_DELAY)
+                seconds = min(max(deadline - time.monotonic(), RETRY_DELAY), MAX_WAIT_SECONDS)
                 return await self._call_api("GET", f"/runs/{quote(name, safe='')}", wait=round(seconds, 1))
-            except UnavailableError:
-                if time.monotonic() + RETRY_DELAY >= deadline or self._prepared_name != name:
+            except UnavailableError as error:
+                if self._prepared_name != name:
                     raise
+                if time.monotonic() + RETRY_DELAY >= deadline:
+                    raise UnavailableError(f"result_timeout ({self.result_timeout:g} s) has expired; {error}") from None
             await asyncio.sleep(RETRY_DELAY)
 
     async def _call_api(self, method: str, path: str, json: object = None, **parameters: Any) -> Any:
         headers = {"Authorization": f"Bearer {read_token(self._token_path)}"}
-        timeout = REQUEST_TIMEOUT + parameters.get("wait", 0)
+        timeout = 2 * MAX_WAIT_SECONDS if "wait" in parameters else REQUEST_TIMEOUT
         try:  # Without `trust_env`, a proxy that the environment names never gets the token.
             async with httpx.AsyncClient(base_url=self._url, verify=self._ssl_context, trust_env=False) as client:
                 response = await client.request(
@@ -229,6 +270,39 @@ def _convert_to_json(path: str, value: object) -> Any:
     if isinstance(value, str | int | None) or (isinstance(value, float) and math.isfinite(value)):
         return value
     raise InvalidRequestError(f"the setting {path} is {value!r:.200}, expected JSON data")
+
+
+def _move_motors(step: Mapping[Any, Any], pos_cache: Any) -> MsgGenerator[dict[Any, str]]:
+    """Move the motors whose value in `step` is not that in `pos_cache`, and return their positions as text."""
+    yield from plan_stubs.checkpoint()
+    group, statuses, positions = secrets.token_hex(8), {}, {}
+    for motor, value in step.items():
+        if value != pos_cache[motor]:
+            statuses[motor] = yield from plan_stubs.abs_set(motor, value, group=group)
+            pos_cache[motor] = value
+    yield from plan_stubs.wait(group)
+    for motor, status in statuses.items():
+        positions[motor] = _format_position((yield from _read_setpoint(motor, step[motor], status)))
+    return positions
+
+
+def _read_setpoint(motor: Any, value: object, status: object) -> MsgGenerator[object]:
+    """Return the position to which `motor` was sent. The `value` of a step is only an offset in a relative scan.
+
+    A readback has noise, which would give equal points different labels, so it is the last choice.
+    """
+    if not isinstance(value, numbers.Real):
+        return value
+    if isinstance(motor, Locatable):
+        location = yield Msg("locate", motor)  # type: ignore[no-untyped-call]
+        return location["setpoint"] if location else value  # A plan that is only listed gets no replies.
+    if hasattr(status, "target"):  # This is the `MoveStatus` of a positioner of the library ophyd.
+        return status.target
+    if hasattr(motor, "position"):
+        return motor.position
+    reading, fields = (yield from plan_stubs.read(motor)), get_hinted_fields(motor)
+    # Bluesky takes the origin of a relative scan from the same field, and refuses such a scan for several hinted ones.
+    return reading[next(iter(fields or reading))]["value"] if reading and len(fields) <= 1 else value
 
 
 def _format_position(position: object) -> str:

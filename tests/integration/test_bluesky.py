@@ -167,3 +167,62 @@ def test_device_repeats_the_requests_that_get_no_answer(session, beamline, monke
     engine(stage_wrapper(plan_stubs.prepare(pipeline, {"name": name}, wait=True), [pipeline]))
     assert methods == ["PUT", "PUT", "DELETE", "DELETE"]
     assert ((status := api.get_next_run())["name"], status["state"]) == (name, "discarded")
+
+
+class ReadableMotor(StandardReadable):
+    """It has no `locate`."""
+
+    def __init__(self, name=""):
+        with self.add_children_as_readables():
+            self.readback = soft_signal_rw(float)
+        super().__init__(name)
+
+    def set(self, value):
+        return self.readback.set(value)
+
+
+def test_relative_and_logarithmic_scans_label_runs_with_positions(session, client):
+    engine, events, _, detector, pipeline = session
+    with init_devices(timeout=RESULT_TIMEOUT):
+        delay, angle = soft_signal_rw(float), ReadableMotor()
+    step = pipeline.create_step(processor="peakfinder")
+    engine(plan_stubs.mv(delay, 10, angle, 20))
+    engine(plans.rel_list_grid_scan([detector, pipeline], delay, [-1], angle, [0, 0.5], per_step=step))
+    engine(plans.rel_log_scan([detector, pipeline], delay, 0, 2, 2, per_step=step))
+    labels = [client.get_run(event["pipeline-run_name"]).get_labels() for event in events]
+    assert labels == [{"delay": "9", "angle": "20"}, {"delay": "9", "angle": "20.5"}, {"delay": "11"}, {"delay": "110"}]
+
+
+def test_prepare_waits_for_the_series_of_the_previous_point(session, beamline, client, monkeypatch):
+    (engine, _, _, detector, pipeline), (stream, _, api) = session, beamline
+    names, delayed_series, send_request = [create_name(), create_name()], [create_series(1)], httpx.AsyncClient.request
+
+    async def deliver_series_after_second_put(http, method, *arguments, **options):
+        response = await send_request(http, method, *arguments, **options)
+        if method == "PUT" and options["json"]["name"] == names[1] and delayed_series:
+            stream.send_series(delayed_series.pop())
+        return response
+
+    def take_points():
+        for name in names:
+            yield from plan_stubs.prepare(pipeline, {"name": name, "processor": "peakfinder"}, wait=True)
+        yield from plan_stubs.trigger(detector, wait=True)
+        yield from plan_stubs.trigger(pipeline, wait=True)
+
+    monkeypatch.setattr(httpx.AsyncClient, "request", deliver_series_after_second_put)
+    engine(stage_wrapper(take_points(), [pipeline]))
+    assert [api.wait_for_result(name)["saved_frame_count"] for name in names] == [1, FRAME_COUNT]
+
+
+def test_wait_goes_on_after_a_request_that_gets_no_answer(session, monkeypatch):
+    (engine, events, _, detector, pipeline), timeouts, send_request = session, [], httpx.AsyncClient.request
+
+    async def lose_first_wait(http, method, *arguments, **options):
+        if method == "GET" and not timeouts:
+            timeouts.append(options["timeout"])
+            raise httpx.ReadTimeout("the host has lost power")
+        return await send_request(http, method, *arguments, **options)
+
+    monkeypatch.setattr(httpx.AsyncClient, "request", lose_first_wait)
+    engine(plans.count([detector, pipeline], per_shot=pipeline.create_step(processor="peakfinder")))
+    assert timeouts[0] < RESULT_TIMEOUT / 4 and events[0]["pipeline-processed_frame_count"] == FRAME_COUNT

@@ -24,7 +24,7 @@ from wedgeline.errors import PreconditionError, RunExistsError
 from wedgeline.gateway.earlier_runs import FIRST_RECEIVED_ID_KEY
 from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.protocol.next_run import NextRun, NextRunStatus, describe_name_collision
+from wedgeline.protocol.next_run import NextRun, NextRunStatus, describe_held_settings, describe_name_collision
 
 logger = logging.getLogger(__name__)
 
@@ -78,7 +78,7 @@ class NextRunSlot:
         """Raise an error unless the slot can hold settings with `name`. It knows no run that the registry has."""
         if self._held and (held_name := self._held.next_run.name) != name:
             raise PreconditionError(
-                f"the gateway still holds the settings of run {held_name}, whose series has not reached it; "
+                f"{describe_held_settings(held_name)}; "
                 "repeat the request after that series has started, or withdraw them with DELETE /next-run"
             )
         if (status := self.get_status(name)) and status.state == "started":

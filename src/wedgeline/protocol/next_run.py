@@ -20,6 +20,10 @@ def describe_name_collision(requested_name: str, run_name: str) -> str:
     return f"another run has taken the name {requested_name}, so the series is stored as run {run_name}"
 
 
+def describe_held_settings(name: str) -> str:
+    return f"the gateway still holds the settings of run {name}, whose series has not reached it"
+
+
 class GeometryChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Values that replace those of the detector.
 
