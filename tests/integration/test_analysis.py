@@ -258,3 +258,34 @@ def test_table_has_committed_crystal_counts_and_merge_reports_a_blocked_wedge(cl
     export_frames(client, run, tmp_path)
     ResultExporter(client, run, tmp_path / "results.bin").replace_file(allow_incomplete=True)
     assert wedgeline.open_archive(tmp_path).get_run(run.name).list_accepted_results()[0].crystal_counts == {1: 2}
+
+
+def test_run_may_have_the_name_of_a_directory_of_the_file_system(client, tmp_path):
+    (run := client.create_run("lost+found", None)).finish(0)
+    (tmp_path / run.name).mkdir()
+    RunDirectory(tmp_path / run.name, fetch_descriptor(client, run)).claim()
+    assert [each.name for each in wedgeline.open_archive(tmp_path).list_runs()] == ["lost+found"]
+
+
+def test_table_has_every_value_of_a_result_except_a_nan(client):
+    run = client.create_run("nan", "nan")
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 2)
+    run.finish()
+    rows = [{"frame": 0, "sum": 0, "mean": float("nan"), "name": "\udc80"}, {"frame": 1, "sum": 4, "mean": 0.5}]
+    client.claim_wedge("nan", timeout=60).commit("\n".join(map(json.dumps, rows)).encode())
+    table = run.get_frame_table()
+    assert (table["sum"].tolist(), table["mean"].tolist()) == ([0, 4], [None, 0.5])
+
+
+def test_exports_say_that_the_frame_count_is_uncertain(client, shared_cluster, tmp_path):
+    run = client.create_run("uncertain", "uncertain")
+    with run.open_sender() as sender:
+        sender.send_frame(0, b"frame")
+    run.finish(may_lack_last_frames=True)
+    client.claim_wedge("uncertain", timeout=60).commit(b"result")
+    for is_uncertain in (True, False):
+        for kind in ("frames", "results"):
+            output = run_cli("export", kind, run.name, tmp_path / kind, cluster=shared_cluster).stdout
+            assert ("frame count is uncertain" in output) == is_uncertain
+        run.finish(1)

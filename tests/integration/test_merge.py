@@ -6,11 +6,14 @@ from unittest.mock import Mock
 import gemmi
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.support import run_cli
 from tests.support.crystals import create_random_crystals, encode_stream
+from wedgeline import Stage, open_archive
 from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.errors import InvalidRequestError, StorageError, UnavailableError
+from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.merging import Merger, follow_runs
 
 WEDGE_SIZE = 4
@@ -208,3 +211,76 @@ def test_drained_runs_do_not_delay_an_outage_warning(client, create_run, monkeyp
     monkeypatch.setattr(type(run), "get_status", get_status := Mock(side_effect=UnavailableError("timeout")))
     next(reports)
     assert get_status.call_count == 2
+
+
+@pytest.mark.parametrize("shared_count", [WEDGE_SIZE, WEDGE_SIZE + 1])
+def test_equal_frames_are_duplicates_only_if_one_has_a_crystal(client, create_run, shared_count, monkeypatch):
+    monkeypatch.setattr("wedgeline.merging.duplicates.COMPARISON_MARGIN", 0)
+    names = []
+    for seed, wedge_count in enumerate([3, 2]):
+        run, leases = create_run(wedge_count, create_frame=lambda n, seed=seed: b"%d %d" % (n, seed * (n >= 8)))
+        for lease in leases:
+            first_frame = lease.wedge_index * WEDGE_SIZE
+            frames = {1: range(first_frame, shared_count), 2: [first_frame]}.get(lease.wedge_index, [])
+            lease.commit(encode_stream(create_random_crystals(frames, seed)))
+        names.append(run.name)
+    reports = follow_runs(client, names, Merger("P43212"), follow=False)
+    if shared_count > WEDGE_SIZE:
+        with pytest.raises(InvalidRequestError, match="have the same frames"):
+            next(reports)
+    else:
+        assert next(reports).total.crystal_count == 1
+
+
+def test_import_is_refused_in_an_archive_without_pixels(client, shared_cluster, create_run, tmp_path, monkeypatch):
+    def export_run(run, lease):
+        commit_crystals(lease, 0)
+        run_cli("export", "frames", run.name, tmp_path / run.name, cluster=shared_cluster)
+        run_cli("export", "results", run.name, tmp_path / run.name / "results.stream", cluster=shared_cluster)
+        return run.name
+
+    def import_run(source_name):
+        run_cli("run", "import", tmp_path / source_name, "--name", f"{source_name}-b", cluster=shared_cluster)
+        (run := client.get_run(f"{source_name}-b")).finish()
+        return export_run(run, client.claim_wedge(run.processor, timeout=60))
+
+    def merge_runs(*names):
+        return next(follow_runs(open_archive(tmp_path), names, Merger("P43212"), follow=False))
+
+    runs = [create_run(1, create_frame=lambda number, seed=seed: b"%d %d" % (number, seed)) for seed in range(2)]
+    name, other_name = (export_run(run, lease) for run, (lease,) in runs)
+    second_import_name = import_run(import_run(name))
+    for path in list(tmp_path.rglob("*.h5")):
+        path.unlink()
+    with pytest.raises(InvalidRequestError, match="have the same frames"):
+        merge_runs(name, second_import_name)
+    statistics = merge_runs(name, other_name)
+    assert (statistics.total.crystal_count, statistics.warnings) == (2 * WEDGE_SIZE, [])
+    to_run_info = RunDescriptor.to_run_info
+    monkeypatch.setattr(RunDescriptor, "to_run_info", lambda self: replace(to_run_info(self), import_origin=None))
+    assert "cannot be compared" in merge_runs(name, second_import_name).warnings[0]
+
+
+def test_result_that_appears_with_an_earlier_cursor_is_merged(client, create_run, monkeypatch):
+    run, leases = create_run(3)
+    for seed, lease in enumerate(leases[:2]):
+        commit_crystals(lease, seed)
+    list_results = type(run).list_accepted_results
+    with monkeypatch.context() as patch:
+        patch.setattr(type(run), "list_accepted_results", lambda self, after=0: list_results(self, after=max(after, 1)))
+        reports = follow_runs(client, [run.name], Merger("P43212"))
+        assert next(reports).total.crystal_count == WEDGE_SIZE
+    commit_crystals(leases[2], 2)
+    assert list(reports)[-1].total.crystal_count == 3 * WEDGE_SIZE
+
+
+@pytest.mark.parametrize("labeled_suffix", ["", ".index"])
+def test_excluded_run_takes_its_stages_with_it(client, labeled_suffix):
+    prefix = uuid.uuid4().hex
+    for name in (f"{prefix}-bad", f"{prefix}-bad.1"):
+        client.create_run(name, prefix, stages=[Stage("index", f"{prefix}-index")])
+        client.get_run(name + labeled_suffix).set_labels({"sample": prefix})
+    reports = follow_runs(client, [], Merger("P43212"), False, where={"sample": prefix}, exclude=["*-bad", "typo"])
+    statistics = next(reports)
+    assert list(statistics.runs) == [f"{prefix}-bad.1.index"]
+    assert [warning.partition(",")[0] for warning in statistics.warnings] == ["--exclude typo omits nothing"]

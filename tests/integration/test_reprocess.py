@@ -61,7 +61,7 @@ def test_hits_only_keeps_every_frame_that_no_complete_result_classified(client):
     source.exclude_frames([3], "it crashes the processor")
     commit_wedges(client, source, [0, 5], incomplete_wedges=[1])
     with pytest.warns(UserWarning, match="only 2 wedges"):
-        second = source.reprocess(f"{source.name}-b", hits_only=True)
+        second = source.reprocess(f"{source.name}-b", hits_only=True, keeps_exclusions=False)
     assert commit_wedges(client, second, []) == [[0, 3], [4, 5, 6, 7]]
 
 
@@ -112,3 +112,32 @@ def test_invalid_geometry_option_creates_no_run_and_geometry_in_metadata_is_a_wa
         assert output.returncode != 0 and message in " ".join(output.stderr.split())
     output = run_cli(*arguments, "--metadata", "detector_distance=0.066", cluster=shared_cluster)
     assert "'detector_distance' does not change the geometry" in output.stderr
+
+
+def test_new_run_and_its_stages_inherit_only_the_frames_that_an_operator_has_rejected(client, shared_cluster):
+    def list_exclusions(run_name):
+        gaps = client.get_run(run_name).get_status().excluded_frames
+        return [(gap.first_frame, gap.last_frame, gap.reason) for gap in gaps]
+
+    name = f"source-{secrets.token_hex(4)}"
+    source = client.create_run(name, name, 4, stages=[wedgeline.Stage("index.1", f"{name}-index")])
+    with source.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 7)
+        sender.send_frames(8, [b"frame"] * 2)
+    source.finish()
+    source.exclude_frames([1, 2], "misfire")
+    source.exclude_frames([7], "not sent")
+    client.get_run(f"{name}.index.1").exclude_frames([4], "ice")
+    commit_wedges(client, source, [0, 4, 5])
+    commit_wedges(client, client.get_run(f"{name}.index.1"), [])
+    with source.open_sender() as sender:
+        sender.send_frame(7, b"late")
+    output = run_cli("run", "reprocess", name, f"{name}-b", "--exclude", 9, cluster=shared_cluster).stdout
+    assert f"excluded from {name}-b: 1-2 (misfire)" in output and f"excluded from {name}-b.index.1: 4 (ice)" in output
+    assert commit_wedges(client, client.get_run(f"{name}-b"), range(10)) == [[0, 3], [4, 5, 6, 7], [8]]
+    assert commit_wedges(client, client.get_run(f"{name}-b.index.1"), []) == [[0, 3], [5, 6, 7], [8]]
+    source.reprocess(f"{name}-c", f"{name}-index")
+    client.get_run(f"{name}.index.1").reprocess(f"{name}-d")
+    assert list_exclusions(f"{name}-c") == list_exclusions(f"{name}-d") == [(1, 2, "misfire"), (4, 4, "ice")]
+    run_cli("run", "reprocess", name, f"{name}-e", "--no-exclusions", cluster=shared_cluster)
+    assert list_exclusions(f"{name}-e") == list_exclusions(f"{name}-e.index.1") == []

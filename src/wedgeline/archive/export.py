@@ -38,6 +38,7 @@ class FrameExport(msgspec.Struct, kw_only=True):
 
     master_file: str
     is_finished: bool
+    is_frame_count_uncertain: bool
     frame_count: int
     wedge_file_count: int
     has_images: bool
@@ -178,6 +179,7 @@ def _export_once(
     export = FrameExport(
         master_file=bytes(files.directory.layout.master_path).decode(errors="replace"),
         is_finished=status.is_finished,
+        is_frame_count_uncertain=status.is_frame_count_uncertain,
         frame_count=master.frame_count,
         wedge_file_count=master.wedge_file_count,
         has_images=bool(master.channels),

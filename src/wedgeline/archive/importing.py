@@ -74,6 +74,7 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         group_by=descriptor.group_by,
         stages=[stage for stage, _ in stages],
         labels=manifest.get_labels(),
+        _import_origin=descriptor.to_run_info().format_origin(descriptor.registry_id),
     )
     try:
         omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages)

@@ -392,6 +392,7 @@ class ResultExporter:
         index = self._index
         accepted_wedges = BitMap(entry.wedge_index for entry in self._entries) | self._unlisted_wedges
         index.is_finished = status.is_finished
+        index.is_frame_count_uncertain = status.is_frame_count_uncertain or msgspec.UNSET
         index.wedge_count = status.wedge_count
         frame_count = status.wedge_count * status.wedge_size if status.frame_count is None else status.frame_count
         excluded_frames = get_gap_frames(status.excluded_frames)

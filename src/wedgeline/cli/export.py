@@ -35,6 +35,7 @@ from wedgeline.units import format_count, format_size
 
 USUAL_DESCRIPTOR_LIMIT = 1024
 SPARE_DESCRIPTOR_COUNT = 256  # These descriptors stay available for the reader's own files.
+UNCERTAIN_COUNT_MESSAGE = "the frame count is uncertain, so the run may have had further frames"
 
 app = App()
 
@@ -82,6 +83,8 @@ def write_results(
         print(f"wrote {len(export.results)} results ({format_size(export.size)}{chunks}) to {file}")
         if export.excluded_frames:
             print(f"frames {format_gaps(export.excluded_frames)} are excluded, so no result covers them")
+        if export.is_frame_count_uncertain:
+            print(UNCERTAIN_COUNT_MESSAGE)
         if missing := describe_missing(export):
             print(
                 f"run {run} is incomplete: {'; '.join(missing)}. The full list is in {get_index_path(file.resolve())}"
@@ -160,6 +163,8 @@ def _print_frame_export(export: FrameExport) -> None:
     )
     if not export.is_finished:
         print("the run is not finished: repeat this command to export later frames")
+    if export.is_frame_count_uncertain:
+        print(UNCERTAIN_COUNT_MESSAGE)
     if export.gaps:
         print(f"frames {format_gaps(export.gaps)} are missing; /entry/frames/gaps has the full list")
     if export.excluded_frames:

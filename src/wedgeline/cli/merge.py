@@ -47,7 +47,7 @@ def merge_runs(
     where
         KEY=VALUE: merge the runs with this label, or their stages, instead of named runs. Repeat it to require more.
     exclude
-        A run that --where must not select, or a shell pattern of such names. The option can be repeated.
+        A run that --where must not select, or a shell pattern of such names. Its stages are omitted too. Repeatable.
     follow
         Report again whenever results arrive, until every run is drained, or with --where until Ctrl-C. With --json,
         each report is one line.

@@ -17,6 +17,7 @@ from wedgeline.config import load_config
 from wedgeline.errors import InvalidRequestError
 from wedgeline.health.run_rules import has_unreadable_data
 from wedgeline.protocol import control
+from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.gaps import format_gaps
 from wedgeline.protocol.labels import format_labels, parse_labels
 from wedgeline.protocol.status import RunRow, RunStatus
@@ -284,6 +285,7 @@ def reprocess_run(
     wedge_size: int | None = None,
     hits_only: bool = False,
     exclude: str | None = None,
+    no_exclusions: bool = False,
     no_stages: bool = False,
     distance: float | None = None,
     beam_center: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
@@ -312,6 +314,8 @@ def reprocess_run(
         Exclude the frames that the results of RUN have so far shown not to be hits.
     exclude
         Exclude these frame numbers and inclusive ranges, such as 3,50-52, from the new run.
+    no_exclusions
+        Take back the frames that `run exclude --frames` has excluded from RUN and its stages. By default they stay so.
     no_stages
         Create none of the stages of RUN. By default the new run has them, with the same overrides.
     distance
@@ -341,9 +345,11 @@ def reprocess_run(
             timeout,
             hits_only=hits_only,
             keeps_stages=not no_stages,
+            keeps_exclusions=not no_exclusions,
             excluded_frames=None if exclude is None else parse_frame_numbers("--exclude", exclude),
         )
         status = new_run.get_status(GAP_LIMIT, timeout)
+        stage_statuses = [stage.get_status(GAP_LIMIT, timeout) for stage in new_run.list_stages(timeout)]
     for warning in issued_warnings:
         print_diagnostic(f"warning: {escape_text(str(warning.message))}")
     if json:
@@ -355,6 +361,10 @@ def reprocess_run(
         print(f"its stage {stage.name} waits for processor {escape_text(str(stage.processor))}")
     if status.excluded_frame_count:
         print(f"it excludes {format_count(status.excluded_frame_count, 'frame')}")
+    for each in (status, *stage_statuses):
+        for gap in each.excluded_frames:
+            if gap.reason != NON_HIT_REASON and (each is status or gap not in status.excluded_frames):
+                print(f"excluded from {each.name}: {format_gaps([gap])} ({escape_text(gap.reason)})")
     for name in new_run.attachments:
         origin = "inherited" if name not in attachments else "replaced" if name in source.attachments else "added"
         print(f"attachment {name}: {origin}")

@@ -76,7 +76,7 @@ class Archive:
         with name_path_in_errors("read", self.path):
             own_names = _list_run_names(self.path)
             own_subdirectories = {name + suffix for name in own_names for suffix in _OWN_SUBDIRECTORY_SUFFIXES}
-            skipped_names = {"lost+found", *own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
+            skipped_names = {*own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
             entries = (each for each in os.scandir(self.path) if each.name not in skipped_names and each.is_dir())
             subdirectories = sorted(entry.name for entry in entries if not entry.name.startswith("."))
         for name in own_names:
@@ -88,7 +88,7 @@ class Archive:
             except FileNotFoundError:
                 continue
             except PermissionError:  # Only a read of this run, or of all runs, fails.
-                names = {subdirectory.partition("@")[0]}
+                names = {subdirectory.partition("@")[0]} - {"lost+found"}  # Only root can read that of a file system.
             for name in names:
                 layouts[name].append(ExportLayout(path, name))
         return dict(layouts)

@@ -107,6 +107,8 @@ class Client:
         group_by: str | Sequence[str] | None = None,
         stages: Sequence[Stage] = (),
         labels: Mapping[str, str] | None = None,
+        *,
+        _import_origin: str = "",
     ) -> Run:
         """Create an open run. `metadata` is JSON data; larger or binary data belongs in `attachments`.
 
@@ -121,6 +123,7 @@ class Client:
         request = build_run_request(
             name, processor, wedge_size, metadata or {}, expected_frame_count, on_gap, group_by, labels
         )
+        request = replace(request, import_origin=_import_origin)
         all_attachments = attachments = attachments or {}
         if image_format is not None:
             from wedgeline.formats.image_format import ImageFormat, encode_attachments  # Imports NumPy, which is slow.

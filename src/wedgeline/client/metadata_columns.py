@@ -40,7 +40,7 @@ def _convert_column(key: str, first_frame: int, column: Any) -> Column:
     if getattr(column, "ndim", None) == 1 and hasattr(column, "dtype"):
         if column.dtype.kind not in ARRAY_KINDS:
             raise InvalidRequestError(f"column {key!r} has dtype {column.dtype}, expected booleans, numbers or text")
-        values = column.tolist()
+        values = (column if hasattr(column, "tolist") else column.__array__()).tolist()  # h5py and xarray lack it.
     elif isinstance(column, Sequence) and not isinstance(column, str | bytes | bytearray):
         values = list(column)
     else:

@@ -178,13 +178,15 @@ class Run(RunReader):
         geometry: "Geometry | None" = None,
         keeps_stages: bool = True,
         excluded_frames: Iterable[int] | None = None,
+        keeps_exclusions: bool = True,
     ) -> "Run":
         """Create a run over the same frames. `metadata` and `attachments` add to and override those of this run.
 
         `hits_only` excludes the frames that this run's results have so far shown not to be hits. `geometry` replaces
         the one in the start message. With `keeps_stages`, the new run has the stages of this one, with the same
         overrides, except for a stage whose processor is `processor`. `excluded_frames` are excluded from the new run
-        before any of its wedges is granted.
+        before any of its wedges is granted. With `keeps_exclusions`, so are the frames that `exclude_frames` has so far
+        excluded from this run and its stages, except for gaps and late frames.
         """
         from wedgeline.formats.geometry_correction import replace_geometry  # Imports NumPy, as does the next line.
         from wedgeline.formats.stream_v2 import START_ATTACHMENT
@@ -224,7 +226,9 @@ class Run(RunReader):
         request = build_run_request(
             name, processor or self.processor, wedge_size, metadata, self.info.expected_frame_count
         )
-        request = msgspec.structs.replace(request, non_hit_frames=non_hits, excluded_frames=exclusions)
+        request = msgspec.structs.replace(
+            request, non_hit_frames=non_hits, excluded_frames=exclusions, keeps_exclusions=keeps_exclusions
+        )
         stage_requests = build_stage_requests(request, attachments, stages)
         info = register_run(self.registry, self._records, request, attachments, timeout, stage_requests, self.info)
         return Run(self.registry, self._records, info)

@@ -1,10 +1,11 @@
 """The values that a result has for single frames, such as a count of peaks or of crystals."""
 
+import json
 import re
 from collections import Counter
+from collections.abc import Iterator
 from typing import Any
 
-import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import WedgelineError
@@ -15,7 +16,10 @@ from wedgeline.formats.result_selection import SERIAL_NUMBER, list_experiment_fr
 
 FRAME_KEY = "frame"
 _PEAK_COUNT = re.compile(rb"\nnum_peaks = (\d{1,9})\n")
-_LINE_DECODER = msgspec.json.Decoder(dict[str, Any])
+_FRAME_KEY = re.compile(rb'"frame"\s*:')
+_NON_WHITESPACE = re.compile(r"\S")
+# Unlike msgspec, this decoder reads the `NaN` and `Infinity` that `json.dumps` writes. NaN is an unknown value.
+_JSON_DECODER = json.JSONDecoder(parse_constant=lambda text: None if text == "NaN" else float(text))
 
 FrameResults = tuple[list[int], dict[str, list[Any]]]  # Frame numbers, and for each name their values or None.
 
@@ -60,14 +64,26 @@ def _parse_dials_archive(payload: bytes, file_wedge_size: int) -> FrameResults:
     return numbers, {"outcome": list(map(outcomes.get, numbers)), "crystal_count": [counts[each] for each in numbers]}
 
 
+def _iter_json_values(text: str) -> Iterator[Any]:
+    index = 0
+    while (match := _NON_WHITESPACE.search(text, index)) is not None:
+        value, index = _JSON_DECODER.raw_decode(text, match.start())
+        yield value
+
+
 def _parse_json_lines(payload: bytes) -> FrameResults:
+    """A result that has the key `frame` is meant to give values, so one that cannot is an error, and not empty."""
+    if not (payload.lstrip().startswith(b"{") and _FRAME_KEY.search(payload)):
+        return [], {}
     try:
-        rows = _LINE_DECODER.decode_lines(payload)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        rows = list(_iter_json_values(payload.decode()))
+    except (ValueError, RecursionError) as error:
+        raise InvalidFrameResultsError(f"a result of JSON lines cannot be decoded: {error}") from None
+    numbers: list[Any] = [row.pop(FRAME_KEY, None) if isinstance(row, dict) else None for row in rows]
+    if int not in (number_types := set(map(type, numbers))):
         return [], {}
-    numbers: list[Any] = [row.pop(FRAME_KEY, None) for row in rows]
-    if set(map(type, numbers)) != {int}:
-        return [], {}
+    if number_types != {int}:
+        raise InvalidFrameResultsError(f"a result of JSON lines has a line without an integer as its {FRAME_KEY!r}")
     names = dict.fromkeys(name for row in rows for name in row)
     if len(names) > MAX_COLUMN_COUNT:
         raise InvalidFrameResultsError(f"a result has {len(names)} keys, expected at most {MAX_COLUMN_COUNT}")

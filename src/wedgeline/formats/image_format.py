@@ -314,6 +314,8 @@ def _convert_value(name: str, value: Any, depth: int = 0) -> Any:
         raise InvalidRequestError(f"{name:.100} is nested more than {MAX_METADATA_DEPTH} levels deep")
     if isinstance(value, np.generic | np.ndarray):
         validate_range(f"the number of elements of {name}", value.size, 0, MAX_METADATA_SIZE)
+        if value.dtype.kind in "mM":  # `tolist` would drop a unit below the microsecond.
+            raise InvalidRequestError(f"{name} is {value.dtype}, expected a number in a fixed unit, such as seconds")
         value = value.tolist()
     if isinstance(value, Mapping):
         if not all(isinstance(key, str) for key in value):

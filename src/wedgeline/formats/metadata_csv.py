@@ -4,6 +4,7 @@ Rules of the reader:
 - The header is the first line that has the frame column, with commas, semicolons, tabs or spaces as the delimiter.
   Earlier lines are titles. For a file without a frame column, it is the first line that is not empty or a comment.
 - A stored value is permanent, so a column that mixes text with other values is refused, unless it is declared as text.
+- No row that could hold values is skipped, and no text that could be a comment is stored. Both are refused.
 - A number whose decimal separator is in doubt is refused, and never guessed.
 """
 
@@ -48,6 +49,7 @@ DecimalSeparator = Literal[".", ","]
 # An integer with a leading zero, such as the sample 007, is a text.
 _NUMBER = re.compile(r"[+-]?(?!0[0-9]+$)(?=[.,]?[0-9])[0-9]*([.,]?)[0-9]*([eE][+-]?[0-9]+)?")
 _GROUPED_NUMBER = re.compile(r"[+-]?[1-9][0-9]{0,2}([.,' \u00a0\u202f][0-9]{3})+([.,][0-9]+)?")
+_COMMENT = re.compile(r"(?:^|\s)#\s")
 
 
 @dataclass(frozen=True)
@@ -66,11 +68,19 @@ class _CellParser:
         self._separator: str | None = decimal_separator or (None if delimiter == ";" else ".")
         self.parse_cell = functools.lru_cache(BLOCK_SIZE)(self._parse_cell)
 
+    def parse_last_cell(self, cell: str) -> Value | None:
+        """Like `parse_cell`, but omit a comment after a number or a boolean, where it cannot be part of the value."""
+        if "#" in cell and isinstance(value := self.parse_cell(_COMMENT.split(cell)[0]), int | float):
+            return value
+        return self.parse_cell(cell)
+
     def _parse_cell(self, cell: str) -> Value | None:
         """Raise `ValueError` with the cause."""
         if cell.isascii() and cell.isdigit() and len(cell) < MAX_INTEGER_DIGIT_COUNT and cell[0] != "0":
             return int(cell)  # Pulse ids are distinct, so the cache does not cover them.
         text = cell.strip(PADDING)
+        if _COMMENT.search(text):
+            raise ValueError("it may end in a comment; give a comment a line of its own, or name the column in --text")
         if text.lower() in CONSTANTS:
             return CONSTANTS[text.lower()]
         number_text = text.replace("\N{MINUS SIGN}", "-")
@@ -146,20 +156,24 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
     first_lines = list(itertools.islice(lines, MAX_TITLE_LINE_COUNT))
     header_number, delimiter, keys, frame_index = _find_header(first_lines, options)
     lines = itertools.chain(first_lines[header_number:], lines)
-    parse_cell = _CellParser(delimiter, options.decimal_separator).parse_cell
+    cell_parser = _CellParser(delimiter, options.decimal_separator)
     columns = [(index, key) for index, key in enumerate(keys) if key and index != frame_index]
     validate_range("the number of columns", len(columns), 1, MAX_KEY_COUNT)
     for _, key in columns:
         validate_metadata_key(f"a key in line {header_number}", key)
         if keys.count(key) > 1:
             raise InvalidRequestError(f"the header in line {header_number} has the key {key!r} more than once")
+        if _COMMENT.search(key):
+            raise InvalidRequestError(f"the key {key!r} may end in a comment; move that from line {header_number}")
         if _NUMBER.fullmatch(key) or key.lower() in ("true", "false"):
             raise InvalidRequestError(f"line {header_number} has the value {key!r}, expected a header with the keys")
     if absent_keys := set(options.text_keys) - {key for _, key in columns}:
         raise InvalidRequestError(f"--text names {min(absent_keys)!r}, but the header has the keys {keys!r:.500}")
-    parsers = [(index, key, _parse_text if key in options.text_keys else parse_cell) for index, key in columns]
-    first_values: dict[str, Value] = {}
     key_count = max(index for index, key in enumerate(keys) if key) + 1
+    cell_parsers: list[Callable[[str], Value | None]] = [cell_parser.parse_cell] * key_count
+    cell_parsers[-1] = cell_parser.parse_last_cell
+    parsers = [(index, key, _parse_text if key in options.text_keys else cell_parsers[index]) for index, key in columns]
+    first_values: dict[str, Value] = {}
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     next_frame, empty_line_number = options.first_frame or 0, None
     try:
@@ -169,14 +183,20 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
             if is_comment or not "".join(cells).strip():
                 empty_line_number = empty_line_number or (None if is_comment else line_number)
                 continue
-            if len(cells) < key_count or "".join(cells[key_count:]).strip():
+            further_text = " ".join(cells[key_count:]).strip()
+            if len(cells) < key_count or (further_text and not _COMMENT.match(further_text)):
                 raise InvalidRequestError(f"line {line_number} has {len(cells)} cells, expected {key_count}")
             if cells[0].strip() == keys[0] and [cell.strip() for cell in cells] == keys:
-                continue  # Files were concatenated, each with its header.
+                if frame_index is not None or any(type(value) is not str for value in first_values.values()):
+                    continue  # The row cannot hold values, so files were concatenated, each with its header.
+                raise InvalidRequestError(
+                    f"line {line_number} equals the header, and may or may not stand for a frame; if it has values, "
+                    f"add a column {FRAME_COLUMNS[1]!r} with the frame numbers, and otherwise remove it"
+                )
             values, index = {}, frame_index or 0
             try:
                 if frame_index is not None:
-                    next_frame = _convert_frame_number(cells[index], parse_cell, options.frame_offset)
+                    next_frame = _convert_frame_number(cells[index], cell_parsers[index], options.frame_offset)
                 elif empty_line_number:
                     raise InvalidRequestError(
                         f"line {empty_line_number} is empty, and may or may not stand for a frame; remove it, or write "

@@ -49,6 +49,7 @@ class ResultIndex(msgspec.Struct, kw_only=True):
     creation_time: float
     generation: int | None = None  # The generation is set only in the archive.
     is_finished: bool = False
+    is_frame_count_uncertain: bool | msgspec.UnsetType = msgspec.UNSET  # The field is set only if it is True.
     wedge_count: int = 0
     missing_wedges: list[tuple[int, int]] = []  # These wedges have no accepted result.
     lost_wedges: list[tuple[int, int]] = []  # Their accepted result is on no reachable receiver, nor in the file.

@@ -55,6 +55,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     # The name may have been stored before the registry checked it, and `run_id` does not show the age of the run.
     has_granted_ids: bool = False
     initial_labels: dict[str, str] = {}  # The run was created with these labels. A manifest has the current ones.
+    import_origin: str | msgspec.UnsetType = msgspec.UNSET  # See `RunInfo`. It is unset before 0.4.2.
 
     @classmethod
     def create(cls, registry_id: str, info: RunInfo, creation_time: float) -> Self:
@@ -80,6 +81,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             stage_names=info.stage_names,
             has_granted_ids=info.has_granted_ids,
             initial_labels=info.initial_labels,
+            import_origin=msgspec.UNSET if info.import_origin is None else info.import_origin,
         )
 
     def to_run_info(self) -> RunInfo:
@@ -105,6 +107,7 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
             stage_names=self.stage_names,
             has_granted_ids=self.has_granted_ids,
             initial_labels=self.initial_labels,
+            import_origin=None if self.import_origin is msgspec.UNSET else self.import_origin,
         )
 
     def validate_names(self) -> None:

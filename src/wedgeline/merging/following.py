@@ -86,7 +86,7 @@ class _RunCursor:
             self._update_gaps(status)
             self._list_moved_entries()
             if not self._is_drained:
-                self._list_new_entries()
+                self._list_new_entries(status.completed_wedge_count)
         except RunNotFoundError:
             if not self._is_drained:  # A drained run can be deleted during the merge.
                 raise
@@ -120,7 +120,7 @@ class _RunCursor:
         run_id, is_none_lost = self.run.info.run_id, not (status.lost_result_count or self._lost_wedges)
         pairs = iter_readable(self._source, run_id, entries, self._read_results, is_lost, is_none_lost=is_none_lost)
         for entry, result in pairs:
-            self._detector.validate_wedge(self.run, entry.wedge_index)
+            self._detector.validate_result(self.run, result)
             del self._pending_entries[entry.wedge_index]
             self._read_wedges.add(entry.wedge_index)
             _, old_groups = self._merged_groups.get(entry.wedge_index, (None, None))
@@ -150,9 +150,14 @@ class _RunCursor:
             # The archive is not mounted here, so the results are not lost, and waiting does not help.
             raise StorageError(f"cannot merge run {self.run.name} on this host: {error}") from None
 
-    def _list_new_entries(self) -> None:
-        """A result that was lost can return with an earlier cursor, as when its file is copied into an archive."""
-        entries = self.run.list_accepted_results(after=0 if self._lost_wedges else self._cursor)
+    def _list_new_entries(self, completed_wedge_count: int) -> None:
+        """List all results again if some are unaccounted for: the files of an archive can be copied in any order."""
+        after = self._cursor
+        self._add_entries(self.run.list_accepted_results(after=after))
+        if after and len(self._read_wedges | BitMap(self._pending_entries)) < completed_wedge_count:
+            self._add_entries(self.run.list_accepted_results())
+
+    def _add_entries(self, entries: list[AcceptedResult]) -> None:
         new_entries = (entry for entry in entries if entry.wedge_index not in self._read_wedges)
         self._pending_entries.update((entry.wedge_index, entry) for entry in new_entries)
         self._cursor = entries[-1].cursor if entries else self._cursor
@@ -216,7 +221,7 @@ class _Merge:
             f"no merged frame has the metadata key {key!r}; check its spelling, or add its values"
             for key in self._unknown_keys or ()
         ]
-        warnings = key_warnings + self._selection.warnings + outage_warnings
+        warnings = key_warnings + self._selection.warnings + self._detector.list_warnings() + outage_warnings
         return self._reporter.create_report(is_final, self._get_progress(), warnings)
 
     def _update_unknown_keys(self, result: Result) -> None:

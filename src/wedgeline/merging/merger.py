@@ -321,6 +321,16 @@ def _read_crystals(payload: bytes) -> tuple[list[Crystal], Observations]:
     return crystals, observations
 
 
+def find_crystal_frames(run: RunIdentity, result: Result) -> set[int]:
+    """Return the frames that have a crystal. Any frame of the wedge can have one that names no frame of it."""
+    wedge_frames = range(result.wedge_index * run.wedge_size, (result.wedge_index + 1) * run.wedge_size)
+    try:
+        numbers = {crystal.frame_number for crystal in _read_crystals(result.payload)[0]}
+    except (InvalidResultError, InvalidStreamError, InvalidDialsOutputError):
+        return set()  # `add_result` refuses the result, and names the cause.
+    return set(wedge_frames).intersection(numbers) if numbers.issubset(wedge_frames) else set(wedge_frames)
+
+
 def _find_groups(
     crystals: list[Crystal], groups: Mapping[str, Iterable[int]], result: Result, wedge_size: int
 ) -> list[str | None]:

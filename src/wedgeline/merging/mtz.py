@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from urllib.parse import quote
 
 import gemmi
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from wedgeline.merging.sums import MergedReflections
 
+MAX_DATASET_NAME_LENGTH = 64
 _LABEL_SUFFIX = re.compile(r"[A-Za-z0-9_.+-]{1,21}")  # A column label has at most 30 characters, and no space.
 
 
@@ -21,17 +23,19 @@ def encode_mtz(
 ) -> bytes:
     """The columns IMEAN, SIGIMEAN and N have all crystals. Those of a group end in _VALUE, or else in _~POSITION.
 
-    No label has `#` or `!`, which start a comment in libccp4's header parser.
+    The dataset of each column names its group. No label or name has `#` or `!`, which start a comment in libccp4's
+    header parser.
     """
     mtz = gemmi.Mtz(with_base=True)
     mtz.title = "Unscaled Monte Carlo merge by wedgeline"
     mtz.spacegroup = space_group
-    datasets = {"": total}
+    datasets = {"": ("merged", total)}
     for position, (value, reflections) in enumerate(groups.items(), 1):
-        datasets[f"_{value}" if _LABEL_SUFFIX.fullmatch(value) else f"_~{position}"] = reflections
+        name = f"merged_{quote(value, safe=',+()', errors='backslashreplace')}"[:MAX_DATASET_NAME_LENGTH]
+        datasets[f"_{value}" if _LABEL_SUFFIX.fullmatch(value) else f"_~{position}"] = name, reflections
     columns = list(miller_indexes.T.astype(np.float64))
-    for suffix, reflections in datasets.items():
-        mtz.add_dataset(f"merged{suffix}")
+    for suffix, (name, reflections) in datasets.items():
+        mtz.add_dataset(name)
         for label, column_type in (("IMEAN", "J"), ("SIGIMEAN", "Q"), ("N", "I")):
             mtz.add_column(label + suffix, column_type)
         columns += [reflections.compute_means(), reflections.compute_standard_errors(), reflections.counts.sum(1)]

@@ -12,6 +12,10 @@ from wedgeline.protocol.labels import validate_labels
 MAX_LISTED_NAME_COUNT = 10
 
 
+def format_run_names(names: Sequence[str]) -> str:
+    return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + (", ..." if names[MAX_LISTED_NAME_COUNT:] else "")
+
+
 class RunSelection:
     def __init__(
         self, source: RunSource, run_names: Sequence[str], where: Mapping[str, str] | None, exclude: Sequence[str]
@@ -40,19 +44,40 @@ class RunSelection:
         if not self.where:
             return self._named_runs
         matches = list(self._source.list_runs(where=self.where))
-        excluded_runs = {run for run in matches if any(fnmatchcase(run.name, pattern) for pattern in self._exclude)}
+        runs_by_pattern = {pattern: _select_by_name(matches, pattern) for pattern in self._exclude}
+        excluded_runs = set[ReadableRun]().union(*runs_by_pattern.values())
         runs = [run for run in matches if run not in excluded_runs and _can_have_crystals(run)]
         frame_sets = {(run.registry_id, run.info.frame_set_id) for run in (*runs, *excluded_runs)}
         names = [run.name for run in matches if (run.registry_id, run.info.frame_set_id) not in frame_sets]
         labels = " and ".join(f"{key}={value}" for key, value in self.where.items())
         self.warnings = [] if runs else [f"no run that indexes has the labels {labels}"]
+        self.warnings += [
+            f"--exclude {pattern} omits nothing, because no run of such a name has the labels {labels}"
+            for pattern, named_runs in runs_by_pattern.items()
+            if not named_runs
+        ]
         if names:
-            listing = ", ".join(names[:MAX_LISTED_NAME_COUNT]) + (", ..." if names[MAX_LISTED_NAME_COUNT:] else "")
+            listing = format_run_names(names)
             self.warnings.append(
                 f"runs {listing} have the labels {labels}, but are not merged: they only store frames or find hits, "
                 "and no stage of theirs is present with those labels"
             )
         return runs
+
+
+def _select_by_name(runs: Sequence[ReadableRun], pattern: str) -> set[ReadableRun]:
+    """Return the runs whose name matches `pattern`, and the stages of such runs, which are merged in their place.
+
+    The parent of a stage need not be among `runs`: it can have other labels, or have been deleted.
+    """
+    names = {(run.registry_id, run.info.run_id): run.name for run in runs}
+
+    def get_parent_name(run: ReadableRun) -> str:
+        if run.info.parent_run_id is None:
+            return run.name
+        return names.get((run.registry_id, run.info.parent_run_id)) or run.info.name.rpartition(".")[0]
+
+    return {run for run in runs if fnmatchcase(run.name, pattern) or fnmatchcase(get_parent_name(run), pattern)}
 
 
 def _can_have_crystals(run: ReadableRun) -> bool:

@@ -24,8 +24,11 @@ _Message = TypeVar("_Message")
 
 
 def convert_number(value: object) -> int | float:
-    """Accept NumPy scalars and subclasses of `int` and `float` from callers."""
-    if isinstance(value, numbers.Real):
+    """Accept NumPy scalars and subclasses of `int` and `float` from callers.
+
+    NumPy counts a `timedelta64` as an integer, which would lose its unit.
+    """
+    if isinstance(value, numbers.Real) and getattr(getattr(value, "dtype", None), "kind", "") != "m":
         return int(value) if isinstance(value, numbers.Integral) else float(value)
     raise TypeError(f"type {type(value).__name__} is not supported")
 

@@ -130,6 +130,13 @@ class RunInfo(Message, frozen=True):
     # The run was started from a `FrameSetGrant`, so it may be younger than a run with a higher id.
     has_granted_ids: bool = False
     initial_labels: dict[str, str] = {}  # The run was created with these labels. `GetLabels` returns the current ones.
+    # `run import` took the frames from the run with this `format_origin`. It is empty if they were not imported, and
+    # None for frames from before 0.4.2, of which that is unknown.
+    import_origin: str | None = None
+
+    def format_origin(self, registry_id: str) -> str:
+        """Return a name of the frames that every import of them keeps. `registry_id` has issued the ids of this run."""
+        return self.import_origin or f"{registry_id}/{self.frame_set_id}"
 
     @property
     def archive_name(self) -> str:
@@ -209,6 +216,9 @@ class CreateRun(Message, frozen=True):
     excluded_frames: bytes | None = None
     has_granted_ids: bool = False
     labels: dict[str, str] = {}  # The stages inherit them.
+    import_origin: Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)] = ""
+    # With `source_run_id`, the run and its stages exclude what an operator has excluded from that run and its stages.
+    keeps_exclusions: bool = False
 
     def describe_runs(self, frame_set_id: int, primaries: list[str], source: RunInfo | None) -> list[RunInfo]:
         """Return the run that this request creates, followed by its stages. `source` is the run `source_run_id`."""
@@ -229,6 +239,7 @@ class CreateRun(Message, frozen=True):
             source_run_id=self.source_run_id,
             has_granted_ids=self.has_granted_ids,
             initial_labels=self.labels,
+            import_origin=(source or self).import_origin,
         )
         stages = [
             msgspec.structs.replace(

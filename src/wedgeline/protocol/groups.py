@@ -170,6 +170,9 @@ def _normalize_numbers(value: object) -> object:
 
 
 def is_value_missing(value: object) -> bool:
+    """A map without any value is missing too, because no column of a wedge file shows it."""
+    if isinstance(value, dict):
+        return all(each is None or (isinstance(each, dict) and is_value_missing(each)) for each in value.values())
     return value is None or (isinstance(value, float) and math.isnan(value))
 
 

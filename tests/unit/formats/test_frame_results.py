@@ -34,3 +34,15 @@ def test_other_results_give_no_column(payload):
 def test_values_of_an_ambiguous_or_foreign_frame_are_refused(payload):
     with pytest.raises(InvalidFrameResultsError, match="a result names frame"):
         parse_frame_results(payload, FRAMES, 4)
+
+
+def test_values_that_only_python_writes_as_json_cost_no_other_value():
+    payload = b'{"frame": 0, "mean": NaN, "sum": 1}\n{"frame": 1, "mean": -Infinity, "sum": 2}\n'
+    numbers, columns = parse_frame_results(payload, FRAMES, 4)
+    assert (numbers, columns["sum"], columns["mean"]) == ([0, 1], [1, 2], [None, float("-inf")])
+
+
+@pytest.mark.parametrize("line", [b'{"frame":1,', b'{"total":3}', b"done", b"[1]", b'{"frame":1,"name":"\xff"}'])
+def test_json_lines_with_an_invalid_line_are_an_error(line):
+    with pytest.raises(InvalidFrameResultsError, match="JSON lines"):
+        parse_frame_results(b'{"frame":0,"sum":1}\n' + line, FRAMES, 4)

@@ -22,6 +22,9 @@ def read_file(tmp_path):
     ("content", "options"),
     [
         (CLEAN_FILE, {}),
+        ("frame,delay,on\n0,0.5,True # first\n1,,False,# a, b\n2,-10,True\t# last # one\n", {}),
+        ("frame delay on\n0 0.5 True\n1 nan False # the shutter was late\n2 -10 True\n", {}),
+        ("delay,on\n0.5,True\ndelay,on\n,False\n-10,True\n", {"first_frame": 0}),
         ("\ufeffFrame;delay;on;\r\n0;0,5;TRUE;\r\n1;#N/A;FALSE;\r\n;;;\r\n2;-10;TRUE;", {}),
         ("Frame data of run 5\n\non\tFrame Number\tdelay\ntrue\t2\t-10\nfalse\t1\tNaN\ntrue\t0\t.5\n", {}),
         ("# frame delay on\n0.0e+00 5e-01 True\n1.0e+00   nan False\n# comment\n2.0e+00 -10 True\n", {}),
@@ -58,6 +61,13 @@ def test_text_stays_text(read_file):
         ("frame;delay\n0;1.500\n", {}, r"--decimal-separator \."),
         ("frame;delay\n0;0,5\n1;1.5\n", {}, "line 3 has '1.5'"),
         ("frame;delay\n0;1.500,5\n", {}, "thousands separator"),
+        ("light\nlight\ndark\n", {"first_frame": 0}, "line 2 equals the header"),
+        ("light,pump\ndark,off\nlight,pump\n", {"first_frame": 0}, "line 3 equals the header"),
+        ("light\n1\nlight\n", {"first_frame": 0, "text_keys": ["light"]}, "line 3 equals the header"),
+        ("frame,state\n0,light\n1,dark # late\n", {}, "line 3 .* may end in a comment"),
+        ("frame,state\n0,# none\n", {}, "line 2 .* may end in a comment"),
+        ("frame,delay,on\n0,5 # late,True\n", {}, "line 2 .* may end in a comment"),
+        ("frame,state # of the laser\n0,light\n", {}, "key .* may end in a comment"),
         ("frame,delay\n0,5\n1,#DIV/0!\n", {}, "line 3 .* --text delay"),
         ("frame,on\n0,True\n0,False\n", {}, "line 3 gives frame 0 the value False .* True in an earlier line"),
         ('frame,on\n0,"open\n1,True\n', {}, "not valid CSV"),
@@ -70,3 +80,8 @@ def test_text_stays_text(read_file):
 def test_file_that_is_invalid_or_ambiguous_is_refused_with_the_cause(read_file, content, options, message):
     with pytest.raises(InvalidRequestError, match=message):
         read_file(content, **options)
+
+
+def test_texts_that_equal_a_key_or_have_a_number_sign_are_stored_whole(read_file):
+    metadata = read_file("frame,light,well #,name\n0,light,A#1,crystal # 3\n", text_keys=["name"])
+    assert format_csv(metadata).splitlines() == [b"frame_number,light,name,well #", b"0,light,crystal # 3,A#1"]

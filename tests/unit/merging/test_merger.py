@@ -112,6 +112,12 @@ def test_each_crystal_is_merged_into_the_group_of_its_frame(encode, tmp_path):
     assert {value: group.crystal_count for value, group in statistics.groups.items()} == {"True": 2, "laser off": 2}
     assert statistics.warnings == ["1 crystals have no group, and are only in the total"]
     assert read_mtz_rows(merger, tmp_path / "out.mtz", "IMEAN", "IMEAN_True", "IMEAN_~2") == {(2, 1, 3): [35, 15, 70]}
+    mtz = gemmi.read_mtz_file(str(tmp_path / "out.mtz"))
+    assert [column.dataset.dataset_name for column in mtz.columns_with_type("J")] == [
+        "merged",
+        "merged_True",
+        "merged_laser%20off",
+    ]
 
 
 def test_groups_past_the_limit_are_summed_in_any_order():

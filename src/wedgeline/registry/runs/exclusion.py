@@ -4,6 +4,7 @@ Rules:
 - An *optional* frame is a gap for which no wedge waits. It is looked up whenever it matters (optional_frames.py), and
   is processed like any other frame if it is saved before the grant of its wedge.
 - An *exclusion* is permanent, and belongs to one run. An operator's exclusion by number also holds for its stages.
+  A run that reprocesses it starts with a copy of those that are neither gaps nor non-hits.
 - A grant takes every frame that is saved and not excluded, and stores the other numbers with its lease. The commit
   makes those exclusions, in the transaction of the result. The frames that a result lacks are therefore exactly the
   excluded frames in its range.
@@ -13,6 +14,8 @@ Rules:
   A request that names only listed gaps excludes them for that reason. One that also names other frames excludes them
   for their content, except for the gaps that a sender has left.
 """
+
+from collections.abc import Iterable
 
 from pyroaring import BitMap
 
@@ -57,6 +60,30 @@ def transfer_exclusions(state: State, run: Run) -> None:
             stage.exclusions.add_frames(
                 batches, frames - completed_frames, run.exclusions.gaps, reason, is_atomic=False
             )
+
+
+def find_rejected_frames(runs: Iterable[Run]) -> dict[str, BitMap]:
+    """Return the frames that an operator has excluded from one of `runs` for their content, by reason."""
+    rejected_frames: dict[str, BitMap] = {}
+    for run in runs:
+        for reason, frames in run.exclusions.by_reason.items():
+            if reason != control.NON_HIT_REASON and (frames := frames - run.exclusions.gaps):
+                bitmaps.add_numbers(rejected_frames, reason, frames)
+    return rejected_frames
+
+
+def plan_inherited_exclusions(source: Run, request: control.CreateRun) -> dict[int, dict[str, BitMap]]:
+    """Return the exclusions that the run and the stages of `request` take over from `source`, by run id and reason.
+
+    A stage of `source` passes its own to the new stage of its name, or to the new run if that has its processor.
+    """
+    replaced_stages = [stage for stage in source.stages if stage.info.processor == request.processor]
+    parents = [source.parent] if source.parent else []
+    exclusions = {request.run_id: find_rejected_frames([source, *parents, *replaced_stages])}
+    for new_stage in request.stages:
+        name = control.format_stage_run_name(source.info.name, new_stage.name)
+        exclusions[new_stage.run_id] = find_rejected_frames(stage for stage in source.stages if stage.info.name == name)
+    return exclusions
 
 
 class Excluder:

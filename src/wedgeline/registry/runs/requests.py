@@ -3,21 +3,25 @@
 import itertools
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from wedgeline.errors import InvalidRequestError, RunExistsError, RunNotFoundError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
-from wedgeline.registry import schema
+from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.model.exclusions import BLOCK_SIZE
 from wedgeline.registry.parking import PendingCall
-from wedgeline.registry.runs.exclusion import Excluder
+from wedgeline.registry.runs.exclusion import Excluder, plan_inherited_exclusions
 from wedgeline.registry.runs.labels import iter_matching_runs
 from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
 EXCLUSION_REASON = "excluded by number"
 MAX_INITIAL_BITMAP_SIZE = 2 << 20  # This many bytes hold 16 million frames. The bitmap is stored in one transaction.
+MAX_INHERITED_SIZE = 1 << 20
+MAX_INHERITED_RECORD_COUNT = 512
 
 
 class RunRequests:
@@ -53,9 +57,29 @@ class RunRequests:
             return state.get_run(request.run_id).info  # Raises the error that names the record.
         if not state.tombstones.isdisjoint([request.run_id, *(stage.run_id for stage in request.stages)]):
             raise RunNotFoundError(f"run {request.name!r:.200} was deleted")
+        exclusions = self._plan_exclusions(request)
         info = self.add_runs(request, state.list_active_receivers())
+        for run_id, frames_by_reason in exclusions.items():  # They are stored in the transaction of the run.
+            for reason, frames in frames_by_reason.items():
+                state.runs[run_id].exclusions.add_frames(state.batches, frames, BitMap(), reason, is_atomic=True)
         self._exclude_initial_frames(request)
         return info
+
+    def _plan_exclusions(self, request: control.CreateRun) -> dict[int, dict[str, BitMap]]:
+        """Return the inherited exclusions by run id and reason, or refuse them if they exceed one transaction."""
+        if request.source_run_id is None or not request.keeps_exclusions:
+            return {}
+        exclusions = plan_inherited_exclusions(self._state.get_run(request.source_run_id), request)
+        frame_sets = [frames for frames_by_reason in exclusions.values() for frames in frames_by_reason.values()]
+        size = sum(len(bitmaps.serialize_bitmap(frames)) for frames in frame_sets)
+        record_count = sum(len(bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE)) for frames in frame_sets)
+        if size > MAX_INHERITED_SIZE or record_count > MAX_INHERITED_RECORD_COUNT:
+            raise InvalidRequestError(
+                f"the exclusions that run {request.name:.200} would inherit have {size} bytes in {record_count} "
+                f"records, expected at most {MAX_INHERITED_SIZE} in {MAX_INHERITED_RECORD_COUNT}; pass "
+                "--no-exclusions, and name the frames with --exclude"
+            )
+        return exclusions
 
     def add_runs(self, request: control.CreateRun, primaries: list[str]) -> control.RunInfo:
         """Validate `request`, and store its run and stages. It does not end the group of writes."""
