@@ -3,14 +3,17 @@
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 import wedgeline
+from tests.faults.test_lost_records import corrupt_every_copy
 from tests.support import run_cli, wait_until
 from wedgeline import InvalidRequestError, UnavailableError
 from wedgeline.client.added_metadata import AddedMetadataReader, ChunkStore
+from wedgeline.protocol import control
 
 CALL_FRAME_COUNT = 5000  # Each call has at least two chunks.
 
@@ -81,3 +84,44 @@ def test_values_that_the_receivers_have_lost_come_from_an_export_or_can_be_added
         assert list(wedgeline.open_archive(tmp_path).get_run("run").read_added_metadata().lost_frames) == [1]
         run.add_frame_metadata(0, {"writer": [1, 2]})
         assert read_values(client, run, 2) == [1, 2]
+
+
+def test_read_error_neither_changes_nor_hides_a_value(create_cluster):
+    cluster = create_cluster(receiver_count=2)
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", None)
+        run.add_frame_metadata(0, {"writer": ["dark-state"]})
+        for receiver in cluster.config.receivers:  # Empties their caches.
+            cluster.signal_node(receiver.name, signal.SIGKILL)
+            cluster.start_node(receiver.name)
+        corrupt_every_copy(cluster, b"dark-state")
+        assert list(run.read_added_metadata(120).lost_frames) == [0]
+        with pytest.raises(UnavailableError, match="no value of this call is stored"):
+            run.add_frame_metadata(0, {"writer": ["light-state"]}, timeout=120)
+        corrupt_every_copy(cluster, b"eark-state")  # Flips the bit back.
+        wait_until(lambda: run.read_added_metadata(120).get_values("writer", [0]) == ["dark-state"], 240)
+        assert not run.read_added_metadata().lost_frames
+
+
+def test_writer_that_cannot_read_the_archive_stores_nothing_over_a_lost_chunk(client, tmp_path, monkeypatch):
+    def list_lost_chunks(*arguments, **keywords):
+        listing = list_chunks(*arguments, **keywords)
+        return replace(listing, lost_object_ids=[lost_entry.pointer.object_id], is_loss_final=True)
+
+    def list_archive(request, *arguments):
+        return (
+            Mock(frame_locations=[location]) if isinstance(request, control.GetExports) else call(request, *arguments)
+        )
+
+    run = client.create_run("unmounted", None)
+    run.add_frame_metadata(0, {"writer": [1]})
+    list_chunks, call = ChunkStore.list_chunks, client.registry.call
+    (lost_entry,) = ChunkStore(client.registry, client.records, run.info).list_chunks().entries
+    location = control.FrameLocation(control.HostPath("host", bytes(tmp_path / "run")), "run", 1, "run", 1, 1, "marker")
+    monkeypatch.setattr(ChunkStore, "list_chunks", list_lost_chunks)
+    monkeypatch.setattr(client.registry, "call", list_archive)
+    with pytest.raises(UnavailableError, match="this host cannot read"):
+        run.add_frame_metadata(0, {"writer": [2]})
+    run.add_frame_metadata(0, {"writer": [1]})
+    run.add_frame_metadata(0, {"other": [3]})
+    assert read_values(client, run, 1) == [1]

@@ -76,8 +76,10 @@ def test_lost_table_frame_and_result_block_nothing_else(create_cluster, tmp_path
         frames, results = [], []
         with pytest.raises(wedgeline.UnavailableError, match="frame 1 "):
             frames.extend(frame.payload for frame in run.iter_frames(range(150)))
-        with pytest.raises(wedgeline.UnavailableError, match="results of wedges 1 "):
+        with pytest.raises(wedgeline.UnavailableError, match=r"result of wedge 1 .* after=2 "):
             results.extend(result.payload for result in run.iter_results())
+        assert results == [create_result(0)]
+        results.extend(result.payload for result in run.iter_results(after=2))
         assert frames == [create_payload(number) for number in (0, *range(2, 150))]
         assert results == [create_result(0), create_result(2)]
         for kind in ("frames", "results"):
@@ -166,5 +168,5 @@ def test_iterator_that_finds_a_loss_yields_the_intact_records_first(create_clust
         if is_other_receiver_down:  # It might return with the result, which a later cursor would then skip.
             assert list_payloads_before_error(run.iter_results(timeout=8), "object") == [create_result(0)]
         else:
-            results = list_payloads_before_error(run.iter_results(timeout=8), "wedges 1 ")
-            assert results == [create_result(0), create_result(2), create_result(3)]
+            assert list_payloads_before_error(run.iter_results(timeout=8), "after=2 ") == [create_result(0)]
+            assert [result.payload for result in run.iter_results(2)] == [create_result(2), create_result(3)]

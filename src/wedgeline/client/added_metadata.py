@@ -9,6 +9,7 @@ succeeds, and the coordinator never handles the values of a call.
 import contextlib
 import itertools
 import logging
+import socket
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -16,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from wedgeline.client.archive_reader import get_layout
+from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.errors import InvalidRequestError, UnavailableError, WedgelineError
 from wedgeline.formats.added_metadata_files import read_chunk_payloads
 from wedgeline.protocol import control
@@ -40,6 +41,16 @@ class _OutdatedListingError(Exception):
 
 def get_chunk_frames(entries: Iterable[control.ChunkEntry]) -> BitMap:
     return BitMap().union(*(BitMap(entry.frame_numbers) for entry in entries))
+
+
+def _can_read_chunks(location: control.FrameLocation) -> bool:
+    """Return whether a chunk that this host does not find in the directory of `location` is absent from it."""
+    try:
+        read_chunk_payloads(get_layout(location))
+    except OSError:
+        return False
+    is_own_export = not location.marker_id and location.directory.host == socket.gethostname()
+    return is_own_export or is_mounted(location)
 
 
 class ChunkStore:
@@ -149,11 +160,38 @@ class ChunkStore:
         """
         frame_numbers = range(chunks[0].first_frame, chunks[-1].first_frame + chunks[-1].frame_count)
         listing = self.list_chunks(frame_numbers, after, timeout)
-        stored = AddedMetadata(chunk for _, chunk in self.iter_chunks(listing, timeout))
+        stored_chunks = dict(self.iter_chunks(listing, timeout))
+        if unread_entries := [entry for entry in listing.entries if entry.pointer.object_id not in stored_chunks]:
+            self._require_final_loss(unread_entries, [*chunks, *stored_chunks.values()], timeout)
+        stored = AddedMetadata(stored_chunks.values())
         try:
             return list(filter(stored.compare_chunk, chunks)), listing.chunk_count
         except InvalidRequestError as error:
             raise InvalidRequestError(f"in run {self._info.name}, {error}; no value of this call is stored") from None
+
+    def _require_final_loss(
+        self, entries: list[control.ChunkEntry], known_chunks: list[MetadataChunk], timeout: float
+    ) -> None:
+        """Refuse a write while one of `entries`, which are unreadable, may return and contradict it.
+
+        A chunk with the checksum of one of `known_chunks` cannot, so the call that stored it can always be repeated.
+        """
+        known_contents = {ObjectPointer.create(0, 0, encode_chunk(chunk)).row[1:] for chunk in known_chunks}
+        if not (entries := [entry for entry in entries if entry.pointer.row[1:] not in known_contents]):
+            return
+        listing = self.list_chunks(timeout=timeout)
+        final_ids = set(listing.lost_object_ids) - set(listing.quarantined_object_ids)
+        exports = self._registry.call(control.GetExports(self._info.run_id), control.ExportList, timeout)
+        if not (listing.is_loss_final and final_ids.issuperset(entry.pointer.object_id for entry in entries)):
+            cause = "a receiver has a copy that may become readable again"
+        elif location := next((each for each in exports.frame_locations if not _can_read_chunks(each)), None):
+            cause = f"this host cannot read {location.directory.format_path()}, which may have a copy"
+        else:
+            return
+        raise UnavailableError(
+            f"the added metadata of frames {format_ranges(entry.frame_numbers for entry in entries)} of run "
+            f"{self._info.name} cannot be compared with the new values, and {cause}; no value of this call is stored"
+        )
 
     def _try_commit(self, chunks: Sequence[MetadataChunk], compared_count: int, timeout: float) -> bool:
         """Return False if the reservation has ended, as it does at a takeover."""
@@ -203,6 +241,6 @@ class AddedMetadataReader:
             listed_entries = self._lost_entries | {entry.pointer.object_id: entry for entry in entries}
             self._lost_entries = {key: each for key, each in listed_entries.items() if key not in self._object_ids}
             self._metadata.lost_frames = get_chunk_frames(self._lost_entries.values())
-            if frame_numbers is None:
+            if frame_numbers is None and not self._lost_entries:  # A lost chunk can return, so it is listed again.
                 self._read_count = listing.chunk_count
             return self._metadata

@@ -6,6 +6,7 @@ so both sources give the same answers.
 
 import contextlib
 import functools
+import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
@@ -42,6 +43,14 @@ def select_frames(frame_numbers: Iterable[int]) -> BitMap:
         validate_range("frame number", frame_numbers.start, 0, limits.MAX_FRAME_COUNT)
         frame_numbers = range(frame_numbers.start, min(frame_numbers.stop, limits.MAX_FRAME_COUNT), frame_numbers.step)
     return convert_frame_numbers("frame_numbers", frame_numbers)
+
+
+def _require_no_quarantine(run_name: str, entry: control.AcceptedResult) -> None:
+    if entry.is_quarantined:
+        raise UnavailableError(
+            f"no copy of the result of wedge {entry.wedge_index} of run {run_name} is readable, but a quarantined one "
+            f"may return; repeat the call later, or pass after={entry.cursor} to go on without that result"
+        )
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -168,17 +177,20 @@ class ReadableRun(ABC):
         """Yield the results after the cursor `after`, in commit order. With `follow`, until the run is drained.
 
         Results that are lost for good raise `UnavailableError` only after all the others. One that a receiver may
-        still bring back raises at once, because a caller that resumed at a later cursor would miss it.
+        still bring back raises at once, because a caller that resumed at a later cursor would miss it. That includes
+        a result with a quarantined copy, since nobody knows whether a read error will pass.
         """
         lost_count, archive_error = 0, None
         after = convert_to_integer("after", 0 if after is None else after)
         for page in self._iter_result_pages(after, follow, timeout):
-            readable_entries = [entry for entry in page.results if not entry.is_lost]
+            readable_entries = [entry for entry in page.results if not entry.is_lost or entry.is_quarantined]
             lost_count += page.lost_count + len(page.results) - len(readable_entries)
             while readable_entries:
+                _require_no_quarantine(self.name, readable_entries[0])
+                entries = list(itertools.takewhile(lambda entry: not entry.is_quarantined, readable_entries))
                 read_count = 0
                 try:
-                    for result in self.read_results(readable_entries, timeout):
+                    for result in self.read_results(entries, timeout):
                         read_count += 1
                         yield result
                 except ArchiveReadError as error:
@@ -186,8 +198,9 @@ class ReadableRun(ABC):
                         raise
                     archive_error, read_count = archive_error or error, read_count + 1
                 except UnavailableError:
-                    if not self._is_result_lost(readable_entries[read_count].wedge_index, timeout):
+                    if (lost_entry := self._find_lost_entry(entries[read_count].wedge_index, timeout)) is None:
                         raise
+                    _require_no_quarantine(self.name, lost_entry)
                     lost_count, read_count = lost_count + 1, read_count + 1
                 del readable_entries[:read_count]
         if archive_error:
@@ -195,12 +208,12 @@ class ReadableRun(ABC):
         if lost_count:
             raise UnavailableError(self._describe_lost_results(self.get_status(100, timeout).lost_result_wedges))
 
-    def _is_result_lost(self, wedge_index: int, timeout: float) -> bool:
+    def _find_lost_entry(self, wedge_index: int, timeout: float) -> control.AcceptedResult | None:
         """The read that has just failed may have been the first to find the loss."""
         with contextlib.suppress(UnavailableError):
             entries = self._list_wedge_results(wedge_index, min(convert_timeout(timeout), LOSS_QUERY_TIMEOUT))
-            return any(entry.is_lost for entry in entries)
-        return False
+            return next((entry for entry in entries if entry.is_lost), None)
+        return None
 
     def list_accepted_results(self, timeout: float = DEFAULT_TIMEOUT, after: int = 0) -> list[control.AcceptedResult]:
         """Return the results after the cursor `after` in commit order. `read_results` fetches their payloads."""

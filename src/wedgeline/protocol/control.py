@@ -488,7 +488,8 @@ class ChunkList(Message, frozen=True):
     entries: list[ChunkEntry]
     chunk_count: int  # This counts all chunks of the frame set.
     lost_object_ids: list[int] = []  # No reachable receiver holds these chunks of `entries`.
-    is_loss_final: bool = False  # No receiver can return with one of them.
+    is_loss_final: bool = False  # No receiver is expected to return with one of them.
+    quarantined_object_ids: list[int] = []  # These lost chunks have an unreadable copy, which may still return.
 
 
 class ReserveChunks(Message, frozen=True):
@@ -1146,7 +1147,7 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     counters: dict[str, int]
     hit_frames: bytes | None = None  # The hit frames are copied from `CommitResult`.
     excluded_frames: bytes | None = None  # The excluded frames are a roaring bitmap, or None if the wedge has none.
-    is_lost: bool = False  # Every copy of the result's payload is permanently lost.
+    is_lost: bool = False  # No copy of the result's payload is readable, and no receiver is down.
     is_complete: bool = False  # This flag is copied from `CommitResult`.
     # This maps a group name to a roaring bitmap of frames. It is None unless the run has `group_by`.
     groups: dict[str, bytes] | None = None
@@ -1154,6 +1155,7 @@ class AcceptedResult(msgspec.Struct, frozen=True, array_like=True):
     # This maps each indexed frame to its number of crystals. It is None without `group_by`, and before 0.4.1.
     crystal_counts: dict[int, int] | None = None
     unclassified_frames: bytes | None = None  # This roaring bitmap holds the frames that are neither hits nor non-hits.
+    is_quarantined: bool = False  # The result `is_lost`, but a receiver has an unreadable copy that may return.
 
 
 class GetResult(Message, frozen=True):

@@ -96,6 +96,8 @@ class ChunkRequests:
         frame_numbers = range(request.first_frame, min(request.stop_frame, MAX_FRAME_COUNT))
         entries = log.find_overlapping_entries(frame_numbers, request.after)
         pointers = [entry.pointer for entry in entries] if locations.lost else []
-        lost_ids = [pointer.object_id for pointer in pointers if locations.is_object_lost(pointer)]
-        is_loss_final = bool(lost_ids) and locations.is_loss_final and locations.has_all_inventories()
-        return control.ChunkList(entries, len(log.entries), lost_ids, is_loss_final)
+        lost_pointers = list(filter(locations.is_object_lost, pointers))
+        lost_ids = [pointer.object_id for pointer in lost_pointers]
+        quarantined_ids = [pointer.object_id for pointer in lost_pointers if locations.is_object_quarantined(pointer)]
+        is_loss_final = bool(lost_ids) and locations.may_abandon_parts and locations.has_all_inventories()
+        return control.ChunkList(entries, len(log.entries), lost_ids, is_loss_final, quarantined_ids)

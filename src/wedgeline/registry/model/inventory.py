@@ -500,6 +500,10 @@ class Locations(ReplicaPolicy):
         self.assess_series(pointer.series)
         return pointer.row[0] in self.lost.get(pointer.series, ())
 
+    def is_object_quarantined(self, pointer: ObjectPointer) -> bool:
+        """Return whether a receiver has an unreadable copy. It keeps trying that copy, which may return at any time."""
+        return any(pointer.row[0] in each.quarantined.get(pointer.series, ()) for each in self.receivers.values())
+
     def find_hung_records(self, series: Series) -> BitMap:
         """Return the required records that are not lost, but whose every copy may be on a disk with a hung read."""
         holders = [each for each in self.receivers.values() if each.is_readable and series in each.inventory]

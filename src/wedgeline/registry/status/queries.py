@@ -39,12 +39,13 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
             result.counters,
             result.hit_frames,
             run.encode_excluded_frames(wedge.wedge_index),
-            has_final_loss and state.locations.is_object_lost(result.pointer),
+            is_lost := has_final_loss and state.locations.is_object_lost(result.pointer),
             result.is_complete,
             result.groups.frames if result.groups else None,
             result.payload,
             result.groups.crystal_counts if result.groups else None,
             result.unclassified_frames,
+            is_quarantined=is_lost and state.locations.is_object_quarantined(result.pointer),
         )
         for wedge in wedges
         if (result := wedge.result)
