@@ -14,6 +14,7 @@ from tests.compatibility.stored_data import OPEN_FRAMES, PACKED_FRAMES, commit_w
 from tests.support import run_cli, wait_until
 from wedgeline.cluster_export.catalog import read_catalog
 from wedgeline.cluster_export.source import RecordSource
+from wedgeline.cluster_export.survey import survey_receivers
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.wedge_file import iter_intact_frames
 
@@ -55,7 +56,7 @@ def wait_for_descriptors(cluster, client):
     """Wait until the receivers have the descriptor of every run, which no earlier version has stored."""
 
     def has_every_descriptor():
-        with RecordSource(cluster.config, client.registry.registry_id) as source:
+        with RecordSource(cluster.config, client.registry.registry_id, survey_receivers(cluster.config)) as source:
             stored = [each for entry in read_catalog(source, []).frame_sets for each in entry.descriptors]
         return all(info in map(RunDescriptor.to_run_info, stored) for info in expected_infos)
 

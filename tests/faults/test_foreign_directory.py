@@ -7,6 +7,7 @@ import wedgeline
 from tests.support import wait_until
 from tests.support.resets import reset_registry
 from wedgeline.cluster import local
+from wedgeline.cluster_export.survey import survey_receivers
 
 
 @pytest.mark.timeout(300)
@@ -29,4 +30,9 @@ def test_receiver_changes_no_byte_of_a_directory_of_another_cluster(create_clust
     monkeypatch.setattr(local, "REJOIN_TIMEOUT", 0)  # It never joins.
     second.start_node("receiver-0")
     wait_until(lambda: "which is of another cluster" in log_path.read_text())
+    survey = survey_receivers(second.config)
+    assert (list(survey.replies), [text.partition(";")[0] for text in survey.problems]) == (
+        ["receiver-1"],
+        ["receiver-0: its data directories are of another cluster"],
+    )
     assert [path.name for path in directory.iterdir() if path.read_bytes() != contents.get(path.name)] == []

@@ -17,6 +17,7 @@ from tests.support.registry_loss import (
     wait_for_earlier_records,
 )
 from wedgeline.cluster_export.source import RecordSource
+from wedgeline.cluster_export.survey import survey_receivers
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.protocol.records import count_overlaps
 from wedgeline.protocol.tables import get_numbers
@@ -28,7 +29,7 @@ SENT_FRAME_COUNT = 850
 
 def list_frames_with_two_copies(cluster, run):
     """A sender acknowledges no other frame, unless that frame is released by now."""
-    with RecordSource(cluster.config, run.registry.registry_id) as source:
+    with RecordSource(cluster.config, run.registry.registry_id, survey_receivers(cluster.config)) as source:
         source.list_collections()
         copies = np.concatenate(list(source.iter_copies(run.info.frame_set_id)))
     copies = copies[copies["origin"] >> 32 > 0]

@@ -8,11 +8,9 @@ from typing import TypeVar
 from pyroaring import BitMap
 
 from wedgeline.cluster_export.knowledge import RELEASED_REASON, RunKnowledge, select_reasons
-from wedgeline.config import ClusterConfig
 from wedgeline.errors import UnavailableError
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.control import AcceptedResult
-from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import ObjectPointer, Row
 from wedgeline.registry.dump import load_dump
 from wedgeline.registry.model.packed_parts import PartMissError, ReadPart
@@ -28,18 +26,11 @@ class DumpReader:
         self._state = load_dump(path)
         self.registry_id = self._state.head.registry_id
         self.tombstones = self._state.tombstones
+        self.receivers = self._state.membership.receivers
 
-    def list_problems(self, config: ClusterConfig) -> list[str]:
-        """Name the dump's damaged records, and its receivers that the export cannot ask because `config` lacks them."""
-        state, names = self._state, {receiver.name for receiver in config.receivers}
-        problems = [
-            f"{info.name} is absent: the dump has it as a receiver, but the cluster file does not"
-            for info in state.membership.receivers
-            if info.state != ReceiverState.RETIRED and info.name not in names
-        ]
-        if state.damaged_records.errors:
-            problems.append(f"the dump's {state.damaged_records.describe_errors()}")
-        return problems
+    def list_problems(self) -> list[str]:
+        damaged_records = self._state.damaged_records
+        return [f"the dump's {damaged_records.describe_errors()}"] if damaged_records.errors else []
 
     def list_descriptors(self) -> list[RunDescriptor]:
         runs = self._state.runs.values()

@@ -34,6 +34,7 @@ from wedgeline.cluster_export.knowledge import (
 from wedgeline.cluster_export.objects import ObjectExporter, list_directory_objects
 from wedgeline.cluster_export.report import ClusterExport, RunExport
 from wedgeline.cluster_export.source import RecordSource
+from wedgeline.cluster_export.survey import Survey, survey_receivers
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
@@ -63,9 +64,9 @@ def export_cluster(
     job_count, root = resolve_process_count("the number of jobs", job_count), root.resolve()
     dump, is_archive = DumpReader(dump_path) if dump_path else None, (root / MARKER_NAME).exists()
     directories = find_run_directories(root)
-    with RecordSource(config) as survey:
-        exported_ids = directories.keys() & {dump.registry_id} if dump else set()
-        registry_ids = _select_registry_ids(survey, registry_id, exported_ids, is_archive)
+    survey = survey_receivers(config, dump.receivers if dump else ())
+    exported_ids = directories.keys() & {dump.registry_id} if dump else set()
+    registry_ids = _select_registry_ids(config, survey, registry_id, exported_ids, is_archive)
     if dump and dump.registry_id not in registry_ids:
         raise PreconditionError(
             f"{dump_path} is a dump of registry {dump.registry_id}, expected one of registry "
@@ -74,15 +75,16 @@ def export_cluster(
     with name_path_in_errors("create", root):
         root.mkdir(parents=True, exist_ok=True)
         sync_ancestors(root)
-    report, problems = ClusterExport(registry_ids=registry_ids, is_archive=is_archive), survey.problems
-    problems |= dict.fromkeys(dump.list_problems(config) if dump else ())
+    report, problems = ClusterExport(registry_ids=registry_ids, is_archive=is_archive), dict(survey.problems)
+    problems |= dict.fromkeys(dump.list_problems() if dump else ())
     for each_id in registry_ids:
         with (
-            RecordSource(config, each_id, survey.failed_indexes) as source,
+            RecordSource(config, each_id, survey) as source,
             WedgePool(source, job_count, report_progress) as pool,
         ):
             own_dump = dump if dump and dump.registry_id == each_id else None
             _RegistryExporter(source, pool, root, own_dump, report).export_runs(directories[each_id])
+            source.list_registries()  # A disk that has failed meanwhile can have made its frames look corrupt.
         problems |= source.problems
     report.problems = list(problems)
     return report
@@ -94,26 +96,25 @@ def _find_running_registries(config: ClusterConfig) -> set[str | None]:
 
 
 def _select_registry_ids(
-    survey: RecordSource, registry_id: str | None, exported_ids: set[str], is_archive: bool
+    config: ClusterConfig, survey: Survey, registry_id: str | None, exported_ids: set[str], is_archive: bool
 ) -> list[str]:
     """A receiver's present registry counts as an earlier one if it is lost, or if the receiver has missed the reset.
 
     `exported_ids` are the registries of which the output directory has runs, and to which a dump can add.
     """
-    replies = survey.list_registries()
-    present_ids = {reply.registry_id for reply in replies if reply.registry_id}
-    earlier_ids = [key for reply in replies for key in reply.earlier_registry_ids] + sorted(exported_ids - present_ids)
+    present_ids = {reply.registry_id for reply in survey.replies.values() if reply.registry_id}
+    earlier_ids = survey.earlier_registry_ids + sorted(exported_ids - present_ids)
     earlier_ids = list(dict.fromkeys(earlier_ids))
     present_ids -= set(earlier_ids)
     summary = f"the earlier registries are {', '.join(earlier_ids)}" if earlier_ids else "there is no earlier registry"
     summary = "; ".join([summary, *survey.problems])
     if registry_id is None:
-        if registry_ids := earlier_ids + sorted(present_ids - _find_running_registries(survey.config)):
+        if registry_ids := earlier_ids + sorted(present_ids - _find_running_registries(config)):
             return registry_ids
         raise PreconditionError(f"{summary}; `wedgeline export frames` exports a run of the running registry")
     if registry_id not in (*earlier_ids, *present_ids):
         raise InvalidRequestError(f"no receiver holds records of registry {registry_id!r:.100}; {summary}")
-    if registry_id in present_ids and is_archive and registry_id in _find_running_registries(survey.config):
+    if registry_id in present_ids and is_archive and registry_id in _find_running_registries(config):
         raise PreconditionError(f"registry {registry_id} is running, so only `wedgeline archive` may archive its runs")
     return [registry_id]
 

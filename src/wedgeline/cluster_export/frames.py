@@ -26,6 +26,7 @@ from wedgeline.archive.wedge_store import ForeignFileError, LinkHistory, WedgeUp
 from wedgeline.archive.wedge_union import RecordFile, Wedge, WedgeSummary, get_frame_numbers
 from wedgeline.cluster_export.directories import is_version_directory
 from wedgeline.cluster_export.source import RecordSource, Versions, group_versions
+from wedgeline.cluster_export.survey import Survey
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.export_layout import ExportLayout
@@ -162,7 +163,7 @@ def _select_own_rows(versions: Versions, wedge: Wedge, task: WriteTask, takes_an
 _processor: WedgeProcessor | None = None  # Each child process sets its own processor.
 
 
-def _start_child(config: ClusterConfig, registry_id: str) -> None:
+def _start_child(config: ClusterConfig, registry_id: str, survey: Survey) -> None:
     def exit_with_parent() -> None:
         if parent := multiprocessing.parent_process():
             parent.join()
@@ -170,7 +171,7 @@ def _start_child(config: ClusterConfig, registry_id: str) -> None:
 
     global _processor
     threading.Thread(target=exit_with_parent, daemon=True).start()
-    _processor = WedgeProcessor(RecordSource(config, registry_id))
+    _processor = WedgeProcessor(RecordSource(config, registry_id, survey))
 
 
 def _run_in_child(method: Callable[[WedgeProcessor, _Task], _Outcome], task: _Task) -> _Outcome:
@@ -190,7 +191,7 @@ class WedgePool:
         self._completed_count = 0
         self._processor = WedgeProcessor(source)
         self._job_count = job_count
-        context, arguments = multiprocessing.get_context("spawn"), (source.config, source.registry_id)
+        context, arguments = multiprocessing.get_context("spawn"), (source.config, source.registry_id, source.survey)
         self._executor = ProcessPoolExecutor(job_count, context, _start_child, arguments)
 
     def __enter__(self) -> Self:

@@ -29,6 +29,7 @@ from wedgeline.cluster_export.knowledge import UNREADABLE_REASON, group_gaps
 from wedgeline.cluster_export.objects import StoredObjects, UnassignedFiles, list_directory_objects
 from wedgeline.cluster_export.report import ClusterPurge, Remainder
 from wedgeline.cluster_export.source import NO_COPIES, CopySpool, RecordSource, group_versions, list_rows
+from wedgeline.cluster_export.survey import survey_receivers
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.manifest import Manifest
@@ -55,16 +56,13 @@ def purge_cluster(
     if not root.is_dir():
         raise InvalidRequestError(f"{root} is not a directory; name the one that `wedgeline export cluster` wrote")
     directories = find_run_directories(root)
-    with RecordSource(config) as survey:
-        replies = survey.list_registries()
-    registry_ids = list(dict.fromkeys(key for reply in replies for key in reply.earlier_registry_ids))
-    report, problems = ClusterPurge(registry_ids=registry_ids), survey.problems
-    for registry_id in registry_ids:
+    survey = survey_receivers(config)
+    report, problems = ClusterPurge(registry_ids=survey.earlier_registry_ids), dict(survey.problems)
+    for registry_id in report.registry_ids:
         with (
-            RecordSource(config, registry_id, survey.failed_indexes) as source,
+            RecordSource(config, registry_id, survey) as source,
             WedgePool(source, job_count, report_progress) as pool,
         ):
-            source.has_unlisted_records |= survey.has_unlisted_records
             purger = _RegistryPurger(source, pool, root, drops_corrupt_records, report)
             catalog = read_catalog(source, directories[registry_id])
             for entry in catalog.frame_sets:
@@ -72,7 +70,11 @@ def purge_cluster(
             for collection_id in catalog.other_collection_ids:
                 purger.purge_objects(collection_id, f"collection {collection_id:#x}", None)
             source.purge_empty_segments()
+            replies = source.list_registries()
         problems |= source.problems
+        if not (problems or report.remainders):  # Success needs each receiver's word that it has nothing left.
+            names = [name for name, reply in replies.items() if registry_id in reply.earlier_registry_ids]
+            problems = dict.fromkeys(f"{name} still has segments of registry {registry_id}" for name in names)
     report.problems = list(problems)
     return report
 

@@ -7,31 +7,25 @@ A *copy* is one record on one receiver, as a row of `COPY_DTYPE`. A *version* is
 import contextlib
 import tempfile
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Self, TypeVar
 
 import numpy as np
 from pyroaring import BitMap
 
-from wedgeline.cluster import probes
-from wedgeline.config import ClusterConfig, ReceiverConfig
-from wedgeline.errors import UnavailableError
+from wedgeline.cluster_export.survey import Survey
+from wedgeline.config import ClusterConfig
 from wedgeline.protocol import data
 from wedgeline.protocol.records import ID_COUNTER_BITS, Row
 from wedgeline.protocol.tables import STORED_RECORD_DTYPE, RecordArray
 from wedgeline.rpc.stored_records import StoredRecordClient
-from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
+from wedgeline.transport.connection import CONNECTION_ERRORS, Endpoint, describe_error
 
 COPY_DTYPE = np.dtype([*STORED_RECORD_DTYPE.descr, ("receiver_index", "<u2")])
 NO_COPIES: RecordArray = np.empty(0, COPY_DTYPE)
 BLOCK_FRAME_COUNT = 1 << 16  # The listing of about this many frame numbers is in memory at once.
 MAX_SPOOL_SIZE = 32 << 20  # A larger listing of one frame set moves to a temporary file.
-UNBOUND_PROBLEM = "its data directories belong to no registry, so they may be the empty mount points of its disks"
-UNEXAMINED_PROBLEM = (
-    "its data directory is new, and may be the empty mount point of a disk with earlier records; mount that disk and "
-    "restart the receiver, or run `wedgeline receiver accept-disks`"
-)
 
 Versions = dict[Row, list[int]]  # The indexes of each version's copies in an array, in the order of preference.
 _Reply = TypeVar("_Reply")
@@ -96,16 +90,17 @@ class CopySpool:
 
 
 class RecordSource:
-    def __init__(self, config: ClusterConfig, registry_id: str = "", failed_indexes: Iterable[int] = ()) -> None:
-        """Only `list_registries` works without `registry_id`."""
+    def __init__(self, config: ClusterConfig, registry_id: str, survey: Survey) -> None:
         self.config = config
         self.registry_id = registry_id
+        self.survey = survey
         self.problems: dict[str, None] = {}  # An ordered set of the reasons why a listing or a read may be incomplete.
-        self.failed_indexes = set(failed_indexes)  # These are indexes into `config.receivers`.
-        self.has_unlisted_records = bool(self.failed_indexes)  # A receiver, disk or segment could not be read.
+        # These are indexes into `survey.receivers`.
+        self.failed_indexes = {index for index, each in enumerate(survey.receivers) if each.name not in survey.replies}
+        self._has_unlisted_records = bool(survey.problems)
         self.listed_wedge_count = 0  # This sums over all calls of `iter_wedge_copies` that have ended their listing.
-        self._credential = config.load_credential()
-        self._client = StoredRecordClient(self._credential)
+        self._client = StoredRecordClient(config.load_credential(), report_problems=self._add_problems)
+        self._client.expected_disks = {name: reply.disks for name, reply in survey.replies.items()}
         self._holder_indexes: dict[int, list[int]] = {}  # The keys are collection ids.
 
     def __enter__(self) -> Self:
@@ -117,22 +112,27 @@ class RecordSource:
     def close(self) -> None:
         self._client.close()
 
+    @property
+    def has_unlisted_records(self) -> bool:
+        """Whether a receiver, a disk or a segment could not be read."""
+        return self._has_unlisted_records or bool(self.failed_indexes)
+
     @contextlib.contextmanager
     def _record_failure(self, receiver_index: int) -> Iterator[None]:
         try:
             yield
         except CONNECTION_ERRORS as error:
             self.failed_indexes.add(receiver_index)
-            self.has_unlisted_records = True
-            self.problems[f"{self.config.receivers[receiver_index].name} is absent: {describe_error(error)}"] = None
+            self.problems[f"{self.survey.receivers[receiver_index].name} has failed: {describe_error(error)}"] = None
 
-    def _add_problems(self, receiver_index: int, problems: Sequence[str]) -> None:
-        self.has_unlisted_records |= bool(problems)
-        self.problems |= dict.fromkeys(f"{self.config.receivers[receiver_index].name}: {text}" for text in problems)
+    def _add_problems(self, receiver: Endpoint, problems: Sequence[str]) -> None:
+        for text in problems:
+            self._has_unlisted_records = True
+            self.problems[f"{receiver.name}: {text}"] = None
 
-    def _call_receivers(self, call: Callable[[ReceiverConfig], _Reply]) -> dict[int, _Reply]:
+    def _call_receivers(self, call: Callable[[Endpoint], _Reply]) -> dict[int, _Reply]:
         """Return the replies by receiver index. The calls run at once, so that their timeouts do not add up."""
-        replies, receivers = {}, self.config.receivers
+        replies, receivers = {}, self.survey.receivers
         with ThreadPoolExecutor(len(receivers)) as executor:
             indexes = [index for index in range(len(receivers)) if index not in self.failed_indexes]
             for index, future in [(index, executor.submit(call, receivers[index])) for index in indexes]:
@@ -142,19 +142,14 @@ class RecordSource:
 
     # Listing
 
-    def list_registries(self) -> list[data.StoredRegistries]:
+    def list_registries(self) -> dict[str, data.StoredRegistries]:
+        """Return the present replies by receiver name, and add to `problems` each disk that has failed by now."""
         replies = self._call_receivers(self._client.list_registries)
         for index, reply in replies.items():
-            self._add_problems(index, reply.problems if reply.registry_id else [UNBOUND_PROBLEM, *reply.problems])
-        if not replies:
-            raise UnavailableError(f"no receiver answered: {'; '.join(self.problems)}")
-        # Only the new registry knows that a receiver which has joined it has not shown its earlier disks.
-        statuses = probes.probe_nodes(probes.get_cluster_status, self.config.registry_nodes, self._credential)
-        names = {each.name for status in statuses.values() for each in status.receivers if each.has_unexamined_disk}
-        for index, reply in replies.items():
-            if self.config.receivers[index].name in names and not reply.problems:
-                self._add_problems(index, [UNEXAMINED_PROBLEM])
-        return list(replies.values())
+            receiver = self.survey.receivers[index]
+            has_same_disks = reply.disks == self._client.expected_disks[receiver.name]
+            self._add_problems(receiver, reply.problems if has_same_disks else [data.OTHER_DISKS_PROBLEM])
+        return {self.survey.receivers[index].name: reply for index, reply in replies.items()}
 
     def list_collections(self) -> list[int]:
         """Return the ids of the collections that `iter_copies` can list from now on."""
@@ -170,9 +165,9 @@ class RecordSource:
         for index in sorted(set(self._holder_indexes.get(collection_id, ())) - self.failed_indexes):
             with self._record_failure(index):
                 for listing in self._client.iter_listings(
-                    self.config.receivers[index], self.registry_id, collection_id
+                    self.survey.receivers[index], self.registry_id, collection_id
                 ):
-                    self._add_problems(index, listing.problems)
+                    self._add_problems(self.survey.receivers[index], listing.problems)
                     copies = np.empty(len(listing.records), COPY_DTYPE)
                     copies[list(STORED_RECORD_DTYPE.names or ())], copies["receiver_index"] = listing.records, index
                     yield copies
@@ -201,7 +196,7 @@ class RecordSource:
         """Yield the payload of each of `copies` or None, and end early if the receiver fails."""
         if index not in self.failed_indexes:
             with self._record_failure(index):
-                receiver, records = self.config.receivers[index], _convert_to_records(copies)
+                receiver, records = self.survey.receivers[index], _convert_to_records(copies)
                 yield from self._client.read_records(receiver, self.registry_id, collection_id, records)
 
     def iter_payloads(
@@ -229,7 +224,7 @@ class RecordSource:
         for index, selection in split_copies(copies, copies["receiver_index"]):
             if index not in self.failed_indexes:
                 with self._record_failure(index):
-                    receiver, records = self.config.receivers[index], _convert_to_records(selection)
+                    receiver, records = self.survey.receivers[index], _convert_to_records(selection)
                     self._client.purge_records(receiver, self.registry_id, collection_id, records)
         return copies.compress(np.isin(copies["receiver_index"], list(self.failed_indexes)))
 

@@ -1261,6 +1261,20 @@ class KnownDisks(msgspec.Struct, frozen=True):
     abandoned_disk_ids: list[str] = []
 
 
+class KnownReceivers(msgspec.Struct, frozen=True):
+    """Every receiver of a registry, with its known disks. Each receiver stores it, so it outlives the registry."""
+
+    registry_id: str = ""
+    generation: int = 0  # This is the generation of that registry.
+    version: int = -1  # This is the version of its membership.
+    receivers: list[tuple[ReceiverInfo, KnownDisks]] = []
+
+    @property
+    def sort_key(self) -> tuple[int, int]:
+        """Of two lists of one cluster, the newer has the higher key."""
+        return self.generation, self.version
+
+
 class GetRegistryIdentity(Message, frozen=True):
     """Reply: `RegistryIdentity`. It is the only request that a registry answers to a client of another one."""
 
@@ -1319,6 +1333,8 @@ class SyncReceiver(Message, frozen=True):
     unreadable_collection_ids: list[int] = []
     known_disks: KnownDisks = KnownDisks()  # The receiver has stored these known disks from the last directive.
     lists_failed_disk: bool = False  # The inventory may have records of a disk that is not in `health.disk_ids`.
+    # This is the receiver's stored list. Its `receivers` are included only if it is that of an earlier registry.
+    known_receivers: KnownReceivers | None = None
 
 
 class Copy(Message, frozen=True):
@@ -1360,6 +1376,7 @@ class ReceiverDirective(Message, frozen=True):
     tasks: list[ReplicaTask] = []  # These tasks are new. A task that the next message does not list has ended.
     disk_refusal: str | None = None  # If it is set, this text says why the receiver must take no writes.
     known_disks: KnownDisks = KnownDisks()  # The receiver must store the known disks before it accepts a write.
+    known_receivers: KnownReceivers | None = None  # The list is included only if the request has named another one.
 
 
 WorkerRequest = (

@@ -10,6 +10,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from wedgeline.protocol.control import KnownReceivers
 from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.records import Identifier, ObjectPointer, RecordSet, Series
 from wedgeline.protocol.status import ReceiverHealth
@@ -18,6 +19,7 @@ from wedgeline.protocol.status import ReceiverHealth
 ARCHIVE_READ_PRIORITY = 2**63 - 2
 BULK_READ_PRIORITY = 2**63 - 1
 MAX_PURGE_KEY_COUNT = 1 << 20
+OTHER_DISKS_PROBLEM = "it has restarted on other disks since the start of this command; mount its own"
 
 Nonce = Annotated[int, msgspec.Meta(ge=0)]  # MessagePack limits it to 64 bits.
 
@@ -189,17 +191,23 @@ class ReceiverReport(Message, frozen=True):
 
 
 class ListStoredRegistries(Message, frozen=True):
-    """Reply: `StoredRegistries`. This request and the next four are for the admin, and need no registry."""
+    """Reply: `StoredRegistries`. This request and each `StoredDiskRequest` are for the admin, and need no registry."""
 
 
-class ListStoredSegments(Message, frozen=True):
+class StoredDiskRequest(Message, frozen=True, kw_only=True):
+    """The receiver refuses the request unless it still has `expected_disks`, the `StoredRegistries.disks` it gave."""
+
+    expected_disks: dict[str, str] | None = None
+
+
+class ListStoredSegments(StoredDiskRequest, frozen=True):
     """Reply: `StoredSegments`. `collection_id` None means every collection."""
 
     registry_id: str
     collection_id: Identifier | None = None
 
 
-class ListStoredRecords(Message, frozen=True):
+class ListStoredRecords(StoredDiskRequest, frozen=True):
     """Reply: `StoredRecords`, with every copy in one segment that has been neither dropped nor purged."""
 
     registry_id: str
@@ -207,7 +215,7 @@ class ListStoredRecords(Message, frozen=True):
     segment_nonce: Nonce
 
 
-class ReadStoredRecords(Message, frozen=True):
+class ReadStoredRecords(StoredDiskRequest, frozen=True):
     """Reply: `StoredPayloads`. `table` has rows of `STORED_RECORD_DTYPE`."""
 
     registry_id: str
@@ -215,7 +223,7 @@ class ReadStoredRecords(Message, frozen=True):
     table: bytes
 
 
-class PurgeStoredRecords(Message, frozen=True):
+class PurgeStoredRecords(StoredDiskRequest, frozen=True):
     """Durably remove copies from one segment of an earlier registry, and delete the segment if it then has none.
 
     The payload is `key_count` values of `tables.get_copy_keys`. Reply: `Purged`.
@@ -231,10 +239,15 @@ class StoredRegistries(Message, frozen=True):
     registry_id: str | None  # The receiver belongs to this registry now.
     earlier_registry_ids: list[str]  # These earlier registries still have a segment. The oldest is first.
     problems: list[str]  # Each problem names a disk that is absent or unreadable, and so may hold further records.
+    name: str | None = None  # This is the receiver's name. Versions before 0.4.2 send none of these four fields.
+    disks: dict[str, str] | None = None  # The mount points of the directories with metadata, keyed by disk id.
+    known_receivers: KnownReceivers = KnownReceivers()
+    is_of_other_cluster: bool = False  # The field has the meaning that it has in `ReceiverReport`.
 
 
 class StoredSegments(Message, frozen=True):
     segments: list[tuple[int, int]]  # Each entry holds a collection id and a segment nonce.
+    problems: list[str] = []  # Each problem names a data directory whose segments are not listed.
 
 
 class StoredRecords(Message, frozen=True):

@@ -25,3 +25,9 @@ def select_needed_disks(disks: KnownDisks) -> dict[str, str]:
     """
     unneeded_ids = [UNKNOWN_DISK_ID] if UNKNOWN_DISK_ID in disks.mount_points else disks.abandoned_disk_ids
     return {disk_id: path for disk_id, path in disks.mount_points.items() if disk_id not in unneeded_ids}
+
+
+def find_absent_disks(known: KnownDisks, disks: dict[str, str]) -> dict[str, str]:
+    """Return the needed disks of `known` that the present `disks` lack, or have only as a possible copy."""
+    present_ids = disks.keys() - find_copied_disk_ids(known.mount_points, disks)
+    return {disk_id: path for disk_id, path in select_needed_disks(known).items() if disk_id not in present_ids}

@@ -151,6 +151,7 @@ class RegistryLink:
                 unreadable_collection_ids=unreadable_collection_ids,
                 known_disks=self._binding.known_disks,
                 lists_failed_disk=context.store.lists_failed_disk,
+                known_receivers=self._binding.describe_known_receivers(),
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -173,6 +174,8 @@ class RegistryLink:
         context, binding = self._context, self._binding
         # This is the position of this directive, because the connection carries no other call.
         position = self._registry.seen_position
+        if directive.known_receivers:
+            binding.known_receivers, self._save_time = directive.known_receivers, 0.0
         retired_names = binding.retired_names
         if self._is_retired(directive.membership):
             retired_names = sorted({*retired_names, self._info.name})

@@ -4,6 +4,7 @@ from functools import partial
 
 import numpy as np
 
+from wedgeline.errors import StorageError
 from wedgeline.flow.scheduler import Resource, TrafficClass
 from wedgeline.protocol import data
 from wedgeline.protocol.limits import MAX_FRAME_SIZE, validate_range
@@ -15,12 +16,23 @@ from wedgeline.transport.connection import Connection
 
 def serve_stored_data(context: ReceiverContext, connection: Connection, request: data.StoredDataRequest) -> None:
     segment_files = context.store.segment_files
+    if isinstance(request, data.StoredDiskRequest) and request.expected_disks not in (None, segment_files.disks):
+        raise StorageError(data.OTHER_DISKS_PROBLEM)
     match request:
         case data.ListStoredRegistries():
-            earlier_ids, problems = list(segment_files.get_earlier_sizes()), segment_files.list_problems()
-            connection.send_message(data.StoredRegistries(context.store.binding.registry_id, earlier_ids, problems))
+            binding = context.store.binding
+            reply = data.StoredRegistries(
+                binding.registry_id,
+                list(segment_files.get_earlier_sizes()),
+                segment_files.list_problems(),
+                context.name,
+                segment_files.disks,
+                binding.known_receivers,
+                binding.is_of_other_cluster,
+            )
+            connection.send_message(reply)
         case data.ListStoredSegments(registry_id, collection_id):
-            connection.send_message(data.StoredSegments(segment_files.list_segments(registry_id, collection_id)))
+            connection.send_message(data.StoredSegments(*segment_files.list_segments(registry_id, collection_id)))
         case data.ListStoredRecords(registry_id, collection_id, nonce):
             records, problems = segment_files.list_records(registry_id, collection_id, nonce)
             connection.send_message(data.StoredRecords(records.tobytes(), problems))

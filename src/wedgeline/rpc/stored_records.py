@@ -3,14 +3,15 @@
 Records are rows of `STORED_RECORD_DTYPE`, one for each copy on disk, so an address can occur twice on one receiver.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 
 from wedgeline.config import Credential
-from wedgeline.errors import ProtocolError
+from wedgeline.errors import ProtocolError, StorageError
 from wedgeline.protocol import data
 from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.protocol.tables import RecordArray, get_copy_keys, view_stored_records
@@ -29,12 +30,28 @@ class RecordListing(NamedTuple):
     problems: list[str]  # These read errors may hide further records.
 
 
-class StoredRecordClient:
-    """Thread-safe. A method raises one of `CONNECTION_ERRORS` if the receiver is silent for `timeout` seconds."""
+def raise_problems(receiver: Endpoint, problems: list[str]) -> None:
+    if problems:
+        raise StorageError(f"{receiver.name}: {'; '.join(problems)}")
 
-    def __init__(self, credential: Credential, timeout: float = SILENCE_TIMEOUT) -> None:
+
+class StoredRecordClient:
+    """Thread-safe. A method raises one of `CONNECTION_ERRORS` if the receiver is silent for `timeout` seconds.
+
+    `report_problems` is called with the data directories that a listing of segments omits.
+    """
+
+    def __init__(
+        self,
+        credential: Credential,
+        timeout: float = SILENCE_TIMEOUT,
+        report_problems: Callable[[Endpoint, list[str]], None] = raise_problems,
+    ) -> None:
         self._connections = ConnectionPool(credential)
         self._timeout = timeout
+        self._report_problems = report_problems
+        # This maps a receiver's name to `StoredRegistries.disks`. On any other disks, that receiver refuses a request.
+        self.expected_disks: dict[str, dict[str, str] | None] = {}
 
     def close(self) -> None:
         self._connections.close()
@@ -55,8 +72,9 @@ class StoredRecordClient:
         self, receiver: Endpoint, registry_id: str, collection_id: int, records: RecordArray
     ) -> Iterator[bytes | None]:
         """Yield the verified payload of each of `records` in order, or None for a copy that is corrupt or gone."""
+        disks = self.expected_disks.get(receiver.name)
         for batch in _split_records(records):
-            request = data.ReadStoredRecords(registry_id, collection_id, batch.tobytes())
+            request = data.ReadStoredRecords(registry_id, collection_id, batch.tobytes(), expected_disks=disks)
             yield from self._connections.run_exchange(receiver, self._timeout, partial(_read_payloads, request))
 
     def purge_records(self, receiver: Endpoint, registry_id: str, collection_id: int, records: RecordArray) -> None:
@@ -75,7 +93,9 @@ class StoredRecordClient:
         self, receiver: Endpoint, registry_id: str, collection_id: int | None = None
     ) -> list[tuple[int, int]]:
         request = data.ListStoredSegments(registry_id, collection_id)
-        return self._call_receiver(receiver, request, data.StoredSegments).segments
+        reply = self._call_receiver(receiver, request, data.StoredSegments)
+        self._report_problems(receiver, reply.problems)
+        return reply.segments
 
     def _call_receiver(
         self,
@@ -84,6 +104,9 @@ class StoredRecordClient:
         reply_type: type[_Reply],
         payloads: Sequence[Payload] = (),
     ) -> _Reply:
+        if isinstance(request, data.StoredDiskRequest):
+            request = msgspec.structs.replace(request, expected_disks=self.expected_disks.get(receiver.name))
+
         def exchange_messages(connection: Connection) -> _Reply:
             connection.send_message(request, payloads)
             return receive_reply(connection, reply_type)

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from wedgeline.config import Credential
 from wedgeline.errors import ConfigurationError, RegistryMismatchError, StorageError
-from wedgeline.protocol.control import KnownDisks, RegistryIdentity
+from wedgeline.protocol.control import KnownDisks, KnownReceivers, RegistryIdentity
 from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID, select_needed_disks
 from wedgeline.protocol.messages import Position
 from wedgeline.storage import files
@@ -60,6 +60,8 @@ class RegistryBinding:
         self.earlier_registry_ids = newest.earlier_registry_ids
         self.seen_position = newest.seen_position
         self.known_disks = _select_known_disks(bound_metadata)
+        stored_lists = (metadata.known_receivers for metadata in bound_metadata)
+        self.known_receivers = max(stored_lists, key=lambda each: each.sort_key, default=KnownReceivers())
         self.retired_names = sorted({name for metadata in bound_metadata for name in metadata.retired_names})
         self._stored_cluster_ids = {metadata.cluster_id for metadata in bound_metadata or [newest]}
         self._unconfirmed_directories = [] if self.is_confirmed else self._list_healthy_directories()
@@ -94,6 +96,11 @@ class RegistryBinding:
         """Return the mount points, by disk id, of the known disks that are absent and may hold a needed record."""
         present_ids = {directory.metadata.disk_id for directory in self._directories}
         return {key: path for key, path in select_needed_disks(self.known_disks).items() if key not in present_ids}
+
+    def describe_known_receivers(self) -> KnownReceivers:
+        """Return the value of `SyncReceiver.known_receivers`."""
+        known = self.known_receivers
+        return replace(known, receivers=[]) if known.registry_id == self.registry_id else known
 
     def validate_registry(self, identity: RegistryIdentity) -> None:
         """Raise `RegistryMismatchError` unless the directories belong to `identity`, or may follow it."""
@@ -148,7 +155,7 @@ class RegistryBinding:
         return False
 
     def save_position(self, position: Position) -> None:
-        """Store `position`, `known_disks` and `retired_names` in each responsive directory.
+        """Store `position`, `known_disks`, `known_receivers` and `retired_names` in each responsive directory.
 
         Raises StorageError if none has them, because the caller must then execute no deletion of that position. A
         failed directory needs none of them, because its files do not change.
@@ -197,6 +204,7 @@ class RegistryBinding:
             [key for key in dict.fromkeys(earlier_ids) if key and key != identity.registry_id],
             metadata.unmoved_registry_id or metadata.registry_id,
             self.retired_names,
+            self.known_receivers,
         )
 
     def _advance_metadata(self, metadata: Metadata, position: Position) -> Metadata:
@@ -207,6 +215,7 @@ class RegistryBinding:
             seen_position=max(metadata.seen_position, position),
             known_disks=self.known_disks,
             retired_names=self.retired_names,
+            known_receivers=self.known_receivers,
         )
 
     def _save_in_directories(

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from wedgeline.errors import ConfigurationError
-from wedgeline.protocol.control import KnownDisks
+from wedgeline.protocol.control import KnownDisks, KnownReceivers
 from wedgeline.protocol.messages import Position
 from wedgeline.storage import files, layout
 from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
@@ -48,6 +48,8 @@ class Metadata(msgspec.Struct, frozen=True):
     # The earlier registry that owns the segments at the top level, until they have been moved to its subdirectory.
     unmoved_registry_id: str | None = None
     retired_names: list[str] = []  # The names under which its receiver was retired, which stay retired after a reset.
+    # The list comes from a `ReceiverDirective`. After a reset, it is the earlier registry's until the first directive.
+    known_receivers: KnownReceivers = KnownReceivers()
 
 
 class DataDirectory:

@@ -5,6 +5,7 @@ Rules:
   of its data directory names as the owner of the top level.
 - Nothing here uses the catalog or keeps an index. Each request reads the files, so the records of earlier registries
   cost no memory and no time at startup, and those of the present registry can be read while they change.
+- A directory that cannot be read is never taken for an empty one: the request fails, or its reply names the directory.
 - Only `purge_records` changes a file, and only a file of an earlier registry. It deletes a segment only after a
   listing without a read error has found no record left in it.
 """
@@ -13,7 +14,7 @@ import os
 import threading
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -33,6 +34,7 @@ from wedgeline.storage.segment import Segment, delete_segment_files, parse_segme
 
 _LOCATION_FIELDS = ("number", "size", "checksum", "offset")
 _STAT_BLOCK_SIZE = 512
+_MAX_REGISTRY_ID_LENGTH = 64
 
 
 class SegmentFiles:
@@ -54,6 +56,11 @@ class SegmentFiles:
             except OSError as error:
                 directory.stop_writes(error)
 
+    @property
+    def disks(self) -> dict[str, str]:
+        """The mount points, by disk id, of the directories that belong to a registry. Performs no I/O."""
+        return {each.metadata.disk_id: each.mount_point for each in self._directories if each.metadata.registry_id}
+
     def get_earlier_sizes(self) -> dict[str, int]:
         """Return the bytes on disk of each earlier registry that still has a segment, oldest first. Performs no I/O."""
         with self._size_lock:
@@ -65,7 +72,7 @@ class SegmentFiles:
         """Describe each disk that is absent or unreadable, and so may hold segments which no listing shows."""
         problems = [directory.problem or "" for directory in self._missing_directories]
         problems += [
-            f"disk {disk_id}, last mounted on {mount_point or 'an unknown path'}, is absent"
+            f"disk {disk_id}, last mounted on {mount_point or 'an unknown path'}, is absent; check its mount point"
             for disk_id, mount_point in self._binding.find_absent_disks().items()
         ]
         for directory in self._directories:
@@ -75,16 +82,18 @@ class SegmentFiles:
                 if self._binding.get_owner(directory) is None and _list_segments(directory, ""):
                     problems.append(f"data directory {directory.path} has segments, but no metadata with a registry id")
             except OSError as error:
-                problems.append(f"cannot list data directory {directory.path}: {error}")
+                problems.append(_describe_list_error(directory, error))
         return problems
 
-    def list_segments(self, registry_id: str, collection_id: int | None) -> list[tuple[int, int]]:
-        """Return (collection id, nonce) for each segment, without those of the directories in `list_problems`."""
-        segments = []
+    def list_segments(self, registry_id: str, collection_id: int | None) -> tuple[list[tuple[int, int]], list[str]]:
+        """Return (collection id, nonce) for each segment, and a problem for each directory that cannot be listed."""
+        segments, problems = [], []
         for directory, subdirectory_name in self._iter_subdirectories(registry_id):
-            with suppress(OSError):
+            try:
                 segments += _list_segments(directory, subdirectory_name, collection_id)
-        return sorted({(segment.collection_id, segment.nonce) for segment in segments})
+            except OSError as error:
+                problems.append(_describe_list_error(directory, error))
+        return sorted({(segment.collection_id, segment.nonce) for segment in segments}), list(dict.fromkeys(problems))
 
     def list_records(self, registry_id: str, collection_id: int, nonce: int) -> tuple[RecordArray, list[str]]:
         """Return the copies in one segment in file order, and the read errors that may hide others."""
@@ -170,28 +179,47 @@ class SegmentFiles:
     def _iter_subdirectories(self, registry_id: str) -> Iterator[tuple[DataDirectory, str]]:
         """Yield the subdirectories that can hold segments of `registry_id`. They need not exist."""
         for directory in self._directories:
-            if not directory.read_watchdog.is_expired:
-                if registry_id.isalnum():  # Anything else could name another path.
-                    yield directory, SUBDIRECTORY_PREFIX + registry_id
-                if self._binding.get_owner(directory) == registry_id:
-                    yield directory, ""
+            if registry_id.isalnum() and len(registry_id) <= _MAX_REGISTRY_ID_LENGTH:  # Any other could name any path.
+                yield directory, SUBDIRECTORY_PREFIX + registry_id
+            if self._binding.get_owner(directory) == registry_id:
+                yield directory, ""
 
     def _find_segments(self, registry_id: str, collection_id: int, nonce: int) -> list[Segment]:
-        """Return the files of one segment. There are several only if an operator has copied it between disks."""
-        segments = []
+        """Return the files of one segment. There are several only if an operator has copied it between disks.
+
+        Raises StorageError if there is none, unless every directory has shown that.
+        """
+        segments, problems = [], []
         for directory, subdirectory_name in self._iter_subdirectories(registry_id):
             segment = Segment(0, directory, collection_id, nonce, subdirectory_name)
-            with directory.read_watchdog.watch_operation():
-                if os.path.lexists(directory.get_read_path(segment.relative_path)):
+            try:
+                with _watch_read(directory), suppress(FileNotFoundError, NotADirectoryError):
+                    os.lstat(directory.get_read_path(segment.relative_path))
                     segments.append(segment)
+            except OSError as error:
+                problems.append(_describe_list_error(directory, error))
+        if problems and not segments:
+            raise StorageError(problems[0])
         return segments
+
+
+def _describe_list_error(directory: DataDirectory, error: OSError) -> str:
+    return f"cannot list data directory {directory.path}: {error.strerror or error}"
+
+
+@contextmanager
+def _watch_read(directory: DataDirectory) -> Iterator[None]:
+    """Raise OSError if the disk hangs, or if `directory` has been removed or replaced by the end of the block."""
+    if directory.read_watchdog.is_expired:
+        raise TimeoutError("the disk does not respond")
+    with directory.read_watchdog.watch_operation():
+        yield
+        directory.check_attached()
 
 
 def _list_names(directory: DataDirectory, subdirectory_name: str, prefix: str) -> list[str]:
     """A subdirectory that has just been purged is empty, and so is an operator's file with the name of one."""
-    if directory.read_watchdog.is_expired:
-        raise TimeoutError("the disk does not respond")
-    with directory.read_watchdog.watch_operation(), suppress(FileNotFoundError, NotADirectoryError):
+    with _watch_read(directory), suppress(FileNotFoundError, NotADirectoryError):
         return [name for name in os.listdir(directory.get_read_path(subdirectory_name)) if name.startswith(prefix)]
     return []
 

@@ -7,6 +7,7 @@ import numpy as np
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.cluster_export import source
 from wedgeline.cluster_export.source import COPY_DTYPE, RecordSource
+from wedgeline.cluster_export.survey import Survey
 
 
 def test_each_copy_is_in_its_wedge_whatever_the_order_of_the_segments(tmp_path, monkeypatch):
@@ -15,7 +16,7 @@ def test_each_copy_is_in_its_wedge_whatever_the_order_of_the_segments(tmp_path, 
     copies = np.zeros(2000, COPY_DTYPE)
     copies["number"], copies["offset"] = random.Random(0).choices(range(3000), k=len(copies)), range(len(copies))
     copies["origin"][100:] = 1 << 32  # The others are objects.
-    with RecordSource(LocalCluster.create(tmp_path, 2).config) as records:
+    with RecordSource(LocalCluster.create(tmp_path, 2).config, "registry", Survey()) as records:
         monkeypatch.setattr(records, "iter_copies", lambda _: np.array_split(copies, 7))
         wedges = [(index, sorted(each["offset"].tolist())) for index, each in records.iter_wedge_copies(1, 7)]
     expected_wedges = {}

@@ -235,7 +235,7 @@ class ModelReceiver:
         self.is_running, self.accepts_repair = True, True
         self.unreadable_collection_ids = []
         self.lists_failed_disk = False
-        self.known_disks = control.KnownDisks()
+        self.known_disks, self.known_receivers = control.KnownDisks(), control.KnownReceivers()
         self.other_disks = {}  # Mount points by disk id.
         self.mount_point, self.boot_id, self.has_configured_domain = "/nvme0", "", False
         self.directive, self.applied_position, self.corrupt_record_count = None, Position(), 0
@@ -254,7 +254,7 @@ class ModelReceiver:
         self._start_stream()
         if is_wiped:
             self.rows, self.disk_id = {}, f"disk-{next(self.harness.identifiers)}"
-            self.known_disks = control.KnownDisks()
+            self.known_disks, self.known_receivers = control.KnownDisks(), control.KnownReceivers()
 
     def store_rows(self, series, rows):
         self.quarantined.get(series, BitMap()).difference_update(BitMap(row[0] for row in rows))
@@ -289,6 +289,7 @@ class ModelReceiver:
                 unreadable_collection_ids=self.unreadable_collection_ids,
                 known_disks=self.known_disks,
                 lists_failed_disk=self.lists_failed_disk,
+                known_receivers=self.known_receivers,
             )
         ).reply
         if not isinstance(directive, control.ReceiverDirective):
@@ -303,6 +304,7 @@ class ModelReceiver:
     def _apply_directive(self, directive):
         self.directive, self.applied_position = directive, self.client.seen_position
         self.known_disks = directive.known_disks
+        self.known_receivers = directive.known_receivers or self.known_receivers
         deleted_ids = directive.deleted_collection_ids
         self.rows = {series: rows for series, rows in self.rows.items() if series.collection_id not in deleted_ids}
         self._descriptions = [RecordTable(item.series, pack_rows(self.get_rows(item))) for item in directive.describe]

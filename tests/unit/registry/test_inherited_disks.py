@@ -122,3 +122,45 @@ def test_receiver_that_is_down_since_the_reset_is_retired_only_as_dead(harness):
     assert not is_retired(harness, admin)
     admin.call(control.DrainReceiver("receiver-0", is_dead=True))
     assert is_retired(harness, admin)
+
+
+@pytest.mark.parametrize("remedy", ["mount", "accept"])
+@pytest.mark.parametrize("order", ["first", "last", "after a takeover"])
+def test_outdated_files_below_a_mount_point_do_not_pass_for_the_disk(harness, order, remedy):
+    receiver = harness.receivers[0 if order == "first" else 2]
+    harness.advance_time(1)
+    outdated_state = receiver.mount_point, receiver.known_disks, receiver.known_receivers
+    receiver.mount_point = "/nvme0/data"  # Its files were copied to a drive that is mounted over them.
+    receiver.start()
+    harness.advance_time(1)
+    mounted_state = receiver.mount_point, receiver.known_disks, receiver.known_receivers
+    receiver.stop()
+    receiver.mount_point, receiver.known_disks, receiver.known_receivers = outdated_state
+    receiver.is_running = order != "after a takeover"
+    reset_registry(harness)
+    if not receiver.is_running:
+        harness.restart_coordinator()
+        receiver.start()
+    assert list_refusals(harness) == [each is receiver for each in harness.receivers]
+    assert [each.has_unexamined_disk for each in get_status(harness.create_client()).receivers] == list_refusals(
+        harness
+    )
+    if remedy == "mount":
+        receiver.mount_point, receiver.known_disks, receiver.known_receivers = mounted_state
+        receiver.start()
+    else:
+        harness.create_client().call(control.AcceptDisks(receiver.info.name))
+    assert list_refusals(harness) == [False] * 3
+    assert get_status(harness.create_client()).health == Health.OK
+
+
+def test_outdated_list_of_a_receiver_that_was_down_refuses_no_replaced_disk(harness):
+    harness.advance_time(1)
+    harness.receivers[0].stop()
+    harness.receivers[1].start(is_wiped=True)
+    harness.advance_time(1)
+    harness.create_client().call(control.AcceptDisks("receiver-1"))
+    harness.advance_time(1)
+    harness.receivers[0].start()
+    admin = reset_registry(harness)
+    assert (list_refusals(harness), get_status(admin).health) == ([False] * 3, Health.OK)

@@ -52,7 +52,7 @@ def create_failing_call(error_number):
 
 def list_stored_records(store, registry_id):
     """Return the copies that `registry_id` has in the collection of `FRAMES`."""
-    segments = store.segment_files.list_segments(registry_id, FRAMES.collection_id)
+    segments = store.segment_files.list_segments(registry_id, FRAMES.collection_id)[0]
     tables = [store.segment_files.list_records(registry_id, *segment)[0].tobytes() for segment in segments]
     return view_stored_records(b"".join(tables))
 

@@ -129,8 +129,8 @@ def test_read_only_directory_keeps_its_records_under_the_earlier_registry(tmp_pa
     monkeypatch.setattr(os, "open", refuse_writes)
     with open_store(healthy, read_only) as store:
         assert not store.get_inventory()
-        assert len(store.segment_files.list_segments("first", None)) == 2
-        assert store.segment_files.list_segments("second", None) == []
+        assert len(store.segment_files.list_segments("first", None)[0]) == 2
+        assert store.segment_files.list_segments("second", None)[0] == []
 
 
 @pytest.mark.parametrize("has_other_directory", [False, True])
@@ -212,4 +212,6 @@ def test_known_disks_come_from_a_late_directory_if_the_other_was_empty_at_the_re
         store.binding.save_position(Position(1, 1))
     with open_store(tmp_path / "empty", late) as store:
         assert store.binding.known_disks == expected_disks
-        assert store.segment_files.list_problems() == ["disk absent, last mounted on /mnt/absent, is absent"]
+        assert store.segment_files.list_problems() == [
+            "disk absent, last mounted on /mnt/absent, is absent; check its mount point"
+        ]

@@ -43,7 +43,7 @@ def directory_after_reset(store, tmp_path, request):
 
 def purge_numbers(store, numbers, registry_id="first"):
     records = list_stored_records(store, registry_id)
-    for collection_id, nonce in store.segment_files.list_segments(registry_id, None):
+    for collection_id, nonce in store.segment_files.list_segments(registry_id, None)[0]:
         purged = records[(records["segment_nonce"] == nonce) & np.isin(records["number"], numbers)]
         store.segment_files.purge_records(registry_id, collection_id, nonce, get_copy_keys(purged))
 
@@ -93,7 +93,7 @@ def test_segment_with_read_errors_is_reported_and_not_deleted(directory_after_re
     with RecordingStore(directory_after_reset) as store:
         with monkeypatch.context() as patch:
             patch.setattr(os, "preadv", create_failing_call(errno.EIO))
-            for segment in store.segment_files.list_segments("first", None):
+            for segment in store.segment_files.list_segments("first", None)[0]:
                 records, problems = store.segment_files.list_records("first", *segment)
                 assert not len(records)
                 assert "read errors may hide records" in problems[0]
@@ -105,8 +105,8 @@ def test_segment_with_read_errors_is_reported_and_not_deleted(directory_after_re
 def test_other_registry_id_has_no_segment(directory_after_reset, registry_id):
     with RecordingStore(directory_after_reset) as store:
         store.write_records(FRAMES, {0: b"new"})
-        assert store.segment_files.list_segments(registry_id, None) == []
-        (segment,) = store.segment_files.list_segments("second", None)
+        assert store.segment_files.list_segments(registry_id, None)[0] == []
+        (segment,) = store.segment_files.list_segments("second", None)[0]
         assert not len(store.segment_files.list_records(registry_id, *segment)[0])
 
 

@@ -43,10 +43,9 @@ def needs_disk_review(receiver: Receiver, disks: dict[str, str]) -> bool:
 def inherit_disks(receiver: Receiver, stored: control.KnownDisks, disks: dict[str, str]) -> None:
     """After a reset, take the known disks from the receiver's `stored` list, until its present `disks` match them.
 
+    Call this at the receiver's first message, and while it `has_unexamined_disk`.
     An inherited disk holds no record of this registry, so it is abandoned for as long as it is absent.
     """
-    if receiver.known_disks and not receiver.has_unexamined_disk:
-        return
     needed_ids = select_needed_disks(stored).keys() | receiver.known_disks.keys() - {UNKNOWN_DISK_ID}
     known_disks = stored.mount_points | receiver.known_disks | {UNKNOWN_DISK_ID: ""}
     present_ids = disks.keys() - find_copied_disk_ids(known_disks, disks)

@@ -27,6 +27,7 @@ from wedgeline.registry.replicas.identity import (
     needs_disk_review,
     review_disks,
 )
+from wedgeline.registry.replicas.known_receivers import MAX_RECEIVER_COUNT, KnownReceiverExchange
 from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.runs.grant_recovery import GrantRecovery
 from wedgeline.registry.schema import MembershipRecord, SessionState
@@ -37,7 +38,6 @@ RECEIVER_SILENCE_TIMEOUT = 2.0
 RECONNECT_TIMEOUT = 3.0  # A receiver has this long to find the active coordinator after a takeover or an outage.
 # How long a quarantined copy is expected to become readable again. A sender may wait for this, with a full buffer.
 QUARANTINE_TIMEOUT = 10.0
-MAX_RECEIVER_COUNT = 512
 MAX_DISK_COUNT = 64
 
 Changes = list[tuple[Series, BitMap]]
@@ -61,6 +61,7 @@ class Receivers:
         self._grant_recovery = grant_recovery
         self._reconciler = reconciler
         self._locations = state.locations
+        self._known_receivers = KnownReceiverExchange(state)
 
     def restore_membership(self, record: MembershipRecord) -> None:
         state = self._state
@@ -106,6 +107,7 @@ class Receivers:
             tasks=tasks or [],
             disk_refusal=receiver.disk_refusal,
             known_disks=control.KnownDisks(receiver.known_disks, sorted(receiver.abandoned_disk_ids)),
+            known_receivers=self._known_receivers.create_update(request.known_receivers),
         )
 
     def _apply_message(self, call: PendingCall, request: control.SyncReceiver) -> tuple[bool, bool]:
@@ -118,6 +120,7 @@ class Receivers:
         self._refuse_second_process(call, request)
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
+        self._known_receivers.inherit_receivers(request.known_receivers)
         receiver = self._register_receiver(request)
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
@@ -256,8 +259,9 @@ class Receivers:
                 self._keep_repeats_of_absent_receivers()
         receiver.info, receiver.disk_ids, receiver.boot_id = info, disk_ids, request.boot_id
         previous_disks = receiver.known_disks, set(receiver.abandoned_disk_ids), receiver.copied_disk_ids
-        if self._state.head.generation:
+        if self._state.head.generation and (is_first_sync or not receiver.known_disks or receiver.has_unexamined_disk):
             inherit_disks(receiver, request.known_disks, disks)
+            self._known_receivers.joined_disks[info.name] = disks
         review_disks(receiver, disks, receivers.values())
         if is_changed or previous_disks != (
             receiver.known_disks,
@@ -272,6 +276,7 @@ class Receivers:
         receiver = self._get_receiver(request.name)
         if not receiver.is_up:
             raise PreconditionError(f"{request.name} is down; start it on its new disks first")
+        self._known_receivers.joined_disks.pop(request.name, None)
         if receiver.disk_refusal:
             accept_refused_disks(receiver)
         if receiver.disk_refusal or receiver.has_absent_disk or receiver.has_unexamined_disk:
