@@ -50,8 +50,12 @@ class Coordinator(Process):
                 self.core.finish_store_request(request, None)
 
     def _run_tick(self):
+        self.core.busy_monitor.record_turn(self.get_time())
         self._deliver_event(None)
         self.call_later(TICK_INTERVAL, self._run_tick)
+
+    def get_time(self):
+        return self.scheduler.now + self._clock_offset
 
     def receive_message(self, endpoint, call):
         if peer := self._relay_peers.get(endpoint):
@@ -74,7 +78,7 @@ class Coordinator(Process):
     def _deliver_event(self, function, *arguments):
         core = self.core
         was_active = core.phase == Phase.ACTIVE
-        now = self.scheduler.now + self._clock_offset
+        now = self.get_time()
         core.advance_time(now, now)
         if function:
             function(*arguments)

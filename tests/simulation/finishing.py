@@ -48,6 +48,11 @@ class FinishLedger:
                 if not sender.is_alive and not sender.is_closing
             ]
 
+    def record_seal(self, session):
+        """A waiting request derives its count now, which a session can withdraw within the same transaction."""
+        if any(request.frame_count is None for request in self._requests[session.frame_set_id]):
+            self._history.frame_sets[session.frame_set_id].stored_counts.add(session.frame_extent)
+
     def is_requested(self, run):
         return bool(self._requests[run.frame_set_id])
 

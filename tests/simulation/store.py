@@ -75,6 +75,11 @@ class Store(Process):
             self.record_event("fault: transaction delayed past its timeout")
             self.call_later(STORE_TIMEOUT + self.random.expovariate(3), self._execute_request, send_reply, request)
 
+    def touch_head(self, heads):
+        if self.data.revisions[-1][0] in heads:
+            self.record_event("registry: head touched")
+            self.data.revisions.append(self.data.revisions[-1])
+
     def _execute_request(self, send_reply, request):
         revision_count = len(self.data.revisions)
         send_reply(self.data.execute_request(request))
@@ -126,6 +131,8 @@ class Store(Process):
                 self.history.frame_sets[record.frame_set_id].session_ids.add(record.session_id)
                 if self._session_states.get(record.session_id) != record.state:
                     self._session_states[record.session_id] = record.state
+                    if record.state == schema.SessionState.SEALED:
+                        self.history.finishing.record_seal(record)
                     self.record_event(f"registry: session {record.state.name.lower()}", record)
                 elif record.has_unconfirmed_repeats:
                     self.record_event("registry: repeats unconfirmed", record)

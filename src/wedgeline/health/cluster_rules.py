@@ -86,6 +86,9 @@ def check_earlier_records(cluster: ClusterStatus, storage: StorageStatus) -> Ite
 def check_copies(cluster: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
     if not storage.is_confirmed:
         return
+    if not cluster.are_copies_counted:
+        detail = f"the copies of up to {format_count(cluster.uncounted_record_count, 'record')} are being counted again"
+        yield Finding(Health.WARNING, "Counting copies", detail)
     if cluster.lost_record_count:
         restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""
         records = format_count(cluster.lost_record_count, "record")

@@ -223,6 +223,9 @@ def describe_replication(cluster: ClusterStatus) -> Indicator:
     if lost_count := max(lost_counts):
         detail = f"{format_count(lost_count, 'record')} with no reachable copy"
         return Indicator("Copies", "unreachable", detail, Level.CRITICAL)
+    if not cluster.under_replicated_record_count and not cluster.are_copies_counted:
+        detail = f"up to {format_count(cluster.uncounted_record_count, 'record')} to count again"
+        return Indicator("Copies", "counting", detail, Level.WARNING)
     if not cluster.under_replicated_record_count and cluster.uncounted_record_count:
         detail = f"{format_count(cluster.uncounted_record_count, 'record')} too recent to count"
         return Indicator("Copies", "no repair due", detail, Level.GOOD)

@@ -103,7 +103,7 @@ def check_lost_data(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
     if not storage.is_confirmed or not run.are_copies_counted:
         # Until then, a count of zero lost records is no more reliable than any other.
         if run.saved_frame_count or run.lost_object_count or run.is_drained:
-            detail = "the registry has just become available, and knows the copies once every receiver has reported"
+            detail = "the registry is counting the copies again, after a takeover or a change among the receivers"
             yield _create_blocker(Health.WARNING, "Recovering", detail)
         return
     restart = f"restart {format_list(storage.down_receivers)}, or " if storage.down_receivers else ""

@@ -187,7 +187,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     geometry_error: str | None = None  # This says why a gateway has created the run without its `--geometry`.
 
     # --- Copies and losses ---
-    are_copies_counted: bool = True  # This is False from a takeover until the counts of lost records are known.
+    are_copies_counted: bool = True  # This is False after a takeover or a loss, until the copies are counted again.
     # This counts the records that are too new to be in the counts of copies. Just after a takeover, it covers all
     # records.
     uncounted_record_count: int = 0
@@ -418,6 +418,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     repair_eta_seconds: float | None
     problems: list[str]  # Each problem needs an operator, and says what to do. A healthy cluster has none.
     uncounted_record_count: int = 0  # This counts the records that are too new to be in the counts of copies.
+    are_copies_counted: bool = True  # This is False while the counts of copies may lack a loss, or are over 5 s old.
     archive: ArchiveStatus | None = None
 
 

@@ -9,11 +9,13 @@ from numpy.typing import NDArray
 from pyroaring import BitMap, BitMap64
 
 from wedgeline.protocol.placement import Partition
-from wedgeline.protocol.records import iter_ranges
 
 _Key = TypeVar("_Key")
 
-MAX_EXPANDED_RANGE_LENGTH = 16  # A longer range is added in one operation, and never becomes an array.
+CONTAINER_BITS = 16  # The numbers of one roaring container differ only in this many low bits.
+RUN_COOKIE = 12347  # This value starts a serialized bitmap that has run containers.
+MIN_OFFSET_CONTAINER_COUNT = 4  # A serialized bitmap with fewer containers has no table of offsets.
+MAX_ADDED_RANGE_COUNT = 256  # Up to this many ranges are added one by one, which costs less than their serialization.
 
 
 def create_range(start: int, stop: int) -> BitMap:
@@ -37,7 +39,7 @@ def convert_to_bitmap(numbers: NDArray[np.integer]) -> BitMap:
 
 
 def convert_to_array(numbers: BitMap) -> NDArray[np.int64]:
-    return np.array(numbers.to_array(), dtype=np.int64)
+    return np.frombuffer(numbers.to_array(), np.uint32).astype(np.int64)
 
 
 def compute_union(bitmaps: Iterable[BitMap]) -> BitMap:
@@ -54,6 +56,19 @@ def serialize_bitmap(numbers: BitMap) -> bytes:
 
 def take_lowest(numbers: BitMap, count: int) -> BitMap:
     return numbers.copy() if len(numbers) <= count else numbers & create_range(0, numbers[count])
+
+
+def take_containers(numbers: BitMap, limit: int) -> tuple[BitMap, int]:
+    """Remove the lowest `limit` containers from `numbers`. Return their numbers, and how many there were."""
+    stop = container_count = 0
+    while container_count < limit and numbers and stop <= numbers.max():
+        stop = ((numbers.next_set_bit(stop) >> CONTAINER_BITS) + 1) << CONTAINER_BITS
+        container_count += 1
+    if not numbers:
+        return BitMap(), 0
+    taken = numbers.copy() if stop > numbers.max() else numbers & create_range(numbers.min(), stop)
+    numbers.remove_range(0, stop)
+    return taken, container_count
 
 
 def iter_from(numbers: BitMap | BitMap64, first: int = 0) -> Iterator[int]:
@@ -128,13 +143,37 @@ def find_full_blocks(numbers: BitMap, block_size: int) -> BitMap:
 
 
 def _create_ranges(starts: NDArray[np.int64], stops: NDArray[np.int64]) -> BitMap:
-    """Return the union of the half-open ranges. The cost depends on their count, and not on their lengths."""
-    is_long = stops - starts > MAX_EXPANDED_RANGE_LENGTH
-    lengths = np.where(is_long, 0, stops - starts)
-    numbers = convert_to_bitmap(np.repeat(stops - np.cumsum(lengths), lengths) + np.arange(lengths.sum()))
-    for start, stop in zip(starts[is_long].tolist(), stops[is_long].tolist(), strict=True):
+    """Return the union of the half-open ranges, which ascend and do not touch. Empty ones are ignored."""
+    is_nonempty = starts < stops
+    starts, stops = starts[is_nonempty], stops[is_nonempty]
+    if len(starts) > MAX_ADDED_RANGE_COUNT:
+        numbers = BitMap.deserialize(_serialize_ranges(starts, stops))
+        numbers.run_optimize()
+        return numbers
+    numbers = BitMap()
+    for start, stop in zip(starts.tolist(), stops.tolist(), strict=True):
         numbers.add_range(start, stop)
     return numbers
+
+
+def _serialize_ranges(starts: NDArray[np.int64], stops: NDArray[np.int64]) -> bytes:
+    """Return the ranges in roaring's portable format, because pyroaring has no call that adds many ranges."""
+    bounds = np.arange((starts[0] >> CONTAINER_BITS) + 1, (stops[-1] >> CONTAINER_BITS) + 1) << CONTAINER_BITS
+    range_indexes = np.searchsorted(starts, bounds) - 1
+    is_split = stops[range_indexes] > bounds
+    starts = np.insert(starts, range_indexes[is_split] + 1, bounds[is_split])
+    lengths = np.insert(stops, range_indexes[is_split], bounds[is_split]) - starts
+    first_indexes = np.unique(np.append(0, np.searchsorted(starts, bounds[bounds <= starts[-1]])))
+    container_count, run_counts = len(first_indexes), np.diff(first_indexes, append=len(starts))
+    descriptions = [starts[first_indexes] >> CONTAINER_BITS, np.add.reduceat(lengths, first_indexes) - 1]
+    header = np.array([RUN_COOKIE, container_count - 1], "<u2").tobytes()
+    header += np.packbits(np.ones(container_count, bool), bitorder="little").tobytes()
+    header += np.stack(descriptions, axis=1).astype("<u2").tobytes()
+    if container_count >= MIN_OFFSET_CONTAINER_COUNT:
+        offsets = len(header) + 4 * container_count + 4 * first_indexes + 2 * np.arange(container_count)
+        header += offsets.astype("<u4").tobytes()
+    runs = np.stack([starts.astype("<u2"), (lengths - 1).astype("<u2")], axis=1)
+    return header + np.insert(runs.ravel(), 2 * first_indexes, run_counts).tobytes()
 
 
 def find_overlapping_blocks(numbers: BitMap, block_size: int) -> BitMap:
@@ -148,10 +187,12 @@ def find_overlapping_blocks(numbers: BitMap, block_size: int) -> BitMap:
 
 def expand_blocks(indexes: BitMap, block_size: int) -> BitMap:
     """Return every number of the blocks `indexes`."""
-    numbers = BitMap()
-    for index_range in iter_ranges(indexes):
-        numbers.add_range(index_range.start * block_size, index_range.stop * block_size)
-    return numbers
+    if not indexes or block_size == 1:
+        return indexes.copy()
+    if indexes.max() - indexes.min() < len(indexes):
+        return create_range(indexes.min() * block_size, (indexes.max() + 1) * block_size)
+    firsts, lasts = map(convert_to_array, find_range_bounds(indexes))
+    return _create_ranges(firsts * block_size, (lasts + 1) * block_size)
 
 
 def add_numbers(bitmaps: dict[_Key, BitMap], key: _Key, numbers: BitMap) -> None:

@@ -12,6 +12,19 @@ class Clock:
     monotonic: float = 0.0
     wall: float = 0.0  # The wall time is only displayed.
     service: float = 0.0  # The service time stops while clients cannot be served. Every expiry is measured on it.
+    # The oldest call that has arrived, and that waits for its turn, is this many seconds old. Workers queue apart.
+    queue_delay: float = 0.0
+    worker_queue_delay: float = 0.0
+
+    @property
+    def heard_time(self) -> float:
+        """The service time up to which calls have been handled. Time in our own queue is no silence of a client."""
+        return self.service - self.queue_delay
+
+    @property
+    def worker_heard_time(self) -> float:
+        """The same for workers, which also use the other queue until their first claim on a connection."""
+        return self.service - max(self.queue_delay, self.worker_queue_delay)
 
 
 class RateMeter:

@@ -30,23 +30,28 @@ class TurnQueue:
     """
 
     def __init__(self) -> None:
-        # The queues are indexed by `is_worker`.
-        self._queues: tuple[deque[Callable[[], None]], ...] = (deque(), deque())
+        # The queues are indexed by `is_worker`. Each callback is paired with the time at which it was added.
+        self._queues: tuple[deque[tuple[float, Callable[[], None]]], ...] = (deque(), deque())
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
 
     def add_callback(self, callback: Callable[[], None], is_worker: bool) -> None:
-        self._queues[is_worker].append(callback)
+        self._queues[is_worker].append((time.monotonic(), callback))
         if not self._is_scheduled:
             self._is_scheduled = True
             self._loop.call_soon(self._run_callbacks)
+
+    def measure_delays(self) -> list[float]:
+        """Return how long the oldest connection has waited for its turn: among other clients, and among workers."""
+        now = time.monotonic()
+        return [now - queue[0][0] if queue else 0.0 for queue in self._queues]
 
     def _run_callbacks(self) -> None:
         deadline = time.monotonic() + TURN_SECONDS
         try:
             while any(self._queues) and time.monotonic() < deadline:
                 for queue in filter(None, self._queues):
-                    queue.popleft()()
+                    queue.popleft()[1]()
         finally:
             self._is_scheduled = any(self._queues)
             if self._is_scheduled:

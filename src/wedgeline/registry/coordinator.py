@@ -22,6 +22,8 @@ from wedgeline.protocol.placement import Membership, ReceiverInfo
 from wedgeline.registry.connections import ClientConnection, TurnQueue
 from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
 from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError, TransactionRefusedError
+from wedgeline.registry.head_toucher import HeadToucher
+from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.relay import MAX_RELAY_HANDSHAKE_COUNT, relay_connection
 from wedgeline.registry.state import Settings
@@ -33,6 +35,7 @@ from wedgeline.transport.listener import Listener
 logger = logging.getLogger(__name__)
 
 STATUS_INTERVAL = 1.0
+MAX_METRICS_SHARE = 0.05  # The metrics that need a status take at most this share of the loop's time.
 STANDBY_SILENCE_TIMEOUT = 5.0
 GUARD_PROBE_INTERVAL = 5.0
 COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer the more there is to discard.
@@ -61,6 +64,7 @@ class Coordinator:
         settings = Settings(receivers, config.repair_delay, config.pack_delay, credential.key)
         self._core = CoordinatorCore(node_name, settings, secrets.token_hex(16), member_count=len(self._peers) + 1)
         self._store = EtcdStore(config, node_name)
+        self._toucher = HeadToucher(config, self._store, self._core.busy_monitor)
         self._records = RecordClient(credential, self._get_membership)
         self._listener = Listener(node_name, node.bind_host, node.port, credential, self._serve_connection)
         self._connections: dict[int, ClientConnection] = {}
@@ -74,9 +78,12 @@ class Coordinator:
         self._logged_state = (Phase.STANDBY, False)
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._metrics: dict[str, MetricValue] = {}
+        self._health_metrics: dict[str, MetricValue] = {}
+        self._health_time = 0.0  # `_health_metrics` is computed again from this time on.
 
     async def serve_forever(self, probe_guards: GuardProbe) -> None:
         start_metrics_server(self._node.bind_host, self._node.metrics_port, lambda: self._metrics)
+        self._toucher.start()
         try:
             logger.info("started as a standby", extra={"port": self._node.port})
             for coroutine in (
@@ -94,6 +101,7 @@ class Coordinator:
 
     async def _stop_tasks(self) -> None:
         self._failure.cancel()
+        self._toucher.stop()
         for connection in self._connections.values():
             connection.abort()
         for task in self._tasks:
@@ -142,6 +150,7 @@ class Coordinator:
     def _flush_outputs(self) -> None:
         self._is_flush_scheduled = False
         core = self._core
+        core.clock.queue_delay, core.clock.worker_queue_delay = self._turns.measure_delays()
         answers: dict[int, list[bytes]] = {}  # The answers are keyed by connection id.
         for output in core.take_outputs():
             if isinstance(output, SendAnswer):
@@ -184,6 +193,7 @@ class Coordinator:
 
     async def _run_ticks(self) -> None:
         while True:
+            self._core.busy_monitor.record_turn(time.monotonic())
             self._deliver_event()
             await asyncio.sleep(TICK_INTERVAL)
 
@@ -275,7 +285,8 @@ class Coordinator:
                 status.quota.record_measurement(max(report.used_bytes for report in reports), written_bytes)
             written_bytes = status.quota.written_bytes
             self._core.is_quota_exceeded = self._store.is_quota_exceeded
-            self._metrics = self._collect_metrics()
+            if self._node.metrics_port is not None:
+                self._metrics = self._collect_metrics()
             await asyncio.sleep(STATUS_INTERVAL)
 
     async def _watch_guards(self, probe_guards: GuardProbe) -> None:
@@ -349,14 +360,21 @@ class Coordinator:
                 "under_replicated_records": sum(map(len, state.locations.under_replicated.values())),
                 "lost_records": sum(map(len, state.locations.lost.values())),
             }
-            try:
-                status = core.machine.overview.describe_cluster()
-            except Exception:  # A defect in a health rule must not end each coordinator in turn.
-                logger.exception("the health cannot be assessed")
-                return metrics | {"health": max(SEVERITIES.values())}
-            metrics |= compute_status_metrics(status)
-            metrics |= compute_group_metrics(status)
+            if (start_time := time.monotonic()) >= self._health_time:
+                self._health_metrics = _compute_health_metrics(core.machine)
+                self._health_time = start_time + (time.monotonic() - start_time) / MAX_METRICS_SHARE
+            return metrics | self._health_metrics
+        self._health_time = 0.0
         return metrics
+
+
+def _compute_health_metrics(machine: StateMachine) -> dict[str, MetricValue]:
+    try:
+        status = machine.overview.describe_cluster()
+    except Exception:  # A defect in a health rule must not end each coordinator in turn.
+        logger.exception("the health cannot be assessed")
+        return {"health": max(SEVERITIES.values())}
+    return {**compute_status_metrics(status), **compute_group_metrics(status)}
 
 
 async def serve_coordinator(config: ClusterConfig, node_name: str, probe_guards: GuardProbe) -> None:

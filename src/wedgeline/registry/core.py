@@ -148,6 +148,7 @@ class CoordinatorCore:
         # This is the highest position that this coordinator has read as a standby or confirmed while active.
         self._seen_position = Position()
         self._detector = election.FailureDetector(node_name)
+        self.busy_monitor = election.BusyMonitor()
         self._takeover_count = 0
         self._in_flight: InFlight | None = None
         self._read: ReadHead | ReadPage | None = None
@@ -385,7 +386,7 @@ class CoordinatorCore:
             self._finish_transaction(result)
         else:
             self._read = None
-            self._observe_head(result.value)
+            self._observe_head(result)
 
     def abandon_load(self, request: StoreRequest) -> None:
         """The outcome of a `ReadPage` whose revision the store no longer has."""
@@ -414,8 +415,8 @@ class CoordinatorCore:
         self._read = request
         self._outputs.append(request)
 
-    def _observe_head(self, value: bytes | None) -> None:
-        earlier_head, previous = self.head, election.decode_head(value)
+    def _observe_head(self, result: HeadValue) -> None:
+        earlier_head, previous = self.head, election.decode_head(result.value)
         self.head, self.phase, self.halt_reason = previous, Phase.STANDBY, None
         self._next_store_time = self.clock.monotonic + election.POLL_INTERVAL
         if earlier_head and previous and earlier_head.registry_id != previous.registry_id:
@@ -424,13 +425,13 @@ class CoordinatorCore:
             self._seen_position = max(self._seen_position, previous.position)
         if previous and previous.halt_reason:
             self._enter_halt(previous.halt_reason)
-        elif self._detector.observe_head(previous, self.clock.monotonic):
+        elif self._detector.observe_head(previous, result.revision, self.clock.monotonic):
             self._takeover_count += 1
             epoch = previous.position.epoch + 1 if previous else 1
             writer_id = f"{self._random_seed}-{self._takeover_count}"
             head = election.create_first_head(previous, epoch, writer_id, self._node_name)
             self.phase = Phase.TAKING_OVER
-            takeover = election.create_takeover(value, head)
+            takeover = election.create_takeover(result.value, head)
             self._start_transaction(InFlight(takeover, schema.decode_stored(takeover.new_head, schema.Head), None))
 
     def _start_batch(self, batch: Batch) -> None:
@@ -449,6 +450,7 @@ class CoordinatorCore:
     def _start_transaction(self, in_flight: InFlight) -> None:
         self._in_flight, self._transaction_time = in_flight, self.clock.monotonic
         self._next_store_time = self.clock.monotonic + HEARTBEAT_INTERVAL
+        self.busy_monitor.record_transaction(in_flight.transaction, self.clock.monotonic)
         self._outputs.append(in_flight.transaction)
 
     def _finish_transaction(self, result: HeadValue) -> None:
@@ -456,7 +458,7 @@ class CoordinatorCore:
         assert in_flight is not None
         if result.value != in_flight.transaction.new_head:
             self.step_down()
-            self._observe_head(result.value)
+            self._observe_head(result)
             return
         self.head = in_flight.head
         self.revision = result.revision
@@ -494,6 +496,7 @@ class CoordinatorCore:
         self._is_suspended = False
         self.machine = self._in_flight = self._read = self._restore_steps = self.halt_reason = None
         self._part_requests = []
+        self.busy_monitor.record_step_down()
         if was_active:
             self._close_connections()
 

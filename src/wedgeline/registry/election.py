@@ -1,8 +1,15 @@
 """When a standby takes over, and the head that it writes.
 
-An active coordinator changes the head several times a second. A standby takes over after it has read the same head
-many times in a row. A failed read starts the count again, so an etcd outage causes no takeover, and an overloaded
-host slows the standby as much as the active coordinator. Safety depends on none of this, only on the comparison.
+An active coordinator writes the head several times a second. A standby takes over after it has read the same head, at
+the same revision, many times in a row. A failed read starts the count again, so an etcd outage causes no takeover, and
+an overloaded host slows the standby as much as the active coordinator.
+
+Busy is not dead. While one step keeps a coordinator's loop computing, another thread *touches* the head: it writes the
+same value again, which raises only its revision. That needs a running process with a path to etcd, so a coordinator
+that is killed, paused or partitioned is replaced as fast as an idle one. The touches end once no batch has been
+confirmed for `BUSY_TIMEOUT`, so a loop that never returns is replaced too.
+
+Safety depends on none of this, only on the comparison of the head's value, which a touch does not change.
 """
 
 from collections.abc import Sequence
@@ -22,6 +29,10 @@ CHURN_WINDOW = 20.0
 TOLERATED_TAKEOVER_COUNT = 2  # Each further takeover within CHURN_WINDOW doubles UNCHANGED_READ_COUNT.
 MAX_DOUBLING_COUNT = 3
 FIRST_BATCH_LIMIT = 1 << 40
+TOUCH_INTERVAL = 0.05
+BUSY_DELAY = 0.1  # A loop is busy once one of its turns has taken this long.
+BUSY_TIMEOUT = 10.0
+BUSY_TIMEOUT_MEMORY = 3600.0  # A timeout that a long step has raised returns to `BUSY_TIMEOUT` after this long.
 
 
 def decode_head(value: bytes | None) -> Head | None:
@@ -85,19 +96,53 @@ class FailureDetector:
     def __init__(self, node_name: str) -> None:
         self._node_name = node_name
         self._head: Head | None = None
+        self._revision = 0
         self._unchanged_count = 0
         self._takeover_times: list[float] = []
 
     def record_failed_read(self) -> None:
         self._unchanged_count = 0
 
-    def observe_head(self, head: Head | None, now: float) -> bool:
-        """Return whether to take over from `head`."""
+    def observe_head(self, head: Head | None, revision: int, now: float) -> bool:
+        """Return whether to take over from `head`, which was written at `revision`."""
         self._takeover_times = [time for time in self._takeover_times if now - time < CHURN_WINDOW]
         if head and self._head and head.position.epoch != self._head.position.epoch:
             self._takeover_times.append(now)
-        self._unchanged_count = self._unchanged_count + 1 if head == self._head else 0
-        self._head = head
+        self._unchanged_count = self._unchanged_count + 1 if (head, revision) == (self._head, self._revision) else 0
+        self._head, self._revision = head, revision
         doubling_count = min(max(len(self._takeover_times) - TOLERATED_TAKEOVER_COUNT, 0), MAX_DOUBLING_COUNT)
         is_vacant = head is None or head.node_name in (None, self._node_name)
         return (is_vacant and not doubling_count) or self._unchanged_count >= UNCHANGED_READ_COUNT << doubling_count
+
+
+class BusyMonitor:
+    """Decides when a coordinator's head is touched. Another thread than the loop's calls `select_heads`."""
+
+    def __init__(self) -> None:
+        # etcd holds one of these heads unless this coordinator was deposed. The tuple is empty for a standby.
+        self._heads: tuple[bytes, ...] = ()
+        self._write_time = self._turn_time = 0.0
+        self._timeout, self._timeout_deadline = BUSY_TIMEOUT, 0.0
+        self._cpu_seconds = 0.0
+
+    def record_transaction(self, transaction: Transaction, now: float) -> None:
+        """`transaction` starts, so every earlier one is confirmed. A takeover has no head of its own to compare."""
+        self._heads = (*self._heads[-1:], transaction.new_head)
+        self._write_time = now
+
+    def record_step_down(self) -> None:
+        self._heads = ()
+
+    def record_turn(self, now: float) -> None:
+        """A loop that returns after the timeout was not stuck, and its next load may need the same time again."""
+        if now >= self._timeout_deadline:
+            self._timeout = BUSY_TIMEOUT
+        if self._heads and now - self._turn_time >= BUSY_DELAY and now - self._write_time >= self._timeout:
+            self._timeout, self._timeout_deadline = 2 * self._timeout, now + BUSY_TIMEOUT_MEMORY
+        self._turn_time = now
+
+    def select_heads(self, now: float, cpu_seconds: float) -> tuple[bytes, ...]:
+        """Return the heads to touch now, if any. `cpu_seconds` is the CPU time of the loop's thread."""
+        has_computed, self._cpu_seconds = cpu_seconds > self._cpu_seconds, cpu_seconds
+        is_busy = has_computed and now - self._turn_time >= BUSY_DELAY
+        return self._heads if is_busy and now - self._write_time < self._timeout else ()

@@ -100,11 +100,15 @@ def load_tls_credentials(config: ClusterConfig) -> Any:
         ) from None
 
 
+def format_client_address(node: RegistryNodeConfig) -> str:
+    host = f"[{node.host}]" if ":" in node.host else node.host
+    return f"{host}:{node.etcd_client_port}"
+
+
 class Member:
     def __init__(self, node: RegistryNodeConfig, credentials: Any, tls_directory: Path) -> None:
         self.name = node.name
-        host = f"[{node.host}]" if ":" in node.host else node.host
-        self.channel = grpc.aio.secure_channel(f"{host}:{node.etcd_client_port}", credentials, CHANNEL_OPTIONS)
+        self.channel = grpc.aio.secure_channel(format_client_address(node), credentials, CHANNEL_OPTIONS)
         self.key_value = rpc_pb2_grpc.KVStub(self.channel)
         self.space = MemberSpace(node, self.channel, tls_directory)
 
@@ -122,6 +126,11 @@ class EtcdStore:
         self._next_reclaim_time = 0.0
         # This is the highest known generation. A member whose head has a lower one counts as failed.
         self.generation = 0
+
+    @property
+    def member_index(self) -> int:
+        """The index of the member that the next request goes to."""
+        return self._member_index
 
     async def __aenter__(self) -> Self:
         return self

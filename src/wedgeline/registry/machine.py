@@ -367,6 +367,7 @@ class StateMachine:
 
     def finish_restore(self) -> None:
         state = self.state
+        state.locations.load_position = state.batches.position
         # Each holder has lost its connection, which only the previous coordinator could have seen.
         holder_ids = (lease.terms.client_id for lease in self.scheduler.leases.values())
         self._grace_periods = dict.fromkeys(holder_ids, GracePeriod(state.clock.service))
@@ -417,7 +418,8 @@ class StateMachine:
         if client_id in state.parked.by_client and isinstance(request, (control.ClaimWedge, control.CancelClaim)):
             self._withdraw_claim(client_id, request.request_key)
         self._is_deferrable = getattr(request, "is_deferrable", False)
-        self._run_handler(PendingCall(connection_id, call_id, client_id, request, deadline, state.batches.position))
+        position, now = state.batches.position, state.clock.monotonic
+        self._run_handler(PendingCall(connection_id, call_id, client_id, request, deadline, position, now))
         if state.parked.notified_topics:
             self._run_notified_calls()
         self._is_deferrable = False
@@ -475,7 +477,7 @@ class StateMachine:
 
     def _expire_clients(self) -> None:
         for client_id, period in list(self._grace_periods.items()):
-            if period.deadline <= self.state.clock.service:
+            if period.deadline <= self.state.clock.heard_time:
                 del self._grace_periods[client_id]
                 self.scheduler.revoke_client_leases(client_id)
                 self._sender_monitor.record_disconnect(client_id)

@@ -53,6 +53,7 @@ class PendingCall:
     request: Request
     deadline: float  # The deadline is a monotonic time. It is infinite for a request without `wait_seconds`.
     position: Position  # This is the position of the batch that was open when the call arrived.
+    arrival_time: float = 0.0  # The call arrived at this monotonic time.
     topic: Topic | None = None
 
 

@@ -142,6 +142,7 @@ class MembershipRecord(Record):
     deleted_id_bound: int = 0  # The highest id whose tombstone was removed, because no receiver held its records.
     # This maps a receiver name to its absent known disks for which nothing waits.
     abandoned_disk_ids: dict[str, list[str]] = {}
+    down_names: list[str] = []  # These receivers have been down for `repair_delay`, so repair does not wait for them.
 
 
 class TombstoneRecord(Record):

@@ -369,18 +369,19 @@ class State:
         receivers = self.locations.receivers.values()
         infos = [receiver.info for receiver in receivers]
         self.membership = Membership(self.membership.version + 1, infos, self.head.registry_id)
-        self._put_membership_record()
+        self.put_membership_record()
 
     def raise_deleted_id_bound(self, collection_id: int) -> None:
         if collection_id > self.deleted_id_bound:
             self.deleted_id_bound = collection_id
-            self._put_membership_record()
+            self.put_membership_record()
 
-    def _put_membership_record(self) -> None:
+    def put_membership_record(self) -> None:
         receivers = self.locations.receivers.values()
         entries = [(receiver.info, receiver.disk_ids) for receiver in receivers]
         identities = {receiver.info.name: (receiver.boot_id, receiver.known_disks) for receiver in receivers}
         disk_ids = {each.info.name: sorted(each.abandoned_disk_ids) for each in receivers if each.abandoned_disk_ids}
+        down_names = [receiver.info.name for receiver in receivers if receiver.is_known_down]
         self.batches.put_record(
-            MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound, disk_ids)
+            MembershipRecord(self.membership.version, entries, identities, self.deleted_id_bound, disk_ids, down_names)
         )

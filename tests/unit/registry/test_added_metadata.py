@@ -184,3 +184,23 @@ def test_late_values_cost_only_the_frames_that_they_cover(harness, admin, monkey
     add_values(admin, run, 105, on=[False] * 10)
     assert admin.get_status(run).groups["False"].frame_count == 10
     assert set(joined_counts) == {10}
+
+
+def test_chunks_that_repeat_values_are_each_joined_once_and_within_the_budget(harness, admin, monkeypatch):
+    monkeypatch.setattr(group_tally, "TICK_COST_LIMIT", 1000)
+    run = admin.create_run(group_by="on", wedge_size=200)
+    admin.save_frames(run, range(400))
+    commit_wedge(admin, 200)
+    join_times, decode_chunk = [], group_tally.decode_chunk
+    monkeypatch.setattr(
+        group_tally, "decode_chunk", lambda *arguments: join_times.append(harness.now) or decode_chunk(*arguments)
+    )
+    for frame_count in range(202, 402, 2):
+        add_values(admin, run, 0, on=[True] * frame_count)
+        harness.advance_time(0.1)
+    assert admin.get_status(run).groups == count_groups(dict.fromkeys(range(200), "True"))
+    assert len(join_times) == 100
+    harness.restart_coordinator()
+    commit_wedge(admin, 200)
+    assert admin.get_status(run).groups == count_groups(dict.fromkeys(range(400), "True"))
+    assert max(map(join_times.count, join_times)) <= 1000 // 200 + 1

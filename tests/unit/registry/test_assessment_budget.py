@@ -5,10 +5,15 @@ from unittest import mock
 import pytest
 from pyroaring import BitMap
 
+from tests.unit.registry.harness import REPAIR_DELAY
+from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series
+from wedgeline.protocol.status import Health
+from wedgeline.registry.model import inventory
 from wedgeline.registry.model.inventory import ASSESSMENT_BUDGET, Liveness, Locations, Receiver
+from wedgeline.registry.replicas.receivers import RECONNECT_TIMEOUT
 
 FRAME_SET_ID = 1
 RECEIVER_COUNT = 192
@@ -31,7 +36,6 @@ def create_locations():
     return locations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A request assesses every series of its run at once")
 def test_request_after_the_loss_of_a_receiver_stays_within_the_assessment_budget():
     locations = create_locations()
     lost_receiver = locations.receivers["receiver-0"]
@@ -40,3 +44,98 @@ def test_request_after_the_loss_of_a_receiver_stays_within_the_assessment_budget
     with mock.patch.object(locations, "_assess_records", wraps=locations._assess_records) as assess_records:
         locations.find_lost_frames(FRAME_SET_ID)
     assert assess_records.call_count * RECEIVER_COUNT <= ASSESSMENT_BUDGET
+
+
+def assess_all_series(locations):
+    """Return the numbers that each step of the timer has assessed."""
+    steps = []
+    with mock.patch.object(locations, "_assess_records", wraps=locations._assess_records) as assess_records:
+        while locations.count_unassessed_records():
+            locations.assess_dirty_series(0.0)
+            steps.append([call.args[1] for call in assess_records.call_args_list])
+            assess_records.reset_mock()
+    return steps
+
+
+def test_loss_of_a_receiver_assesses_only_its_own_records():
+    locations = create_locations()
+    assess_all_series(locations)
+    lost_receiver = locations.receivers["receiver-0"]
+    lost_receiver.liveness = Liveness.DOWN
+    locations.mark_receiver_dirty(lost_receiver)
+    assert locations.is_assessment_overdue()
+    assert sum(len(numbers) for step in assess_all_series(locations) for numbers in step) == 2 * SENDER_COUNT
+    assert locations.under_replicated == lost_receiver.inventory
+    assert not locations.is_assessment_overdue()
+
+
+def test_long_series_is_assessed_in_slices_and_new_frames_do_not_hold_back_old_ones():
+    locations, series = create_locations(), Series(FRAME_SET_ID, 2 << ID_COUNTER_BITS)
+    assess_all_series(locations)
+    numbers = BitMap(range(1 << 16, 101 << 16, 1 << 16))
+    locations.require_records(series, numbers, len(numbers), Position())
+    locations.settle_records()
+    for step_count in range(1, 100):
+        locations.mark_dirty(series, BitMap(range(0, 10 << 16, 1 << 16)))
+        locations.assess_dirty_series(0.0)
+        assert len(locations.lost[series]) <= step_count * (ASSESSMENT_BUDGET // RECEIVER_COUNT)
+    assert locations.lost[series] == numbers
+
+
+def save_counted_run(harness, admin, run):
+    admin.save_frames(run, range(10))
+    admin.finish_run(run)
+    admin.complete_wedges()
+    harness.advance_time(8)
+    assert admin.get_status(run).is_complete
+
+
+def test_status_is_not_green_while_a_loss_is_uncounted(harness, admin, run, monkeypatch):
+    save_counted_run(harness, admin, run)
+    monkeypatch.setattr(inventory, "ASSESSMENT_BUDGET", 0)
+    harness.advance_time(1)
+    for receiver in harness.receivers[:2]:
+        receiver.rows.clear()
+    harness.advance_time(1)
+    status, cluster_status = admin.get_status(run), admin.get_cluster_status()
+    assert (status.are_copies_counted, status.is_complete, status.health) == (False, False, Health.WARNING)
+    assert "Counting copies" in [finding.title for finding in cluster_status.findings]
+    monkeypatch.undo()
+    assert admin.get_status(run).lost_frame_count == 10
+
+
+def test_loss_is_not_final_until_the_returned_copies_are_assessed(harness, admin, run, monkeypatch):
+    save_counted_run(harness, admin, run)
+    for receiver in harness.receivers[:2]:
+        receiver.stop()
+    harness.wait_until(lambda: admin.get_status(run).lost_frame_count == 10)
+    monkeypatch.setattr(inventory, "ASSESSMENT_BUDGET", 0)
+    harness.advance_time(1)
+    for receiver in harness.receivers[:2]:
+        receiver.start()
+    harness.advance_time(1)
+    assert not admin.call(control.GetLostRecords(run.run_id)).is_final
+    assert admin.wait_for_reply(control.GetFrameTable(run.run_id, 0, 10, False)).lost_frames is None
+
+
+def test_repair_goes_on_through_takeovers(harness, admin, run):
+    series = Series(run.frame_set_id, admin.save_frames(run, range(10)))
+    harness.receivers[2].accepts_repair = False
+    harness.receivers[0].stop()
+    harness.advance_time(REPAIR_DELAY + 1)
+    for _ in range(2):
+        harness.restart_coordinator()
+        harness.receivers[2].accepts_repair = True
+        harness.advance_time(RECONNECT_TIMEOUT + REPAIR_DELAY / 2)
+    assert harness.list_holders(series, 9) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("queue_delay", [0, 60])
+def test_time_in_the_queue_of_the_coordinator_is_no_silence(harness, admin, run, queue_delay):
+    admin.save_frames(run, range(10))
+    admin.claim_wedge(duration=1)
+    harness.active_node.core.clock.queue_delay = queue_delay
+    harness.receivers[0].is_running = False
+    harness.advance_time(5)
+    machine = harness.active_node.core.machine
+    assert machine.state.locations.receivers["receiver-0"].is_up == bool(machine.scheduler.leases) == bool(queue_delay)

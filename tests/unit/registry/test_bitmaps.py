@@ -1,9 +1,12 @@
+import random
+
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyroaring import BitMap
 
 from wedgeline.protocol.placement import Partition
-from wedgeline.registry.bitmaps import find_overlapping_blocks, select_partition
+from wedgeline.registry.bitmaps import expand_blocks, find_full_blocks, find_overlapping_blocks, select_partition
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.schema import FrameSetRecord
@@ -37,3 +40,19 @@ def test_rate_follows_a_steady_stream_and_falls_to_zero():
         if step >= 20:
             assert 90 < meter.get_rate(step / 10) < 110
     assert meter.get_rate(45) == 0
+
+
+@pytest.mark.parametrize("block_size", [1, 2, 3, 100, 4096, 70_000])
+@pytest.mark.parametrize("seed", range(4))
+def test_many_ranges_of_blocks_match_their_definition(block_size, seed):
+    generator = random.Random(seed)
+    first_index, density = generator.choice([0, 65_535 // block_size]), generator.choice([0.05, 0.5, 0.95])
+    index_count = min(generator.choice([9000, 150_000]), (1 << 28) // block_size)
+    indexes = BitMap(first_index + index for index in range(index_count) if generator.random() < density)
+    expected = BitMap()
+    for index in indexes:
+        expected.add_range(index * block_size, (index + 1) * block_size)
+    numbers = expand_blocks(indexes, block_size)
+    assert numbers == expected == BitMap.deserialize(numbers.serialize())
+    assert len(numbers) == len(indexes) * block_size
+    assert find_full_blocks(numbers, block_size) == find_overlapping_blocks(numbers, block_size) == indexes

@@ -19,7 +19,7 @@ class SenderMonitor:
         self._sessions = sessions
 
     def seal_silent_sessions(self) -> None:
-        now = self._state.clock.service
+        now = self._state.clock.heard_time
         for session in self._sessions.active.values():
             is_connected = self._state.connection_counts[session.record.client_id] > 0
             is_awaited = Topic(TopicKind.SESSION, session.record.frame_set_id) in self._state.parked.by_topic
@@ -38,7 +38,7 @@ class SenderMonitor:
                 self._sessions.start_sealing(session)
         for session_id, connection_time in list(self._sessions.connection_times.items()):
             if self._state.connection_counts[self._sessions.records[session_id].client_id]:
-                self._sessions.connection_times[session_id] = now
+                self._sessions.connection_times[session_id] = self._state.clock.service
             elif now - connection_time >= SENDER_SILENCE_TIMEOUT:
                 self._sessions.update_sender(self._sessions.records[session_id], SenderState.UNKNOWN)
                 self._state.batches.end_group()

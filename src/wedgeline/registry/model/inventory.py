@@ -5,10 +5,11 @@ Rules:
 - A record is reported to the registry before its receivers mention it. It is therefore *unsettled*, and is not
   assessed, until every live receiver has sent a complete inventory that was built after the record became required.
 - Copies are counted by failure domain, and only for the records whose copies may have changed.
+- Assessments have a budget for each tick. A request that finds it spent gets the last assessment. No loss is final
+  until its own records are assessed, and status says so while a loss may be uncounted.
 """
 
 import enum
-import itertools
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -22,11 +23,13 @@ from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, c
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
+from wedgeline.registry.model.assessment_queue import AssessmentQueue
 from wedgeline.registry.model.replica_policy import COPY_COUNT, METADATA_COPY_COUNT, Inventory, ReplicaPolicy
 
-# One step assesses this many pairs of a series and a receiver, which bounds it to some tens of milliseconds.
+# An assessment costs 1 for each receiver, and as much again for each container of 65,536 numbers. This much takes up to
+# 30 ms. The timer spends it once in each tick, and requests share it once more until the next.
 ASSESSMENT_BUDGET = 1200
-RECORDS_PER_ASSESSMENT_UNIT = 1 << 17  # A series counts once more for each this many records to assess.
+MIN_CONTAINER_COST = 6  # Fewer receivers than this hold more numbers each, and cost no less.
 
 
 class Liveness(enum.Enum):
@@ -96,6 +99,8 @@ class Receiver:
     client_id: str = ""  # This id identifies the process that sent the last message.
     liveness: Liveness = Liveness.DOWN
     deadline: float = 0.0  # The service time at which `liveness` expires, unless it is DOWN.
+    # It was DOWN when this was last stored. Only repair relies on that: after a takeover it is awaited like any other.
+    is_known_down: bool = False
     restart_count: int = 0  # Outages have postponed `deadline` this often since the receiver's last message.
     up_time: float = 0.0  # The service time at which `liveness` last became UP.
     drain_position: Position = field(default_factory=Position)
@@ -221,8 +226,9 @@ class Locations(ReplicaPolicy):
         self.receivers: dict[str, Receiver] = {}
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
-        self._dirty: Inventory = {}
-        self._needs_full_assessment: dict[Series, None] = {}
+        self._dirty = AssessmentQueue()
+        self._remaining_budget = ASSESSMENT_BUDGET
+        self.load_position = Position()  # The records that a takeover has loaded are required up to this position.
         # With the present receivers, metadata has this many copies as its target.
         self.metadata_copy_count = COPY_COUNT
         # The next five inventories hold the results of `assess_series` for required records.
@@ -348,13 +354,14 @@ class Locations(ReplicaPolicy):
         bitmaps.add_numbers(receiver.dropping, series, numbers)
         self.mark_dirty(series, numbers)
 
-    def mark_dirty(self, series: Series, numbers: BitMap) -> None:
-        bitmaps.add_numbers(self._dirty, series, numbers)
+    def mark_dirty(self, series: Series, numbers: BitMap, may_have_lost_copy: bool = False) -> None:
+        self._dirty.add_numbers(series, numbers, may_have_lost_copy)
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
         self.may_have_lost_copies = True
-        self._needs_full_assessment.update(dict.fromkeys([*receiver.inventory, *receiver.quarantined]))
+        for series, numbers in (*receiver.inventory.items(), *receiver.quarantined.items()):
+            self._dirty.add_inventory(series, numbers)
         domains = {other.info.failure_domain for other in self.receivers.values() if other.counts_as_replica}
         copy_count = min(max(len(domains), COPY_COUNT), METADATA_COPY_COUNT)
         if copy_count != self.metadata_copy_count:
@@ -372,47 +379,60 @@ class Locations(ReplicaPolicy):
 
     def settle_records(self) -> None:
         while self._unsettled_by_position and self.has_inventories_since(self._unsettled_by_position[0][0]):
-            for series, numbers in self._unsettled_by_position.popleft()[1].items():
+            position, records = self._unsettled_by_position.popleft()
+            for series, numbers in records.items():
                 bitmaps.remove_numbers(self.unsettled, series, numbers)
-                self.mark_dirty(series, numbers)
+                self.mark_dirty(series, numbers, may_have_lost_copy=position <= self.load_position)
 
-    def assess_dirty_series(self) -> None:
-        """Take one bounded step. The loss of a receiver dirties every run, and must not stall the coordinator."""
-        limit = ASSESSMENT_BUDGET // max(len(self.receivers), 1)
-        for series in list(itertools.islice(itertools.chain(self._dirty, self._needs_full_assessment), limit)):
-            inventory = self.required if series in self._needs_full_assessment else self._dirty
-            limit -= 1 + len(inventory.get(series, ())) // RECORDS_PER_ASSESSMENT_UNIT
-            self.assess_series(series)
-            if limit <= 0:
-                return
+    def assess_dirty_series(self, now: float) -> None:
+        """Take the timer's step at the service time `now`, and renew the budget of requests."""
+        self._dirty.now, self._remaining_budget = now, ASSESSMENT_BUDGET
+        self.assess_any_series()
+        self._remaining_budget = ASSESSMENT_BUDGET
 
-    def count_unassessed_records(self) -> int:
-        record_count = sum(map(len, filter(None, map(self.required.get, self._needs_full_assessment))))
-        for series in (self.unsettled.keys() | self._dirty.keys()) - self._needs_full_assessment.keys():
-            if required := self.required.get(series):
-                pending = self.unsettled.get(series, BitMap()) | self._dirty.get(series, BitMap())
-                record_count += required.intersection_cardinality(pending)
-        return record_count
+    def assess_any_series(self) -> None:
+        """Assess as many dirty records as the budget allows."""
+        while self._dirty.series and self._remaining_budget > 0:
+            self._assess_slice(next(iter(self._dirty.series)))
 
     def assess_series(self, series: Series) -> None:
-        if series not in self._dirty and series not in self._needs_full_assessment:
-            return
-        numbers, required = self._dirty.pop(series, BitMap()), self.required.get(series, BitMap())
-        holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
-        live_inventories = [
-            inventory[series]
-            for receiver in self.receivers.values()
-            for inventory in (receiver.inventory, receiver.quarantined)
-            if series in inventory and receiver.is_up
-        ]
-        if series in self._needs_full_assessment:
-            del self._needs_full_assessment[series]
-            numbers, held = required, bitmaps.compute_union(live_inventories) - required
-            self.droppable.pop(series, None)
-            self.unclaimed.pop(series, None)
-        else:
-            unrequired = numbers - required
-            held = bitmaps.compute_union(unrequired & inventory for inventory in live_inventories if unrequired)
+        """Assess as many dirty records of `series` as the budget allows."""
+        while series in self._dirty.series and self._remaining_budget > 0:
+            self._assess_slice(series)
+
+    def select_assessed(self, series: Series, numbers: BitMap) -> BitMap:
+        """Return the `numbers` whose last assessment is current."""
+        return numbers - self._dirty.select_marked(series, numbers)
+
+    def is_assessment_overdue(self, series_list: Iterable[Series] | None = None) -> bool:
+        """Return whether the counts of copies may lack a loss, or are old. None stands for every series."""
+        candidates = self._dirty.series if series_list is None else self._dirty.series & set(series_list)
+        return any(self._dirty.is_overdue(series) for series in candidates if series in self.required)
+
+    def count_unassessed_records(self, series_list: Iterable[Series] | None = None) -> int:
+        """Return an upper bound for the required records that are unsettled or dirty. None stands for every series."""
+        candidates = self.unsettled.keys() | self._dirty.series if series_list is None else series_list
+        return sum(
+            min(
+                len(self.required[series]),
+                len(self.unsettled.get(series, ())) + self._dirty.estimate_marked_count(series),
+            )
+            for series in candidates
+            if series in self.required and (series in self.unsettled or series in self._dirty.series)
+        )
+
+    def _assess_slice(self, series: Series) -> None:
+        container_cost = max(len(self.receivers), MIN_CONTAINER_COST)
+        numbers, container_count = self._dirty.take_numbers(series, max(self._remaining_budget // container_cost, 1))
+        self._remaining_budget -= container_cost * (1 + container_count)
+        required, held = self.required.get(series, BitMap()), BitMap()
+        if unrequired := numbers - required:
+            held = bitmaps.compute_union(
+                unrequired & inventory[series]
+                for receiver in self.receivers.values()
+                for inventory in (receiver.inventory, receiver.quarantined)
+                if series in inventory and receiver.is_up
+            )
             bitmaps.remove_numbers(self.droppable, series, unrequired)
             bitmaps.remove_numbers(self.unclaimed, series, unrequired)
         if held:
@@ -420,14 +440,16 @@ class Locations(ReplicaPolicy):
             bitmaps.add_numbers(self.droppable, series, held & droppable)
             bitmaps.add_numbers(self.unclaimed, series, held - droppable)
         if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
-            previously_lost = BitMap(self.lost.get(series, ()))
+            holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
+            previously_lost = numbers & self.lost.get(series, BitMap())
             outcomes = self._assess_records(series, numbers, holders)
             for inventory, members in zip(self.assessments, outcomes, strict=True):
                 bitmaps.remove_numbers(inventory, series, numbers)
                 bitmaps.add_numbers(inventory, series, members)
-            if self.lost.get(series, BitMap()) != previously_lost:
+            lost = numbers & self.lost.get(series, BitMap())
+            if lost != previously_lost:
                 self._changed_collection_ids.add(series.collection_id)
-            if len(self.lost.get(series, ())) > len(previously_lost):
+            if not lost <= previously_lost:
                 for receiver in self.receivers.values():
                     receiver.awaited_message_count = 2
 
@@ -483,7 +505,15 @@ class Locations(ReplicaPolicy):
     def is_loss_final(self) -> bool:
         """Whether no receiver or disk can return with a copy of a lost record."""
         has_hung_reads = any(receiver.is_readable and receiver.has_hung_reads for receiver in self.receivers.values())
-        return not (has_hung_reads or self.list_absent_receivers())
+        return not (has_hung_reads or self.list_absent_receivers() or self.has_outdated_losses())
+
+    def has_outdated_losses(self) -> bool:
+        """Return whether a record counts as lost, although its copies have changed since that assessment."""
+        for series in self.lost.keys() & self._dirty.series if self.lost else ():
+            self.assess_series(series)
+            if self._dirty.select_marked(series, self.lost.get(series, BitMap())):
+                return True
+        return False
 
     @property
     def may_abandon_parts(self) -> bool:
@@ -498,7 +528,11 @@ class Locations(ReplicaPolicy):
         if pointer.series not in self.lost:
             return False
         self.assess_series(pointer.series)
-        return pointer.row[0] in self.lost.get(pointer.series, ())
+        if pointer.row[0] not in self.lost.get(pointer.series, ()):
+            return False
+        readable = (receiver for receiver in self.receivers.values() if receiver.is_readable)
+        outdated = self._dirty.select_marked(pointer.series, BitMap([pointer.row[0]]))
+        return not (outdated and find_readable_copies(pointer.series, outdated, readable))
 
     def is_object_quarantined(self, pointer: ObjectPointer) -> bool:
         """Return whether a receiver has an unreadable copy. It keeps trying that copy, which may return at any time."""
@@ -534,5 +568,5 @@ class Locations(ReplicaPolicy):
     def list_doubtful_collections(self) -> set[int]:
         """Return the collections with a record that lacks two copies, or whose copies are yet to be counted."""
         deficits = (self.under_replicated, self.unreported_single_copies, self.lost)
-        inventories = (*deficits, self._dirty, self._needs_full_assessment)
+        inventories = (*deficits, self._dirty.series)
         return {series.collection_id for inventory in inventories for series in inventory}

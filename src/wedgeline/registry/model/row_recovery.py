@@ -39,6 +39,8 @@ class RowRecovery:
 
     def validate_final_loss(self, numbers: BitMap, unread_parts: list[ObjectPointer]) -> None:
         """No reachable receiver holds `numbers`. Their rows are given up only if no other receiver can return."""
+        if self._locations.has_outdated_losses():
+            raise PartMissError
         if not self._locations.is_loss_final:
             raise UnavailableError(
                 f"no reachable receiver holds frames {format_numbers(numbers)} or their packed records; "

@@ -126,8 +126,6 @@ class Run:
         self.committed: list[WedgeRecord] = []  # These are the records in `wedges` that have a result, in commit order.
         self.parts = PartIndex()
         self.watermark = record.lowest_watermark
-        self._counted_short_wedges = BitMap()  # `_omitted_frame_count` covers these completed wedges.
-        self._omitted_frame_count = 0
         self.idle_start_time = 0.0  # At this service time, a lease last ended or the backlog began.
         self.was_drained = False  # `RunIndex` has found it drained at some time in this epoch.
         self.counters: dict[str, int] = {}
@@ -337,14 +335,9 @@ class Run:
         return frames_by_reason
 
     def count_completed_frames(self) -> int:
-        wedge_size, frame_count = self.info.wedge_size, self.frame_set.frame_count
-        short_wedges = bitmaps.find_overlapping_blocks(self.excluded, wedge_size)
-        if frame_count:
-            short_wedges.add((frame_count - 1) // wedge_size)
-        for index in (short_wedges & self.completed) - self._counted_short_wedges:
-            self._counted_short_wedges.add(index)
-            self._omitted_frame_count += wedge_size - len(self.get_wedge_frames(index))
-        return len(self.completed) * wedge_size - self._omitted_frame_count
+        """The frames of a skipped wedge are all excluded. With those wedges, the blocks form few ranges."""
+        numbers = bitmaps.expand_blocks(self.completed | self.skipped, self.info.wedge_size)
+        return (numbers & self.frame_set.saved).difference_cardinality(self.excluded)
 
     def count_omitted_non_hits(self) -> int:
         """Count the discarded frames that processing has passed. The rates of a stage are shares of the hits alone."""

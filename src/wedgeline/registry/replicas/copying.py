@@ -138,7 +138,7 @@ class CopyPlanner:
         if not (series_count := len(locations.repairable) + len(locations.metadata_below_target)):
             return
         for receiver in locations.receivers.values():
-            if receiver.liveness == Liveness.SUSPECTED and not receiver.has_inventory:
+            if receiver.liveness == Liveness.SUSPECTED and not (receiver.has_inventory or receiver.is_known_down):
                 return  # What that receiver holds is unknown since the takeover, and it may be about to return.
         if self._scan_offsets[target.info.name] >= series_count:
             self._scan_offsets[target.info.name] = 0
@@ -147,11 +147,8 @@ class CopyPlanner:
         all_series = itertools.chain(locations.repairable, locations.metadata_below_target)
         scanned_series = dict.fromkeys(itertools.islice(all_series, offset, offset + scan_count))
         for series in sorted(scanned_series, key=lambda series: series.holds_frames):
-            locations.assess_series(series)
-            yield (
-                series,
-                locations.repairable.get(series, BitMap()) | locations.metadata_below_target.get(series, BitMap()),
-            )
+            numbers = locations.repairable.get(series, BitMap()) | locations.metadata_below_target.get(series, BitMap())
+            yield series, locations.select_assessed(series, numbers)
         self._scan_offsets[target.info.name] += scan_count
 
     def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[Copy]:

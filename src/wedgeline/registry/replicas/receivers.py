@@ -72,6 +72,7 @@ class Receivers:
             identity = record.identities.get(info.name, ("", dict.fromkeys(disk_ids or [], "")))
             receiver.boot_id, receiver.known_disks = identity
             receiver.abandoned_disk_ids = set(record.abandoned_disk_ids.get(info.name, ()))
+            receiver.is_known_down = info.name in record.down_names
             self._locations.receivers[info.name] = receiver
 
     def finish_load(self) -> None:
@@ -303,9 +304,11 @@ class Receivers:
         if inventory is not receiver.inventory:
             return
         self._detect_lost_frames(receiver, dict(removed))
-        for series, numbers in added + removed:
+        for series, numbers in removed:
+            is_dropped = numbers <= receiver.issued_drops.get(series, BitMap())
+            self._locations.mark_dirty(series, numbers, may_have_lost_copy=not is_dropped)
+        for series, numbers in added:
             self._locations.mark_dirty(series, numbers)
-        for series, _ in added:
             self._sessions.adoption_series[series] = None
 
     def _restore_undropped_copies(self, receiver: Receiver) -> None:
@@ -317,7 +320,7 @@ class Receivers:
     def _replace_quarantined(self, receiver: Receiver, quarantined: Inventory) -> None:
         for series in receiver.quarantined | quarantined:
             numbers, previous = quarantined.get(series, BitMap()), receiver.quarantined.get(series, BitMap())
-            self._locations.mark_dirty(series, numbers ^ previous)
+            self._locations.mark_dirty(series, numbers ^ previous, may_have_lost_copy=True)
             bitmaps.remove_numbers(receiver.droppable_quarantined, series, previous - numbers)
             if numbers - previous:
                 receiver.quarantine_deadline = self._state.clock.service + QUARANTINE_TIMEOUT
@@ -335,8 +338,10 @@ class Receivers:
             (report.removed, bitmaps.remove_numbers),
         ):
             for records in record_sets:
+                previous = receiver.unreadable.get(records.series, BitMap()).copy()
                 apply_change(receiver.unreadable, records.series, records.decode_numbers())
-                self._locations.mark_dirty(records.series, records.decode_numbers())
+                changed = previous ^ receiver.unreadable.get(records.series, BitMap())
+                self._locations.mark_dirty(records.series, changed, may_have_lost_copy=True)
         cached_only = {records.series: records.decode_numbers() for records in report.cached or ()}
         receiver.cached_only = None if report.cached is None else cached_only
 
@@ -361,6 +366,7 @@ class Receivers:
         if not receiver.is_up:
             self._state.history.skip_positions()
             receiver.liveness = Liveness.UP
+            self._set_known_down(receiver, False)
             receiver.up_time = self._state.clock.service
             receiver.quarantine_deadline = receiver.up_time + QUARANTINE_TIMEOUT
             self._locations.mark_receiver_dirty(receiver)
@@ -374,6 +380,11 @@ class Receivers:
         receiver.deadline = self._state.clock.service + self._state.settings.repair_delay
         self._locations.mark_receiver_dirty(receiver)
         self._reconciler.cancel_tasks(receiver)
+
+    def _set_known_down(self, receiver: Receiver, is_known_down: bool) -> None:
+        if receiver.is_known_down != is_known_down:
+            receiver.is_known_down = is_known_down
+            self._state.put_membership_record()
 
     def close_connection(self, connection_id: int) -> None:
         for receiver in self._locations.receivers.values():
@@ -390,12 +401,13 @@ class Receivers:
         for receiver in self._locations.receivers.values():
             if (receiver.quarantine_deadline or 0) <= self._state.clock.service:
                 receiver.quarantine_deadline = None
-            if receiver.deadline > self._state.clock.service:
+            if receiver.deadline > self._state.clock.heard_time:
                 continue
             if receiver.is_up or receiver.is_awaited:
                 self._mark_down(receiver)
             elif receiver.liveness == Liveness.SUSPECTED:
                 receiver.liveness = Liveness.DOWN
+                self._set_known_down(receiver, True)
                 self._locations.mark_receiver_dirty(receiver)
             elif receiver.is_retired and receiver.inventory:
                 receiver.inventory = IndexedInventory()

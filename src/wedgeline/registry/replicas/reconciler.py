@@ -56,7 +56,7 @@ class Reconciler:
         """Take one bounded step."""
         locations = self._locations
         locations.settle_records()
-        locations.assess_dirty_series()
+        locations.assess_dirty_series(self._state.clock.service)
         self._sealer.advance_sealing()
         self._unreported.scan_sessions()
         self.orphans.collect_orphans()

@@ -5,10 +5,14 @@ those numbers. For a further chunk, the counted frames that it covers are subtra
 under their new ones. Further results are added under their present names. So the work follows what has changed, and
 the stored tally is valid whenever a takeover loads it, because each of its inputs was stored before it.
 
+A block can have thousands of chunks that repeat each other's values. They are joined one at a time, over as many ticks
+as that takes, and the joined values of the last step are kept for the next.
+
 A name that has had a frame stays in the tally, with its counts at zero. A frame is therefore always subtracted from the
 entry to which it was added, also once `OVERFLOW_GROUP` is in use.
 """
 
+import bisect
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -32,6 +36,7 @@ NAME_COST = 60
 PASS_STEP_SIZE = 1000  # After a takeover, one tick examines this many frame sets.
 PREFETCH_BLOCK_COUNT = 8
 PREFETCH_CHUNK_COUNT = 32
+IDLE_JOIN_COUNT = 32  # This many runs keep their joined values while their tally is current.
 
 
 @dataclass
@@ -54,8 +59,10 @@ class ResultFacts:
             self.hit_frames |= decode_bitmap(hit_frames)
         self.crystal_counts |= result.groups.crystal_counts
 
-    def count_groups(self, keys: list[str], metadata: AddedMetadata) -> dict[str, groups.GroupStatus]:
-        indexed_frames = BitMap(self.crystal_counts)
+    def count_groups(self, keys: list[str], metadata: AddedMetadata, numbers: BitMap) -> dict[str, groups.GroupStatus]:
+        """Count the frames among `numbers`."""
+        indexed_frames = BitMap(filter(self.crystal_counts.__contains__, numbers))
+        detector_groups = {name: part for name, frames in self.detector_groups.items() if (part := frames & numbers)}
         return {
             name: groups.GroupStatus(
                 len(frames),
@@ -64,8 +71,16 @@ class ResultFacts:
                 sum(map(self.crystal_counts.__getitem__, frames & indexed_frames)),
                 frames.intersection_cardinality(self.unmarked_frames),
             )
-            for name, frames in metadata.split_groups(keys, self.detector_groups).items()
+            for name, frames in metadata.split_groups(keys, detector_groups).items()
         }
+
+
+@dataclass
+class JoinedBlock:
+    """The values of the first `chunk_count` chunks of one block."""
+
+    metadata: AddedMetadata = field(default_factory=AddedMetadata)
+    chunk_count: int = 0
 
 
 def _has_frame_facts(result: StoredResult) -> bool:
@@ -101,6 +116,9 @@ class GroupCounter:
         self._state = state
         self._subscription = state.changes.create_subscription()
         self._pending_run_ids: dict[int, None] = {}  # The runs take turns in this order.
+        self._joins: dict[
+            int, dict[int, JoinedBlock]
+        ] = {}  # They are keyed by run id, oldest first, and by block index.
         self._cost = 0
 
     def advance_tallies(self) -> None:
@@ -118,6 +136,8 @@ class GroupCounter:
                 self._advance_tally(run)
                 if run.is_tally_lagging:
                     self._pending_run_ids[run_id] = None
+        for run_id in [run_id for run_id in self._joins if run_id not in self._pending_run_ids][:-IDLE_JOIN_COUNT]:
+            del self._joins[run_id]
 
     def _advance_tally(self, run: Run) -> None:
         previous, run.is_tally_lagging = run.group_tally, True
@@ -137,29 +157,31 @@ class GroupCounter:
             self._state.batches.end_group()
 
     def _add_chunk(self, run: Run, tally: GroupTallyRecord) -> GroupTallyRecord:
-        """May raise `PartMissError`, as may `_add_results`. Neither changes `tally`."""
+        """May raise `PartMissError`, as may `_add_results`. Both return `tally` itself until its blocks are joined."""
         log, index, size = run.frame_set.chunks, tally.chunk_count, run.info.wedge_size
         numbers, counts, facts = log.entries[index].frame_numbers, dict(tally.counts), ResultFacts()
         wedge_indexes = run.completed & bitmaps.create_range(numbers[0] // size, numbers[-1] // size + 1)
         self._cost += RESULT_COST
-        if wedge_indexes:
-            self._prefetch_chunks(run, range(index, min(index + PREFETCH_CHUNK_COUNT, len(log.entries))))
+        if not wedge_indexes:
+            return GroupTallyRecord(run.run_id, tally.result_count, index + 1, counts)
+        self._prefetch_chunks(run, range(index, min(index + PREFETCH_CHUNK_COUNT, len(log.entries))))
+        if (blocks := self._join_blocks(run, [numbers[0] // BLOCK_SIZE], index)) is None:
+            return tally
         for wedge in filter(None, map(run.get_wedge, wedge_indexes)):
             self._cost += RESULT_COST
             if wedge.result and wedge.result.cursor <= tally.result_count and _has_frame_facts(wedge.result):
                 facts.add_result(wedge.result)
-        for frames in facts.detector_groups.values():
-            frames &= bitmaps.create_range(numbers.start, numbers.stop)
         if facts.detector_groups:
-            earlier_indexes = [each for each in log.list_block_indexes([numbers[0] // BLOCK_SIZE]) if each < index]
-            metadata = AddedMetadata()
-            for chunk_indexes, sign in ((earlier_indexes, -1), ([index], 1)):
-                self._read_chunks(run, chunk_indexes, facts, metadata)
-                self._add_counts(run, counts, facts, metadata, sign)
+            [block], frames = blocks.values(), bitmaps.create_range(numbers.start, numbers.stop)
+            for group_frames in facts.detector_groups.values():
+                group_frames &= frames
+            self._add_counts(run, counts, facts, block.metadata, frames, -1)
+            self._join_chunk(run, block, index)
+            self._add_counts(run, counts, facts, block.metadata, frames, 1)
         return GroupTallyRecord(run.run_id, tally.result_count, index + 1, counts)
 
     def _add_results(self, run: Run, tally: GroupTallyRecord) -> GroupTallyRecord:
-        log, counts, facts, metadata = run.frame_set.chunks, dict(tally.counts), ResultFacts(), AddedMetadata()
+        log, counts, facts = run.frame_set.chunks, dict(tally.counts), ResultFacts()
         wedges = run.list_committed(tally.result_count, max(BLOCK_SIZE // run.info.wedge_size, 1))
         for wedge in wedges:
             assert wedge.result is not None and wedge.result.groups is not None
@@ -168,32 +190,56 @@ class GroupCounter:
                 facts.add_result(wedge.result)
             else:
                 groups.add_limited_counts(counts, wedge.result.groups.counts, run.info.group_by)
-        if blocks := bitmaps.find_overlapping_blocks(bitmaps.compute_union(facts.detector_groups.values()), BLOCK_SIZE):
+        frames = bitmaps.compute_union(facts.detector_groups.values())
+        if block_indexes := bitmaps.find_overlapping_blocks(frames, BLOCK_SIZE):
             if len(run.completed) > tally.result_count + len(wedges):
-                next_blocks = range(blocks.max(), blocks.max() + PREFETCH_BLOCK_COUNT)
-                self._prefetch_chunks(run, log.list_block_indexes(next_blocks)[:PREFETCH_CHUNK_COUNT])
-            self._read_chunks(run, log.list_block_indexes(blocks), facts, metadata)
-            self._add_counts(run, counts, facts, metadata, 1)
+                next_indexes = range(block_indexes.max(), block_indexes.max() + PREFETCH_BLOCK_COUNT)
+                self._prefetch_chunks(run, log.list_block_indexes(next_indexes)[:PREFETCH_CHUNK_COUNT])
+            if (blocks := self._join_blocks(run, block_indexes, tally.chunk_count)) is None:
+                return tally
+            for index, block in blocks.items():
+                numbers = frames & bitmaps.create_range(index * BLOCK_SIZE, (index + 1) * BLOCK_SIZE)
+                self._add_counts(run, counts, facts, block.metadata, numbers, 1)
         return GroupTallyRecord(run.run_id, tally.result_count + len(wedges), tally.chunk_count, counts)
 
     def _prefetch_chunks(self, run: Run, chunk_indexes: Iterable[int]) -> None:
         self._state.part_cache.prefetch_parts(_list_parts(run, chunk_indexes), run.info.primaries)
 
-    def _read_chunks(self, run: Run, chunk_indexes: list[int], facts: ResultFacts, metadata: AddedMetadata) -> None:
-        """Add to `metadata` those of the chunks that cover a frame of `facts`."""
-        frames, keys = bitmaps.compute_union(facts.detector_groups.values()), groups.list_group_keys(run.info.group_by)
-        parts = [
-            part for part in _list_parts(run, chunk_indexes) if frames.range_cardinality(part.first, part.last + 1)
-        ]
-        for payload in self._state.part_cache.get_payloads(parts, run.info.primaries):
-            self._cost += RESULT_COST
-            metadata.add_chunk(decode_chunk(payload, keys))
+    def _join_blocks(self, run: Run, block_indexes: Iterable[int], chunk_count: int) -> dict[int, JoinedBlock] | None:
+        """Return these blocks with their chunks below the index `chunk_count`, or None if the tick ends before that."""
+        previous = self._joins.pop(run.run_id, {})
+        blocks = self._joins[run.run_id] = {index: previous.get(index) or JoinedBlock() for index in block_indexes}
+        unjoined_chunks = []
+        for block_index, block in blocks.items():
+            indexes = run.frame_set.chunks.list_block_indexes([block_index])
+            unjoined_chunks += [
+                (block, each) for each in indexes[block.chunk_count : bisect.bisect_left(indexes, chunk_count)]
+            ]
+        self._prefetch_chunks(run, [index for _, index in unjoined_chunks[:PREFETCH_CHUNK_COUNT]])
+        for joined_count, (block, index) in enumerate(unjoined_chunks):
+            if joined_count and self._cost >= TICK_COST_LIMIT:
+                return None
+            self._join_chunk(run, block, index)
+        return blocks
+
+    def _join_chunk(self, run: Run, block: JoinedBlock, index: int) -> None:
+        [payload] = self._state.part_cache.get_payloads(_list_parts(run, [index]), run.info.primaries)
+        chunk = decode_chunk(payload, groups.list_group_keys(run.info.group_by))
+        block.metadata.add_chunk(chunk)
+        block.chunk_count += 1
+        self._cost += RESULT_COST + chunk.frame_count * len(chunk.columns)
 
     def _add_counts(
-        self, run: Run, counts: dict[str, groups.GroupStatus], facts: ResultFacts, metadata: AddedMetadata, sign: int
+        self,
+        run: Run,
+        counts: dict[str, groups.GroupStatus],
+        facts: ResultFacts,
+        metadata: AddedMetadata,
+        numbers: BitMap,
+        sign: int,
     ) -> None:
         keys = groups.list_group_keys(run.info.group_by)
-        changes = facts.count_groups(keys, metadata)
+        changes = facts.count_groups(keys, metadata, numbers)
         self._cost += len(keys) * sum(status.frame_count for status in changes.values()) + NAME_COST * len(changes)
         if sign < 0:
             changes = {name: groups.GroupStatus() - status for name, status in changes.items()}

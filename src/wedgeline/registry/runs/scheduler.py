@@ -419,7 +419,7 @@ class Scheduler:
             self._queue_wedge(run, wedge)
 
     def expire_leases(self) -> None:
-        now = self._state.clock.service
+        now = self._state.clock.worker_heard_time
         if now < self._earliest_deadline:
             return
         for lease in [lease for lease in self.leases.values() if lease.deadline <= now]:

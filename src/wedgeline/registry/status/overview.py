@@ -48,7 +48,7 @@ class Overview:
         self._catalog = catalog
 
     def get_cluster_status(self, call: PendingCall, _: control.GetClusterStatus) -> control.Reply:
-        self._state.locations.assess_dirty_series()
+        self._state.locations.assess_any_series()
         runs = self._select_runs()
         unconfirmed_frames = [find_unconfirmed_frames(self._state, call, run.frame_set) for run in runs]
         status = self._describe_cluster(runs)
@@ -72,7 +72,7 @@ class Overview:
         return control.RunSearchResult(self._summarize_runs(page), len(run_ids))
 
     def describe_cluster(self) -> ClusterStatus:
-        self._state.locations.assess_dirty_series()
+        self._state.locations.assess_any_series()
         return self._describe_cluster(self._select_runs())
 
     def _describe_cluster(self, runs: list[Run]) -> ClusterStatus:
@@ -115,6 +115,7 @@ class Overview:
             problems=[],
             archive=storage.archive,
             uncounted_record_count=locations.count_unassessed_records(),
+            are_copies_counted=not locations.is_assessment_overdue(),
         )
         assess_cluster(status, storage)
         return status

@@ -25,6 +25,7 @@ from wedgeline.registry.status.run_status import RunReporter
 
 MAX_PAGE_SIZE = 100_000
 TALLY_TIMEOUT = 3.0  # A status waits this long for the tally of its groups, and then says that it lags.
+COPY_COUNT_TIMEOUT = 2.0  # The status of a finished run waits this long for its copies to be counted after a loss.
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
 
@@ -109,6 +110,10 @@ class RunQueries:
     def describe_current_runs(self, call: PendingCall, runs: list[Run], gap_limit: int) -> list[RunStatus]:
         """Park `call` until the status of each of `runs` shows everything that had happened when it arrived."""
         if any(map(self._reporter.awaits_copy_count, runs)):
+            raise NotReadyError(INVENTORY_TOPIC)
+        if self._state.clock.monotonic < call.arrival_time + COPY_COUNT_TIMEOUT and any(
+            run.frame_set.is_finished and self._reporter.is_assessment_overdue(run) for run in runs
+        ):
             raise NotReadyError(INVENTORY_TOPIC)
         unconfirmed_frames = [find_unconfirmed_frames(self._state, call, run.frame_set) for run in runs]
         if gap_limit and any(map(self._state.lost_results.is_awaited, runs)):

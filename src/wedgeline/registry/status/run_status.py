@@ -10,6 +10,7 @@ from wedgeline.health.run_rules import assess_run, has_unreadable_data
 from wedgeline.health.stage_rules import add_stages
 from wedgeline.protocol import control
 from wedgeline.protocol.groups import sort_groups
+from wedgeline.protocol.records import Series
 from wedgeline.protocol.status import (
     ARCHIVE_LOSS_REASON,
     CONVERTED_GAP_REASON,
@@ -57,6 +58,17 @@ class RunReporter:
         is_finished = run.frame_set.is_finished
         return is_finished and self._observer.is_counting_copies and not self._observer.are_copies_counted(run)
 
+    def _list_series(self, run: Run) -> list[Series]:
+        locations = self._state.locations
+        return locations.list_series(run.info.frame_set_id) + locations.list_series(run.run_id)
+
+    def is_assessment_overdue(self, run: Run) -> bool:
+        """Assess the records of `run` within the budget, and return whether its counts of copies may still be wrong."""
+        series_list = self._list_series(run)
+        for series in series_list:
+            self._state.locations.assess_series(series)
+        return self._state.locations.is_assessment_overdue(series_list)
+
     def list_faults(self, run: Run, first_frame: int, limit: int) -> control.FaultList:
         final_classes, overdue_classes = self._observer.classify_missing_frames(run)
         return control.FaultList(
@@ -99,10 +111,8 @@ class RunReporter:
     ) -> RunStatus:
         frame_set, info, locations = run.frame_set, run.info, self._state.locations
         now = self._state.clock.monotonic
-        are_copies_counted = self._observer.are_copies_counted(run)
-        series_list = locations.list_series(info.frame_set_id) + locations.list_series(run.run_id)
-        for series in series_list:
-            locations.assess_series(series)
+        series_list = self._list_series(run)
+        are_copies_counted = self._observer.are_copies_counted(run) and not self.is_assessment_overdue(run)
 
         def count_records(inventory: Inventory, holds_frames: bool) -> int:
             return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
@@ -220,7 +230,7 @@ class RunReporter:
             is_archived=is_archived(self._state, run),
             unreadable_directory=copies.find_unreadable_directory(),
             lacks_archived_objects=copies.lacks_objects(run.run_id),
-            uncounted_record_count=sum(len(locations.unsettled.get(series, ())) for series in series_list),
+            uncounted_record_count=locations.count_unassessed_records(series_list),
         )
         status.is_complete = run.is_drained and not blocking_frames and not has_unreadable_data(status)
         self._observer.add_observations(run, status, pool)
