@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from wedgeline.errors import (
     AuthenticationError,
+    ChecksumError,
     ConfigurationError,
     FrameConflictError,
     FrameRefusedError,
@@ -89,6 +90,7 @@ __all__ = [
     "Archive",
     "ArchivedRun",
     "AuthenticationError",
+    "ChecksumError",
     "Client",
     "ClusterStatus",
     "ConfigurationError",

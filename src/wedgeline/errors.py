@@ -19,6 +19,10 @@ class PreconditionError(InvalidRequestError):
     """The arguments are valid, but the operation is refused because it could lose data."""
 
 
+class ChecksumError(InvalidRequestError):
+    """A receiver got other bytes than their checksum describes. The transfer is repeated a few times first."""
+
+
 class AuthenticationError(WedgelineError):
     """The peer did not prove the cluster secret, or the credential does not permit the operation."""
 

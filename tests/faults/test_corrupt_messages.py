@@ -1,6 +1,7 @@
 """A bit that flips in transit, in a message and not in a payload, costs a connection and no frame."""
 
 import contextlib
+import itertools
 import socket
 import threading
 
@@ -9,7 +10,10 @@ import pytest
 
 from tests.support.proxy import PartitionProxy
 from wedgeline.client.client import Client
+from wedgeline.errors import InvalidRequestError
+from wedgeline.protocol.limits import MAX_CHECKSUM_FAILURE_COUNT
 from wedgeline.protocol.records import ROW, compute_checksum
+from wedgeline.rpc.object_transfer import Transfer
 
 PAYLOADS = [bytes([number]) * 1000 for number in range(100)]
 CORRUPTED_ROW = ROW.pack(57, 1000, compute_checksum(PAYLOADS[57]))
@@ -54,3 +58,19 @@ def test_frame_survives_a_flipped_bit_in_its_row(shared_cluster, client, monkeyp
                 sender.send_frame(number, payload).result()
     assert flipper.flip_lock.locked()
     assert [frame.payload for frame in run.iter_frames(range(len(PAYLOADS)))] == PAYLOADS
+
+
+@pytest.mark.parametrize("corrupt_count", [2, 1000])
+def test_upload_is_repeated_after_damage_in_transit(client, monkeypatch, corrupt_count):
+    def create_transfer(connections, executor, registry_id, buffers, receiver):
+        if b"intact" in buffers and next(transfer_indexes) < corrupt_count:
+            buffers = [b"intakt" if each == b"intact" else each for each in buffers]
+        return Transfer(connections, executor, registry_id, buffers, receiver)
+
+    transfer_indexes, name = itertools.count(), f"upload-{corrupt_count}"
+    monkeypatch.setattr("wedgeline.rpc.record_client.Transfer", create_transfer)
+    if corrupt_count > MAX_CHECKSUM_FAILURE_COUNT:
+        with pytest.raises(InvalidRequestError, match="does not match its checksum"):
+            client.create_run(name, None, attachments={"cell": b"intact"}, timeout=120)
+    else:
+        assert client.create_run(name, None, attachments={"cell": b"intact"}).attachments["cell"] == b"intact"

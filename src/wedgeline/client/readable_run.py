@@ -5,7 +5,6 @@ so both sources give the same answers.
 """
 
 import contextlib
-import functools
 import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -18,6 +17,7 @@ from wedgeline.client.archive_reader import ArchiveReadError
 from wedgeline.client.lease import Frame, decode_frame_numbers
 from wedgeline.client.result_groups import ResultGrouper
 from wedgeline.errors import IncompleteRunError, InvalidRequestError, ProtocolError, UnavailableError
+from wedgeline.fork_safety import FORK_LOCK, cached_property
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.frame_numbers import convert_frame_numbers
 from wedgeline.protocol.limits import convert_timeout, convert_to_integer, validate_range
@@ -137,7 +137,7 @@ class ReadableRun(ABC):
 
     # Attributes
 
-    @functools.cached_property
+    @cached_property
     def metadata(self) -> dict[str, Any]:
         """Decoded on first use, so that a run that 0.2.0 stored with deeper nesting can be listed and deleted."""
         try:
@@ -148,7 +148,8 @@ class ReadableRun(ABC):
     @property
     def image_format(self) -> "ImageFormat | None":
         """The format that `create_run` was given, or that a detector's messages describe. Fetched on first use."""
-        from wedgeline.formats.run_image_format import find_image_format
+        with FORK_LOCK:
+            from wedgeline.formats.run_image_format import find_image_format
 
         self._image_format = self._image_format or find_image_format(self.attachments, self._read_any_frame)
         return self._image_format

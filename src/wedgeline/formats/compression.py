@@ -19,6 +19,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 import numpy as np
 
 from wedgeline.errors import ProtocolError
+from wedgeline.fork_safety import FORK_LOCK
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -44,7 +45,8 @@ class EncoderVersion(IntEnum):
 
 @functools.cache
 def load_codec() -> ctypes.CDLL:
-    from wedgeline.formats.hdf5 import hdf5plugin  # Takes 0.1 s, which a process without images does not spend.
+    with FORK_LOCK:
+        from wedgeline.formats.hdf5 import hdf5plugin  # Takes 0.1 s, which a process without images does not spend.
 
     library = ctypes.CDLL(hdf5plugin.get_config().registered_filters["bshuf"])
     for function in (library.bshuf_compress_lz4, library.bshuf_decompress_lz4, library.bshuf_decompress_zstd):
@@ -56,7 +58,8 @@ def load_codec() -> ctypes.CDLL:
 
 def get_filter(compression: Compression | None) -> dict[str, Any]:
     """Return the arguments of h5py's `create_dataset` for chunks with `compression`."""
-    from wedgeline.formats.hdf5 import hdf5plugin
+    with FORK_LOCK:
+        from wedgeline.formats.hdf5 import hdf5plugin
 
     if compression is None:
         return {}
@@ -82,7 +85,8 @@ def load_encoder(element_size: int, version: EncoderVersion) -> Callable[..., in
     """
     if version is EncoderVersion.LIBRARY:
         return load_codec().bshuf_compress_lz4
-    from wedgeline.formats.kernels import chunks, compiler
+    with FORK_LOCK:
+        from wedgeline.formats.kernels import chunks, compiler
 
     return compiler.load_kernel(chunks.encode_blocks, element_size, BLOCK_SIZE)
 
@@ -179,7 +183,8 @@ def validate_chunk(chunk: memoryview, compression: Compression, dtype: np.dtype[
     if compression == "bszstd":
         decompress_chunk(chunk, compression, (CHUNK_HEADER.unpack_from(chunk)[0] // dtype.itemsize,), dtype)
         return
-    from wedgeline.formats.kernels import chunks, compiler
+    with FORK_LOCK:
+        from wedgeline.formats.kernels import chunks, compiler
 
     blocks_size, block_size, remainder_size = _read_header(chunk, compression, dtype.itemsize)
     start, kernel = get_address(chunk), compiler.load_kernel(chunks.validate_blocks)
@@ -196,7 +201,8 @@ def decompress_chunk(
     block_size = _read_header(chunk, compression, dtype.itemsize)[1]
     array, start = np.empty(shape, dtype), get_address(chunk) + CHUNK_HEADER.size
     if compression == "bslz4":
-        from wedgeline.formats.kernels import chunks, compiler
+        with FORK_LOCK:
+            from wedgeline.formats.kernels import chunks, compiler
 
         kernel = compiler.load_kernel(chunks.decode_blocks, dtype.itemsize)
         workspace = np.empty(chunks.get_workspace_size(min(block_size, array.nbytes)), "u1")

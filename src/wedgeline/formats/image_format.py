@@ -186,9 +186,9 @@ class ImageEncoder:
         self._chunk_header = encode_chunk_header(self.image_size) if self.is_compressed else b""
         self._max_chunk_size = len(self._chunk_header) + self.get_max_piece_size(range(self.block_count))
         self.max_message_size = MAX_HEADER_SIZE + self._max_chunk_size
-        self._empty_data = {
-            image_format.channel: create_array_item(self.shape, self.dtype, image_format.compression, b"")
-        }
+        empty_item = create_array_item(self.shape, self.dtype, image_format.compression, b"")
+        # This is encoded only once, because cbor2 discards an exception that a signal handler raises during a tag.
+        self._data_head = cbor2.dumps({image_format.channel: empty_item})[:-1] + _BYTES_HEAD
 
     def validate_array(self, array: object) -> "NDArray[Any]":
         if not isinstance(array, np.ndarray):
@@ -215,7 +215,7 @@ class ImageEncoder:
         fields: dict[str, Any] = {"type": "image", "image_id": frame_number, **times}
         if user_data is not None:
             fields["user_data"] = user_data
-        return cbor2.dumps(fields | {"data": self._empty_data})[:-1] + _BYTES_HEAD
+        return cbor2.dumps(fields | {"data": None})[:-1] + self._data_head
 
     def get_max_message_size(self, header: bytes) -> int:
         return len(header) + _SIZE_LENGTH + self._max_chunk_size

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 import msgspec
 
 from wedgeline.errors import InvalidRequestError, ProtocolError
+from wedgeline.fork_safety import cached_property
 from wedgeline.formats.cbor import MAX_DEPTH, Tag, convert_to_builtins, decode_cbor
 from wedgeline.formats.cbor_heads import MAP, TAG
 from wedgeline.formats.geometry import Finite, Module, Positive, Unsigned, Vector, resolve_modules
@@ -151,7 +152,7 @@ class ImageMessage:
         user_data = self.fields.get("user_data")
         return {} if user_data is None else convert_to_builtins(user_data)
 
-    @functools.cached_property
+    @cached_property
     def channels(self) -> dict[str, PixelData]:
         """In the order of the message; never empty. Parsed on use, so that the gateway stores unknown encodings too."""
         return {name: parse_pixel_data(name, item) for name, item in self.fields["data"].items()}

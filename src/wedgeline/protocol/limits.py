@@ -33,6 +33,7 @@ MAX_PARTITION_COUNT = 4096
 MIN_LEASE_DURATION = 0.1
 MAX_LEASE_DURATION = 3600.0
 MAX_TIMEOUT = 1e8  # This value stands for no timeout. Ten times this value still fits every clock.
+MAX_CHECKSUM_FAILURE_COUNT = 6  # After this many, the payload has changed, and was not damaged in transit.
 ARCHIVE_LEASE_DURATION = 10.0
 SCRUB_PAUSE_FACTOR = 50  # The pause after a check of archive files is this many times the duration of the check.
 MAX_DATA_HEADER_SIZE = 128 << 10  # The limit applies to a message to a receiver, without its payload.

@@ -23,7 +23,7 @@ import xxhash
 from pyroaring import BitMap
 
 from wedgeline.config import IS_FREE_THREADED
-from wedgeline.errors import InvalidRequestError, StorageError, WedgelineError
+from wedgeline.errors import ChecksumError, InvalidRequestError, StorageError, WedgelineError
 from wedgeline.protocol.columns import list_checksums, list_numbers, split_payloads
 from wedgeline.protocol.records import ROW, Series, compute_checksum, unpack_rows
 from wedgeline.receiver.context import ReceiverContext, parse_table
@@ -168,7 +168,7 @@ class IncomingEntry:
             corrupt_number = next(itertools.compress(list_numbers(self.table), mismatches), None)
         if corrupt_number is None:
             return None
-        return InvalidRequestError(
+        return ChecksumError(
             f"record {corrupt_number} does not match its checksum: it was damaged in "
             "transit, or a payload that was sent with copy=False has changed"
         )

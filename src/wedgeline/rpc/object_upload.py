@@ -14,7 +14,14 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
-from wedgeline.errors import AuthenticationError, InvalidRequestError, RegistryResetError, RunNotFoundError
+from wedgeline.errors import (
+    AuthenticationError,
+    ChecksumError,
+    InvalidRequestError,
+    RegistryResetError,
+    RunNotFoundError,
+)
+from wedgeline.protocol.limits import MAX_CHECKSUM_FAILURE_COUNT
 from wedgeline.protocol.placement import OBJECT_STRIPE_SIZE, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, Payload
 from wedgeline.rpc.object_transfer import Transfer, wait_for_transfers
@@ -72,6 +79,7 @@ class ObjectUpload:
         self.problems: dict[str, str] = {}  # The latest problem of each receiver, by name.
         self._timeout, self._create_transfer, self._record_failure = timeout, create_transfer, record_failure
         self._highest_sent_size = 0
+        self._checksum_failure_count = 0
         self._longest_silence = 0.0
         # This domain stored the objects in the last pass that reached one. It gets the payload again only once another
         # domain has it: its copy may have been lost in the meantime, so it must confirm anew.
@@ -133,6 +141,11 @@ class ObjectUpload:
             self._stored_domains.add(transfer.receiver.failure_domain)
             self._copy_seconds = min(self._copy_seconds, time.monotonic() - transfer.start_time)
             self.problems.pop(transfer.receiver.name, None)
+        except ChecksumError as error:
+            self._checksum_failure_count += 1
+            if self._checksum_failure_count >= MAX_CHECKSUM_FAILURE_COUNT:
+                raise
+            self._record_problem(transfer.receiver, error)
         except _PERMANENT_ERRORS:
             raise
         except CONNECTION_ERRORS as error:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self
 import msgspec
 
 from wedgeline.errors import InvalidRequestError, UnavailableError, UnsavedFramesError, WedgelineError
+from wedgeline.fork_safety import FORK_LOCK
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import encode_value
 from wedgeline.protocol.frame_numbers import convert_frame_numbers
@@ -88,7 +89,8 @@ class Sender:
         opened: control.SessionOpened | None = None,
     ) -> None:
         """`opened` is a session that the registry has granted in advance, and that no sender has used."""
-        from wedgeline.sender.streams import load_kernels  # Only a process with a sender needs LLVM.
+        with FORK_LOCK:
+            from wedgeline.sender.streams import load_kernels  # Only a process with a sender needs LLVM.
 
         if not isinstance(on_overflow, str) or on_overflow not in ("block", "refuse"):
             raise InvalidRequestError(f"on_overflow is {on_overflow!r}, expected 'block' or 'refuse'")
@@ -339,7 +341,8 @@ class Sender:
             raise
 
     def _create_image_writer(self) -> "ImageWriter":
-        from wedgeline.sender.images import ImageWriter  # Imports NumPy, which opaque frames do not need.
+        with FORK_LOCK:
+            from wedgeline.sender.images import ImageWriter  # Imports NumPy, which opaque frames do not need.
 
         if (image_format := self._get_image_format()) is None:
             raise InvalidRequestError(f"run {self._run.name} has no image_format; pass one to create_run")

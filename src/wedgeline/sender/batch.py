@@ -1,12 +1,12 @@
 """Frames that travel together, and the share of the buffer that they occupy."""
 
-import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from pyroaring import FrozenBitMap
 
+from wedgeline.fork_safety import cached_property
 from wedgeline.protocol.records import ROW, Payload, compute_checksum, pack_rows
 from wedgeline.sender.futures import BatchOutcome
 from wedgeline.sender.remote import RemotePayload
@@ -52,7 +52,7 @@ class FrameBatch:
         # This is set once a stream has the batch, and may be computing its checksums.
         self.frame_list: FrameList | None = None
 
-    @functools.cached_property
+    @cached_property
     def number_set(self) -> FrozenBitMap:
         return FrozenBitMap(self.numbers)
 

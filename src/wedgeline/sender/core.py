@@ -34,6 +34,7 @@ from pyroaring import AbstractBitMap, BitMap
 from wedgeline import errors
 from wedgeline.flow.sender_load import DelayTracker
 from wedgeline.protocol import control, data
+from wedgeline.protocol.limits import MAX_CHECKSUM_FAILURE_COUNT
 from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Membership, Partition, Placement, ReceiverState, choose_stripe_size
 from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
@@ -53,7 +54,6 @@ WARNING_INTERVAL = 10.0
 EXPIRY_INTERVAL = 0.05
 MIN_OVERLOAD_DELAY = 0.1  # With a shorter queue, a missing frame is no sign of overload.
 OVERLOAD_SECONDS = 20.0  # After a missing frame, another one is expected for this long.
-MAX_CHECKSUM_FAILURE_COUNT = 6
 MAX_UNREPORTED_FRAME_COUNT = 1 << 25  # This limit bounds memory during a registry outage, at 32 bytes a frame.
 OVERFLOW_MESSAGE = "the sender's buffer is full"
 

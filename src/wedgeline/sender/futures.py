@@ -11,7 +11,6 @@ A thread waits on a `Waiter`, never on a `threading.Event`: that takes its lock 
 `KeyboardInterrupt` leaves the lock held. `SimpleQueue.get` ignores a timeout that expires inside a signal handler.
 """
 
-import functools
 import itertools
 import logging
 import math
@@ -23,6 +22,7 @@ from concurrent.futures import Future
 from typing import Any
 
 from wedgeline.errors import WedgelineError
+from wedgeline.fork_safety import cached_property
 from wedgeline.rpc.futures import Waiter as Waiter
 
 logger = logging.getLogger(__name__)
@@ -156,6 +156,6 @@ class FutureList(UserList[Future[None]]):
     def __iter__(self) -> Iterator[Future[None]]:
         return iter(self.data)  # The inherited method calls `__getitem__` for each future.
 
-    @functools.cached_property
-    def data(self) -> list[Future[None]]:  # type: ignore[override]
+    @cached_property
+    def data(self) -> list[Future[None]]:
         return list(itertools.chain.from_iterable(self.parts))

@@ -181,7 +181,7 @@ def compress_forever():
         compress_array(np.zeros(1 << 20, "u2"))
 
 threading.Thread(target=compress_forever, daemon=True).start()
-while not compiler._lock.locked() and not compiler._kernels:
+while repr(compiler.FORK_LOCK).startswith("<unlocked") and not compiler._kernels:
     time.sleep(0.001)
 if os.fork() == 0:
     signal.alarm(15)

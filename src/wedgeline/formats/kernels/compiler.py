@@ -10,13 +10,12 @@ journal/decisions/image-kernels.md compares this with numba and with libraries.
 """
 
 import ctypes
-import os
-import threading
 from collections.abc import Callable
 from typing import NamedTuple
 
 import llvmlite.binding as llvm
 
+from wedgeline.fork_safety import FORK_LOCK
 from wedgeline.formats.kernels.builder import FunctionBuilder, Value
 
 Kernel = Callable[..., int]
@@ -32,9 +31,6 @@ class Target(NamedTuple):
 
 
 _kernels: dict[tuple[object, ...], Kernel] = {}
-_lock = threading.Lock()
-# A child would inherit the locks of LLVM and llvmlite from a thread that is compiling, and could never compile.
-os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 
 
 def _detect_target() -> Target:
@@ -53,7 +49,7 @@ def load_kernel(generate_code: KernelGenerator, *options: object) -> Kernel:
     """
     key = (generate_code, options, target)
     if key not in _kernels:
-        with _lock:
+        with FORK_LOCK:
             if key not in _kernels:
                 _kernels[key] = _compile_kernel(generate_code, options)
     return _kernels[key]

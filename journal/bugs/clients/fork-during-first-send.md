@@ -1,0 +1,9 @@
+# A child that was forked during another thread's first `send_image` hung
+
+**Found by** an independent tester (a model). It waited for the import lock of a module, or for the lock of a `cached_property`.
+
+**Cause.** A sender defers the imports of NumPy and LLVM to their first use, and a fork copies the lock that the importing thread holds. Python 3.11 computes a `cached_property` under one lock for all instances.
+
+**Fix.** A fork waits for those imports, as it did for compilations. Both use one lock, because two would be taken in opposite orders by the fork and by an import that compiles. The sender's cached properties have no lock.
+
+**Tests.** `test_child_that_is_forked_during_a_deferred_import_sends_an_image` and `test_cached_property_of_one_instance_does_not_wait_for_that_of_another`.
