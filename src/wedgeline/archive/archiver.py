@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
-from wedgeline.archive.destination import Destination, open_archive
+from wedgeline.archive.destination import Destination, MarkerReplacedError, open_archive
 from wedgeline.archive.earlier_archives import scrub_earlier_archives
 from wedgeline.archive.export_recovery import watch_for_losses
 from wedgeline.archive.jobs import Slot
@@ -27,32 +27,50 @@ def run_archiver(
 ) -> None:
     """Work until `PreconditionError` says that the archive's settings have changed.
 
-    After a reset of the registry, the archive is opened again for the new one.
+    After a reset of the registry, the archive is opened again for the new one. So it is after a change of the marker
+    file, because the registry decides whether archivers may move to a copy.
     """
+    is_repeat = False
     while True:
         try:
-            _serve_registry(config, name, directory, slot_count, keeps_only_hits, may_release)
+            with Client(config) as client:
+                settings = _wait_for_archive(client, directory, keeps_only_hits, may_release, is_repeat)
+            _run_slots(config, client.registry.registry_id, name, directory, slot_count, settings)
             return
+        except MarkerReplacedError as error:
+            is_repeat = True
+            logger.warning("opening the archive again", extra={"event": "marker_replaced", "reason": str(error)})
         except RegistryResetError as error:
+            is_repeat = False
             logger.warning("reconnecting", extra={"event": "registry_reset", "reason": str(error)})
 
 
-def _serve_registry(
-    config: ClusterConfig, name: str, directory: Path, slot_count: int, keeps_only_hits: bool, may_release: bool
+def _wait_for_archive(
+    client: Client, directory: Path, keeps_only_hits: bool, may_release: bool, is_repeat: bool
+) -> control.ArchiveSettings:
+    while True:
+        try:
+            return open_archive(client, directory, keeps_only_hits, may_release, is_repeat)
+        except UnavailableError as error:
+            logger.warning("waiting for the registry", extra={"reason": str(error)})
+            time.sleep(RESTART_DELAY)
+
+
+def _run_slots(
+    config: ClusterConfig,
+    registry_id: str | None,
+    name: str,
+    directory: Path,
+    slot_count: int,
+    settings: control.ArchiveSettings,
 ) -> None:
-    with Client(config) as client:
-        while True:
-            try:
-                settings = open_archive(client, directory, keeps_only_hits, may_release)
-                break
-            except UnavailableError as error:
-                logger.warning("waiting for the registry", extra={"reason": str(error)})
     logger.info("archiving", extra={"event": "started", "slot_count": slot_count})
-    destination = Destination(directory, settings.options.marker_id, settings.options.mount_point)
+    options = settings.options
+    destination = Destination(directory, options.marker_id, options.mount_point, options.marker_inode)
     with (
-        watch_for_losses(config, client.registry.registry_id, name, destination),
+        watch_for_losses(config, registry_id, name, destination),
         SlotPool[None](partial(scrub_earlier_archives, config, name)) as scrub_pool,
-        SlotPool(partial(_iter_outcomes, config, client.registry.registry_id, name, destination, settings)) as pool,
+        SlotPool(partial(_iter_outcomes, config, registry_id, name, destination, settings)) as pool,
     ):
         scrub_pool.start_slots(1 if settings.has_earlier_archives else 0)
         pool.start_slots(slot_count)

@@ -16,22 +16,29 @@ from wedgeline.archive.write_once import NO_HARD_LINK_ERRNOS, publish_once, writ
 from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.archive_reader import get_layout
 from wedgeline.client.client import Client
-from wedgeline.errors import StorageError
+from wedgeline.errors import StorageError, WedgelineError
 from wedgeline.formats.export_layout import MARKER_NAME, read_marker
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol import control
 from wedgeline.storage.disk_reader import DiskReader
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
 from wedgeline.storage.files import open_descriptor
-from wedgeline.storage.mounts import describe_missing_mount, find_mount_point
+from wedgeline.storage.mounts import describe_missing_mount, find_mount_point, find_possible_mount_point
 
 DESCRIPTION_PATTERN = "*/*_run.json"
 UNMOUNTED_HINT = "mount the archive, or, if it is gone for good, run `wedgeline archive DIR --forget` and start again"
+UNCONFIRMED_NAME = ".wedgeline-unconfirmed"  # This file names the possible mount point in which the archive began.
 
 logger = logging.getLogger(__name__)
 
 
-def open_archive(client: Client, directory: Path, keeps_only_hits: bool, may_release: bool) -> control.ArchiveSettings:
+class MarkerReplacedError(WedgelineError):
+    """The path has another marker file of the archive than at `open_archive`, so it may now lead to a copy."""
+
+
+def open_archive(
+    client: Client, directory: Path, keeps_only_hits: bool, may_release: bool, is_repeat: bool = False
+) -> control.ArchiveSettings:
     """Make `directory` the cluster's archive. If the registry knows the path, create nothing: it may be unmounted."""
     while True:
         with name_path_in_errors("read", directory):
@@ -39,9 +46,17 @@ def open_archive(client: Client, directory: Path, keeps_only_hits: bool, may_rel
             if missing_mount := describe_missing_mount(directory):
                 marker_id = ""
             marker_inode = (directory / MARKER_NAME).stat().st_ino if marker_id else 0
+            identity = _identify_directory(directory) if marker_id else ""
         mount_point = create_host_path(find_mount_point(directory))
         request = control.OpenArchive(
-            create_host_path(directory), marker_id, keeps_only_hits, may_release, marker_inode, mount_point
+            create_host_path(directory),
+            marker_id,
+            keeps_only_hits,
+            may_release,
+            marker_inode,
+            mount_point,
+            is_repeat,
+            identity,
         )
         reply = client.registry.call_any(request)
         if isinstance(reply, control.ArchiveSettings):
@@ -53,9 +68,18 @@ def open_archive(client: Client, directory: Path, keeps_only_hits: bool, may_rel
             raise StorageError(missing_mount)
         if reply.expects_runs and not any(directory.glob(DESCRIPTION_PATTERN)):
             raise StorageError(f"{directory} lacks the runs that were archived there; {UNMOUNTED_HINT}")
-        create_directory(directory)
+        with name_path_in_errors("create", directory):
+            possible_mount_point = find_possible_mount_point(directory)
+            create_directory(directory)
+            if possible_mount_point:
+                (directory / UNCONFIRMED_NAME).write_bytes(bytes(possible_mount_point))
         check_file_system(directory)
         _create_marker(directory)
+
+
+def _identify_directory(path: Path) -> str:
+    status = path.stat()
+    return f"{os.uname().nodename!a}:{status.st_dev}:{status.st_ino}"
 
 
 def check_file_system(directory: Path) -> None:
@@ -107,6 +131,8 @@ class Destination:
     path: Path
     marker_id: str
     mount_point: control.HostPath | None = None  # This is the mount point below which an archiver has seen the marker.
+    # The marker had this inode when the registry accepted the directory, or 0 if it was absent. None accepts any inode.
+    marker_inode: int | None = None
 
     def validate_marker(self) -> str:
         """Return the id in the marker."""
@@ -119,7 +145,23 @@ class Destination:
                     f"{self.mount_point.host}, where mounting {actual} hides them; move them to that mount"
                 )
             raise StorageError(f"{self.path} {problem} on {os.uname().nodename}; {hint}")
+        if self.marker_inode not in (None, (self.path / MARKER_NAME).stat().st_ino):
+            raise MarkerReplacedError(f"{self.path} has been mounted or replaced on {os.uname().nodename}")
         return marker_id
+
+    def describe_unconfirmed_mount(self) -> str:
+        """Return why the archive may be in an empty mount point, or an empty string if that is ruled out."""
+        try:
+            mount_point = os.fsdecode((self.path / UNCONFIRMED_NAME).read_bytes())
+        except FileNotFoundError:
+            return ""
+        except OSError as error:
+            return f"it is unknown whether the archive is mounted: {error}"
+        return (
+            f"the archive began in {mount_point}, an empty directory on a local disk of {os.uname().nodename}. If that "
+            "is a mount point, released frames have their only copy below it: stop the archiver, and move the files "
+            f"to the mount. Then, or if the disk is the right one, remove {self.path / UNCONFIRMED_NAME}"
+        )
 
     def find_marker_conflict(self) -> str:
         """Return the error of a missing marker, unless this host evidently lacks the mount that has the marker.

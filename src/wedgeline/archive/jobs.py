@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from wedgeline.archive.destination import Destination
+from wedgeline.archive.destination import Destination, MarkerReplacedError
 from wedgeline.archive.drafts import remove_unneeded_drafts
 from wedgeline.archive.master_writer import MasterContents
 from wedgeline.archive.run_files import RunFiles, fetch_descriptor
@@ -66,13 +66,17 @@ class Slot:
 
     def iter_outcomes(self) -> Iterator[WedgeOutcome | None]:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
-        failure_count, has_done_job = 0, False
+        failure_count, has_done_job, unconfirmed_mount = 0, False, ""
         while True:
             if failure_count:
                 time.sleep(compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF))
             # Otherwise only jobs read the marker, so that a mount which hangs shows as a stall.
             conflict = self._destination.find_marker_conflict() if failure_count or not has_done_job else ""
-            claim = control.ClaimArchiveJob(self._settings, CLAIM_WAIT_SECONDS, _format_reason(conflict))
+            if unconfirmed_mount or not has_done_job:
+                unconfirmed_mount = _format_reason(self._destination.describe_unconfirmed_mount())
+            claim = control.ClaimArchiveJob(
+                self._settings, CLAIM_WAIT_SECONDS, _format_reason(conflict), unconfirmed_mount
+            )
             try:
                 job = self._client.registry.call_any(claim)
             except UnavailableError as error:
@@ -86,6 +90,8 @@ class Slot:
                     failure_count, has_done_job = 0, True
                 except StaleTokenError as error:
                     logger.info("job abandoned", extra={"event": "abandoned", "reason": str(error)})
+                except MarkerReplacedError:
+                    raise
                 except WedgelineError as error:
                     failure_count += 1
                     self._handle_error(error)
@@ -111,7 +117,7 @@ class Slot:
                     yield outcome
                 else:
                     commit = self._write_run_files(job)
-        except (RunNotFoundError, StaleTokenError):
+        except (MarkerReplacedError, RunNotFoundError, StaleTokenError):
             raise
         except Exception as error:
             if not isinstance(error, WedgelineError | OSError):

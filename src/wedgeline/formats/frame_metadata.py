@@ -51,7 +51,7 @@ class MetadataTable:
     def get_original_values(self, key: str) -> "NDArray[Any]":
         """Return the value of each row of a column with the type that it has in `frame.metadata`."""
         if key in self.original_values:
-            values = msgspec.msgpack.decode(self.original_values[key])
+            values = msgspec.msgpack.decode(self.original_values[key], ext_hook=lambda _, text: int(bytes(text), 16))
             return np.fromiter(values, object, len(values))
         array = self.columns[key].values
         return array.view(np.bool_) if array.dtype == np.uint8 else array
@@ -101,7 +101,7 @@ class MetadataCollector:
     def create_table(self) -> MetadataTable:
         columns = {key: _create_column(values, _choose_dtype(values)) for key, values in self._values.items()}
         original_values = {
-            key: msgspec.msgpack.encode(values)
+            key: msgspec.msgpack.encode(_wrap_large_integers(values))
             for key, values in self._values.items()
             if not _is_column_exact(columns[key], values)
         }
@@ -160,6 +160,17 @@ def _is_column_exact(column: Column, values: Sequence[Any]) -> bool:
     if column.values.dtype.hasobject:
         return all(value is None or value == text for value, text in zip(values, column.values.tolist(), strict=True))
     return len(set(map(type, values)) - {type(None)}) == 1
+
+
+def _wrap_large_integers(value: object) -> object:
+    """Return `value` with an extension of hexadecimal text for each integer that CBOR has and MessagePack lacks."""
+    if isinstance(value, list):
+        return list(map(_wrap_large_integers, value))
+    if isinstance(value, dict):
+        return {key: _wrap_large_integers(item) for key, item in value.items()}
+    if isinstance(value, int) and value < -(2**63):
+        return msgspec.msgpack.Ext(0, b"%x" % value)
+    return value
 
 
 def _flatten_map(entries: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:

@@ -25,6 +25,8 @@ def check_space(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
 
 def check_archive(_: ClusterStatus, storage: StorageStatus) -> Iterator[Finding]:
     yield from iter_archive_findings(storage)
+    if (archive := storage.archive) and archive.releases_frames and archive.unconfirmed_mount:
+        yield Finding(Health.WARNING, "Archive may be unmounted", archive.unconfirmed_mount, needs_action=True)
 
 
 def check_registry(cluster: ClusterStatus, _: StorageStatus) -> Iterator[Finding]:

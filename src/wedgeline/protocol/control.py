@@ -683,6 +683,12 @@ class OpenArchive(Message, frozen=True):
     may_release: bool
     marker_inode: int = 0
     mount_point: HostPath | None = None  # The file system that holds `directory` is mounted at this path.
+    # A running archiver has seen its marker file change. It changes no setting, and gets `UnavailableError` while other
+    # archivers have the old file, because they may see the new one soon.
+    is_repeat: bool = False
+    # This text has the host, the device and the inode of `directory`. Where it is equal, another marker file is no sign
+    # of a copy, because a backup has replaced the marker.
+    directory_identity: Text = ""
 
 
 class MarkerRequest(Message, frozen=True):
@@ -722,6 +728,7 @@ class ClaimArchiveJob(Message, frozen=True):
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, lt=ARCHIVE_LEASE_DURATION)]
     # This text says why the marker may be on the wrong file system. A conflict stops every release.
     marker_conflict: Text = ""
+    unconfirmed_mount: Text = ""  # This text says why the archive may be in a mount point that is not mounted yet.
 
 
 class AwaitArchiveJobs(Message, frozen=True):

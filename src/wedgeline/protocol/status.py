@@ -383,6 +383,7 @@ class ArchiveStatus(msgspec.Struct, kw_only=True):
     is_freeing_space: bool = False  # Releases keep up with ingest, so the receivers do not fill.
     # This text says why there is nothing to release, although the receivers are filling.
     release_obstacle: str | None = None
+    unconfirmed_mount: str | None = None  # This text says why the archive may be in an empty mount point.
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):

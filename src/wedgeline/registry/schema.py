@@ -234,6 +234,7 @@ class ArchiveRecord(Record):
     marker_conflict: str = ""  # This text says why an archiver doubts that the marker is on the right file system.
     # This is the inode of the marker at the newest path that had it, or 0 if unknown. A copy has another inode.
     marker_inode: int = 0
+    directory_identity: str = ""  # This is the value in the `OpenArchive` that gave `marker_inode`.
 
     def has_path(self, path: HostPath) -> bool:
         return any(known.path == path.path for known in self.paths)

@@ -8,6 +8,7 @@ from pathlib import Path
 MOUNTS_PATH = Path("/proc/self/mounts")
 CONFIGURATION_DIRECTORY = Path("/etc")
 RUNTIME_DIRECTORY = Path("/run")
+SHARED_FILE_SYSTEM_TYPES = (b"beegfs", b"ceph", b"cifs", b"fuse", b"gpfs", b"lustre", b"nfs", b"panfs", b"smb", b"weka")
 
 
 def find_mount_point(path: Path) -> Path:
@@ -24,6 +25,18 @@ def describe_missing_mount(path: Path) -> str | None:
         if real_path.is_relative_to(configured_path) and mount_point in configured_path.parents:
             return f"{path} is on {configured_path}, which is in {source} but is not mounted: mount it"
     return None
+
+
+def find_possible_mount_point(path: Path) -> Path | None:
+    """Return the nearest existing ancestor of `path`, or `path`, if that is an empty directory on a local disk.
+
+    Nothing tells such a directory from a mount point that no configuration names, and that is not mounted yet.
+    """
+    real_path = Path(os.path.realpath(path))
+    directory = next(ancestor for ancestor in (real_path, *real_path.parents) if ancestor.is_dir())
+    mount_point = find_mount_point(directory)
+    is_shared = _read_mount_table(MOUNTS_PATH).get(mount_point, b"").startswith(SHARED_FILE_SYSTEM_TYPES)
+    return None if is_shared or directory == mount_point or any(directory.iterdir()) else directory
 
 
 def _iter_configured_mounts() -> Iterator[tuple[Path, Path]]:

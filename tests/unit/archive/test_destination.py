@@ -2,16 +2,30 @@
 
 import errno
 import os
+import shutil
 from types import SimpleNamespace
 
 import pytest
 
-from wedgeline.archive.destination import Destination, check_file_system, open_archive
+from wedgeline.archive.destination import (
+    UNCONFIRMED_NAME,
+    Destination,
+    MarkerReplacedError,
+    check_file_system,
+    open_archive,
+)
 from wedgeline.audit.export_audit import create_host_path
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.protocol import control
 from wedgeline.storage import mounts
+
+
+def answer_request(request):
+    return control.ArchiveSettings(request, 1) if request.marker_id else control.MarkerRequest(False)
+
+
+CLIENT = SimpleNamespace(registry=SimpleNamespace(call_any=answer_request))
 
 
 @pytest.fixture
@@ -25,14 +39,10 @@ def mount_point(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("stale_markers", [[], [MARKER_NAME]])
 def test_first_start_refuses_a_mount_point_that_is_not_mounted(mount_point, stale_markers):
-    def reply(request):
-        return control.ArchiveSettings(request, 1) if request.marker_id else control.MarkerRequest(False)
-
-    client = SimpleNamespace(registry=SimpleNamespace(call_any=reply))
     for name in stale_markers:
         (mount_point / name).write_text("stale")
     with pytest.raises(StorageError, match="is not mounted"):
-        open_archive(client, mount_point, False, True)
+        open_archive(CLIENT, mount_point, False, True)
     assert [path.name for path in mount_point.iterdir()] == stale_markers
 
 
@@ -65,3 +75,34 @@ def test_start_tests_the_hard_links_of_the_file_system(tmp_path, monkeypatch, ca
         with pytest.raises(StorageError, match="has no hard links"):
             check_file_system(tmp_path)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("mount_table", "file_names", "is_unconfirmed"),
+    [
+        ("", [], True),
+        ("", ["other"], False),
+        ("/dev/sdb {0}/empty xfs", [], False),
+        ("server:/data {0} nfs4", [], False),
+    ],
+)
+def test_new_archive_in_an_empty_local_directory_is_unconfirmed(mount_point, mount_table, file_names, is_unconfirmed):
+    mounts.MOUNTS_PATH.write_text(mount_table.format(mount_point.parent))
+    (parent := mount_point.with_name("empty")).mkdir()
+    for name in file_names:
+        (parent / name).touch()
+    destination = Destination(
+        parent / "beamtime", open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
+    )
+    assert destination.describe_unconfirmed_mount().startswith(f"the archive began in {parent},") == is_unconfirmed
+    (destination.path / UNCONFIRMED_NAME).unlink(missing_ok=True)
+    assert destination.describe_unconfirmed_mount() == ""
+
+
+def test_job_notices_that_the_path_leads_to_a_copy(tmp_path):
+    options = open_archive(CLIENT, path := tmp_path / "archive", False, True).options
+    destination = Destination(path, options.marker_id, marker_inode=options.marker_inode)
+    assert destination.validate_marker() == options.marker_id
+    shutil.copytree(path.rename(tmp_path / "original"), path)
+    with pytest.raises(MarkerReplacedError):
+        destination.validate_marker()

@@ -213,7 +213,7 @@ def test_hit_of_a_run_that_is_deleted_before_the_archive_is_opened_is_kept(harne
 
 
 @pytest.mark.parametrize("failing_count", [1, 2])
-def test_full_archive_stops_releases_and_one_failing_wedge_does_not(harness, admin, run, failing_count):
+def test_failing_wedges_stop_no_release_of_a_verified_wedge(harness, admin, run, failing_count):
     admin.save_frames(run, range(10 + 10 * failing_count))
     admin.complete_wedges()
     archiver = ModelArchiver(harness)
@@ -225,7 +225,7 @@ def test_full_archive_stops_releases_and_one_failing_wedge_does_not(harness, adm
             archiver.client.call(control.FailArchiveJob(job.token, "No space left on device"))
         elif job:
             archiver.commit_job(job)
-    assert get_counts(admin, run) == (10, 10 if failing_count == 1 else 0, 0)
+    assert get_counts(admin, run) == (10, 10, 0)
     harness.advance_time(MAX_BACKOFF)
     archiver.complete_jobs()
     assert get_counts(admin, run)[1] == 10 + 10 * failing_count

@@ -72,6 +72,16 @@ def test_processed_wedges_are_released_before_unprocessed_ones_and_those_with_ga
     assert get_counts(admin, run) == (29, 29, 0)
 
 
+@pytest.mark.parametrize(("is_processed", "free_bytes"), [(True, 9 * 10**8), (False, 10**8)])
+def test_large_wedges_are_released_before_the_tiny_ones_of_older_runs(harness, admin, is_processed, free_bytes):
+    for index in range(3):
+        admin.save_frames(admin.create_run(f"short-{index}", processor=None), range(1))
+    large_run = admin.create_run("large", 100, processor=None if is_processed else "processor")
+    admin.save_frames(large_run, range(200))
+    set_free_bytes(harness, free_bytes)
+    assert list(map(len, ModelArchiver(harness).complete_jobs())) == [100, 100, 1, 1, 1]
+
+
 def test_wedges_with_pending_gaps_are_released_while_their_sender_is_open(harness, admin, run):
     session_id, frames = admin.open_session(run), sorted(set(range(25)) - {5, 15})
     harness.store_frames(run, session_id, frames)

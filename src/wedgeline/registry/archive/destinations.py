@@ -56,8 +56,11 @@ class Destinations:
         matches += [archive for archive in archives if marker_id and archive.marker_id == marker_id]
         return next(iter(matches), None)
 
-    def register_archive(self, archive: schema.ArchiveRecord, path: control.HostPath) -> None:
-        """Make `archive` the present one. A forgotten archive whose newest path is `path` is gone."""
+    def register_archive(self, archive: schema.ArchiveRecord, path: control.HostPath, is_moved: bool) -> None:
+        """Make `archive` the present one. A forgotten archive whose newest path is `path` is gone.
+
+        `is_moved` says that `path` has a copy of the archive, even if the path is the same.
+        """
         state = self._state
         for other in list(state.copies.archives.values()):
             if other.archive_id != archive.archive_id and (other.is_present or other.has_path(path)):
@@ -65,7 +68,7 @@ class Destinations:
                     for directory in state.copies.list_directories(other.archive_id):
                         self.record_frames(directory, absent_frames=state.frame_sets[directory.frame_set_id].saved)
                 self._save_record(replace(other, is_present=False))
-        if not archive.is_present or archive.paths[0].path != path.path:  # It may lack the latest files.
+        if is_moved or not archive.is_present or archive.paths[0].path != path.path:  # It may lack the latest files.
             for directory in state.copies.list_directories(archive.archive_id):
                 self._save_record(replace(directory, version=None, is_unreadable=False))
                 state.batches.end_group()

@@ -12,12 +12,15 @@ Rules:
 - Leases are not persisted. After a takeover the job is granted again, and finds its file up to date.
 - A job that is granted to an archiver with `may_release` while space is short ends in a release, so a file that was
   archived earlier is verified again first.
-- Nothing is released while the archive takes no writes: `STOPPED_WEDGE_COUNT` new wedges have failed since the last
-  write. One wedge that always fails does not stop the releases, which would soon stop ingest.
-- Nor while a slot reports a marker conflict: the first archiver may have started on an empty mount point.
-  The conflict is persisted, and lasts for a lease duration after its last report, a takeover or an outage.
+- A job that fails stops no other job's release, because each release rests on its own verification.
+- Nothing is released while a slot reports a marker conflict: the first archiver may have started on an empty mount
+  point. The conflict is persisted, and lasts for a lease duration after its last report, a takeover or an outage.
+- The directory and `--keep` change only while no archiver runs. Slots are not persisted, so after a takeover a change
+  waits for a lease duration, in which any running slot claims again. A change to `--keep hits` destroys frames, so it
+  also waits for that long after the last request of any archiver, which may be starting or reconnecting.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -27,7 +30,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.backoff import compute_backoff
-from wedgeline.errors import PreconditionError, StaleTokenError
+from wedgeline.errors import PreconditionError, StaleTokenError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
 from wedgeline.protocol.records import decode_bitmap
@@ -42,11 +45,12 @@ from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, Topi
 from wedgeline.registry.retention.policy import Retention
 from wedgeline.registry.state import State
 
-STOPPED_WEDGE_COUNT = 2
+FAILING_RUN_JOB_COUNT = 2  # A run goes last once this many of its jobs are failing.
 INITIAL_BACKOFF = 0.25
 MAX_BACKOFF = 8.0
 RETRY_PAUSE_FACTOR = 10  # A job that found records lost, and added none, waits this many times as long as it took.
 FAILURE_RETENTION_SECONDS = 10.0  # A job that was not tried again counts as failing for this long past its backoff.
+CHANGED_SETTINGS_MESSAGE = "another `wedgeline archive` command has changed the directory or --keep"
 
 
 class JobFailure(NamedTuple):
@@ -63,6 +67,7 @@ class Slot:
     job: Job | None = None
     # The slot may write into the directories of these runs until its next claim, even if its lease was revoked.
     run_ids: Sequence[int] = ()
+    unconfirmed_mount: str = ""  # This is the text of `ClaimArchiveJob.unconfirmed_mount`.
     restart_count: int = 0  # Outages have postponed `deadline` this often since the slot's last request.
 
 
@@ -80,13 +85,15 @@ class MarkerConflict(NamedTuple):
 
 def _is_copy(first: control.OpenArchive, second: control.OpenArchive) -> bool:
     """A copy of an archive has its id. Unlike another mount point of it, it has another marker file."""
-    return first.directory.path != second.directory.path and first.marker_inode != second.marker_inode
+    if first.directory.path == second.directory.path:  # A host that lacks the marker writes nothing.
+        return _has_other_marker_file(first, second)
+    return first.marker_inode != second.marker_inode
 
 
-def _is_replaced(options: control.OpenArchive, archive: schema.ArchiveRecord) -> bool:
-    """Whether the archive has moved to a copy, as it can while the archiver with `options` is paused or cut off."""
-    has_other_marker_file = 0 != options.marker_inode != archive.marker_inode != 0
-    return has_other_marker_file and options.directory.path != archive.paths[0].path
+def _has_other_marker_file(options: control.OpenArchive, other: schema.ArchiveRecord | control.OpenArchive) -> bool:
+    """Return whether the archiver with `options` has another copy of the archive than `other`."""
+    is_same_directory = "" != options.directory_identity == other.directory_identity
+    return 0 != options.marker_inode != other.marker_inode != 0 and not is_same_directory
 
 
 class ArchiveScheduler:
@@ -101,18 +108,31 @@ class ArchiveScheduler:
         self._marker_conflicts: dict[str, MarkerConflict] = {}
         self._failures: dict[JobKey, JobFailure] = {}
         self._stalled_jobs: dict[JobKey, StalledJob] = {}
-        self._unwritten_keys: set[JobKey] = set()  # These jobs have new frames, and first failed after the last write.
         self._progress_time = state.clock.service
+        # By this time, each slot that ran under the previous coordinator has claimed again or has lost its lease.
+        self._takeover_deadline = state.clock.service + ARCHIVE_LEASE_DURATION
+        # This maps `may_release` to the time at which the last request of such an archiver stops being evidence of it.
+        self._contact_deadlines = dict.fromkeys((False, True), self._takeover_deadline)
 
     # Destinations
 
-    def open_archive(self, _: PendingCall, request: control.OpenArchive) -> control.Reply:
+    def open_archive(self, _: PendingCall, request: control.OpenArchive) -> control.Reply | Topic:
         state, present = self._state, self._state.copies.archive
         archive = self._destinations.find_archive(request.directory, request.marker_id)
         is_change = present is None or archive is not present or present.keeps_only_hits != request.keeps_only_hits
-        if is_change or any(_is_copy(request, options) for options in self._list_archivers()):
-            self._require_no_archiver()
         marker_id = (archive and archive.marker_id) or request.marker_id
+        if request.marker_id != marker_id:
+            request = replace(request, marker_inode=0)  # The inode is not that of this archive's marker.
+        is_moved = archive is not None and _has_other_marker_file(request, archive)
+        if is_change and request.is_repeat:
+            raise PreconditionError(CHANGED_SETTINGS_MESSAGE)
+        if is_change or any(_is_copy(request, options) for options in self._list_archivers()):
+            self._require_no_archiver(UnavailableError if request.is_repeat else PreconditionError)
+        if present is None:
+            self._takeover_deadline = -math.inf
+            self._contact_deadlines = dict.fromkeys((False, True), -math.inf)
+        elif state.clock.service < self._get_change_time(request, present, is_change or is_moved):
+            return INVENTORY_TOPIC
         if not marker_id:
             return control.MarkerRequest(bool(archive and state.copies.list_directories(archive.archive_id)))
         if is_change or (archive and not archive.marker_id):  # The results of format 2 justify no discard.
@@ -121,22 +141,29 @@ class ArchiveScheduler:
             self._marker_conflicts.clear()
         if not self._list_archivers():
             self._progress_time = state.clock.service
+        releases_frames = any(options.may_release for options in (request, *self._list_archivers()))
+        if archive and state.clock.service < self._takeover_deadline:
+            releases_frames |= archive.releases_frames
+        self._record_contact(request)
         archive = archive or schema.ArchiveRecord(state.allocate_id())
         archive = replace(
             archive,
             mount_point=request.mount_point if request.marker_id == marker_id else archive.mount_point,
             marker_inode=request.marker_inode if request.marker_id == marker_id else archive.marker_inode,
+            directory_identity=request.directory_identity if request.marker_inode else archive.directory_identity,
             marker_id=marker_id,
             keeps_only_hits=request.keeps_only_hits,
-            releases_frames=any(options.may_release for options in (request, *self._list_archivers())),
+            releases_frames=releases_frames,
         )
-        self._destinations.register_archive(archive, request.directory)
+        self._destinations.register_archive(archive, request.directory, is_moved)
         options = replace(request, marker_id=marker_id, mount_point=archive.mount_point)
         return control.ArchiveSettings(options, len(state.copies.archives) > 1)
 
-    def forget_archive(self, _: PendingCall, request: control.ForgetArchive) -> control.Reply:
+    def forget_archive(self, _: PendingCall, request: control.ForgetArchive) -> control.Reply | Topic:
         if (present := self._state.copies.archive) and present.has_path(request.directory):
             self._require_no_archiver()
+            if self._state.clock.service < self._takeover_deadline:
+                return INVENTORY_TOPIC
             self._retention.cancel_discards()
         self._destinations.forget_archive(request.directory)
         return control.Done()
@@ -144,12 +171,32 @@ class ArchiveScheduler:
     def _list_archivers(self) -> list[control.OpenArchive]:
         return [slot.options for slot in self._slots.values() if slot.options]
 
-    def _require_no_archiver(self) -> None:
+    def _get_change_time(self, request: control.OpenArchive, present: schema.ArchiveRecord, is_change: bool) -> float:
+        """Return the time from which the absence of slots shows that no archiver contradicts `request`."""
+        if request.keeps_only_hits and not present.keeps_only_hits:
+            return max(self._contact_deadlines.values())
+        return self._takeover_deadline if is_change else -math.inf
+
+    def _record_contact(self, options: control.OpenArchive) -> None:
+        self._contact_deadlines[options.may_release] = self._state.clock.service + ARCHIVE_LEASE_DURATION
+
+    def _save_release_option(self) -> None:
+        """Keep `releases_frames` equal to the options of the running archivers, or else of the last ones."""
+        if (archive := self._state.copies.archive) and (archivers := self._list_archivers()):
+            releases_frames = any(options.may_release for options in archivers)
+            is_known = releases_frames or self._state.clock.service >= self._contact_deadlines[True]
+            if is_known and archive.releases_frames != releases_frames:
+                archive.releases_frames = releases_frames
+                self._state.batches.put_record(archive)
+                self._state.batches.end_group()
+
+    def _require_no_archiver(self, error_type: type[WedgelineError] = PreconditionError) -> None:
         self.expire_slots()
         if self._list_archivers() and (archive := self._state.copies.archive):
-            raise PreconditionError(
+            raise error_type(
                 f"archivers are running with the directory {archive.paths[0].format_path()} and "
-                f"--keep {'hits' if archive.keeps_only_hits else 'all'}; stop them first"
+                f"--keep {'hits' if archive.keeps_only_hits else 'all'}; stop them first to change either, or to move "
+                "to a copy of that directory"
             )
 
     def open_export(self, _: PendingCall, request: control.OpenExport) -> control.Reply:
@@ -176,13 +223,15 @@ class ArchiveScheduler:
         slot = Slot(None, clock.service + ARCHIVE_LEASE_DURATION)
         if isinstance(settings, control.ArchiveSettings):
             archive, slot.options = self._get_archive(settings), settings.options
+            slot.unconfirmed_mount = request.unconfirmed_mount
+            self._record_contact(settings.options)
             self._marker_conflicts.pop(call.client_id, None)
             if request.marker_conflict:
                 self._marker_conflicts[call.client_id] = MarkerConflict(request.marker_conflict, slot.deadline)
             self._save_marker_conflict()
             self._planner.update_plans()
             needs_release = settings.options.may_release and self._retention.is_space_short
-            keys = self._iter_archive_jobs(archive, needs_release and not self._has_stopped())
+            keys = self._iter_archive_jobs(archive, needs_release and not self._get_marker_conflict())
             topic = Topic(TopicKind.ARCHIVE, str(settings.options.may_release))
         else:
             keys, needs_release, topic = (
@@ -222,16 +271,16 @@ class ArchiveScheduler:
         if (
             archive is None
             or (archive.marker_id, archive.keeps_only_hits) != (options.marker_id, options.keeps_only_hits)
-            or _is_replaced(options, archive)
+            or _has_other_marker_file(options, archive)  # The archive has moved while this archiver was paused.
         ):
-            raise PreconditionError("another `wedgeline archive` command has changed the directory or --keep")
+            raise PreconditionError(CHANGED_SETTINGS_MESSAGE)
         return archive
 
     def _iter_archive_jobs(self, archive: schema.ArchiveRecord, needs_release: bool) -> Iterator[JobKey]:
         """A run whose jobs keep failing goes last. It is often the oldest, and would occupy every slot."""
         failure_counts = Counter(key.run_id for key, failure in self._failures.items() if failure.error)
         run_jobs_fail = sum(key.wedge_index is None for key, failure in self._failures.items() if failure.error) > 1
-        if run_ids := {run_id for run_id, count in failure_counts.items() if count >= STOPPED_WEDGE_COUNT}:
+        if run_ids := {run_id for run_id, count in failure_counts.items() if count >= FAILING_RUN_JOB_COUNT}:
             keys = self._planner.iter_archive_jobs(archive, needs_release, run_jobs_fail, run_ids)
             yield from (key for key in keys if key.run_id not in run_ids)
         yield from self._planner.iter_archive_jobs(archive, needs_release, run_jobs_fail, ())
@@ -266,6 +315,8 @@ class ArchiveScheduler:
             self._end_job(slot, key)
             raise StaleTokenError(f"token {token} of an archive job is stale: its run no longer owns the wedge")
         slot.deadline, slot.restart_count = self._state.clock.service + ARCHIVE_LEASE_DURATION, 0
+        if slot.options:
+            self._record_contact(slot.options)
         return slot, slot.job
 
     def _has_other_owner(self, key: JobKey, is_copy: bool) -> bool:
@@ -288,8 +339,6 @@ class ArchiveScheduler:
     def fail_job(self, call: PendingCall, request: control.FailArchiveJob) -> control.Reply:
         slot, job = self._renew_lease(call, request.token)
         self._end_job(slot, job.key)
-        if job.has_new_frames and job.key not in self._failures:
-            self._unwritten_keys.add(job.key)
         self._planner.record_failure(job.key)
         self._record_failure(job.key, request.error if slot.options else None)
         return control.Done()
@@ -298,9 +347,7 @@ class ArchiveScheduler:
         slot, job = self._renew_lease(call, request.token)
         if request.marker_id != (slot.options.marker_id if slot.options else ""):
             raise StaleTokenError(f"the job with token {request.token} was done in a directory with another marker")
-        if slot.options and request.has_written_wedge:
-            self._unwritten_keys.clear()
-        ends_in_release = job.ends_in_release and not self._has_stopped()
+        ends_in_release = job.ends_in_release and not self._get_marker_conflict()
         is_resolved = self._jobs.commit_job(job, request, ends_in_release)
         self._end_job(slot, job.key)
         now = self._state.clock.service
@@ -318,10 +365,6 @@ class ArchiveScheduler:
         self._stalled_jobs.pop(key, None)
         if (run := self._state.runs.get(key.run_id)) and key.wedge_index is not None and not key.export_id:
             run.archiving.pop(key.wedge_index, None)
-
-    def _has_stopped(self) -> bool:
-        self._unwritten_keys &= self._failures.keys()
-        return len(self._unwritten_keys) >= STOPPED_WEDGE_COUNT or bool(self._get_marker_conflict())
 
     def _get_marker_conflict(self) -> str:
         return archive.marker_conflict if (archive := self._state.copies.archive) else ""
@@ -358,6 +401,7 @@ class ArchiveScheduler:
             if conflict.deadline > state.clock.service
         }
         self._save_marker_conflict()
+        self._save_release_option()
         if all(slot.options for slot in self._slots.values()):
             self._planner.ended_wedges.clear()
         leased_keys = self._list_leased_keys()
@@ -406,4 +450,5 @@ class ArchiveScheduler:
             error=self._get_error(),
             is_release_due=self._retention.is_space_short,
             release_obstacle=self._retention.describe_obstacle(self._planner.plans),
+            unconfirmed_mount=max((slot.unconfirmed_mount for slot in self._slots.values()), default="") or None,
         )

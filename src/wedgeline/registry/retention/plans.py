@@ -1,5 +1,6 @@
 """The archive's work on each frame set, indexed by kind, so that finding the next job needs no pass over the plans."""
 
+import bisect
 import enum
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -8,6 +9,14 @@ from pyroaring import BitMap, BitMap64
 
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.run import Run
+
+# Below the last bound, most of a job's cost is fixed, so a smaller release frees space at a lower rate.
+RELEASE_SIZE_BOUNDS = (64 << 10, 1 << 20, 16 << 20)
+SIZE_CLASSES = range(len(RELEASE_SIZE_BOUNDS), -1, -1)  # The class of the largest releases is first.
+
+
+def get_size_class(byte_count: int) -> int:
+    return bisect.bisect_right(RELEASE_SIZE_BOUNDS, byte_count)
 
 
 class WorkKind(enum.Enum):
@@ -34,6 +43,7 @@ class Plan:
     object_bytes: dict[int, int]
     backlog_frame_count: int
     has_archived_frames: bool
+    wedge_size_class: int  # This is the class of the mean number of bytes that the release of one wedge frees.
     repair_wedges: BitMap = field(default_factory=BitMap)
     copy_wedges: dict[int, BitMap] = field(default_factory=dict)  # This maps a run id to the wedges of its copy jobs.
     outdated_run_ids: list[int] = field(default_factory=list)  # These runs need a run job.
@@ -53,6 +63,9 @@ class Plan:
         }
         return [kind for kind, items in work.items() if items]
 
+    def get_size_class(self, kind: WorkKind) -> int:
+        return get_size_class(max(self.object_bytes.values())) if kind is WorkKind.OBJECTS else self.wedge_size_class
+
     def remove_job(self, run_id: int, wedge_index: int | None) -> None:
         """Omit a job that has ended, until the plan is made again."""
         if wedge_index is None:
@@ -71,6 +84,8 @@ class PlanIndex:
     def __init__(self) -> None:
         self.plans: dict[int, Plan] = {}  # The plans are keyed by frame set id.
         self._frame_set_ids = {kind: BitMap64() for kind in WorkKind}
+        # This divides the ids of each kind by `Plan.get_size_class`.
+        self._class_ids = {(kind, size_class): BitMap64() for kind in WorkKind for size_class in SIZE_CLASSES}
         self.backlog_frame_count = self.unarchived_run_count = self.object_bytes = 0  # These are sums over `plans`.
 
     def add_plan(self, plan: Plan) -> None:
@@ -78,12 +93,14 @@ class PlanIndex:
             self.plans[plan.run.info.frame_set_id] = plan
             for kind in kinds:
                 self._frame_set_ids[kind].add(plan.run.info.frame_set_id)
+                self._class_ids[kind, plan.get_size_class(kind)].add(plan.run.info.frame_set_id)
             self._add_to_sums(plan, 1)
 
     def remove_plan(self, frame_set_id: int) -> Plan | None:
         if plan := self.plans.pop(frame_set_id, None):
-            for frame_set_ids in self._frame_set_ids.values():
-                frame_set_ids.discard(frame_set_id)
+            for kind in plan.list_work_kinds():
+                self._frame_set_ids[kind].discard(frame_set_id)
+                self._class_ids[kind, plan.get_size_class(kind)].discard(frame_set_id)
             self._add_to_sums(plan, -1)
         return plan
 
@@ -92,7 +109,8 @@ class PlanIndex:
         self.unarchived_run_count += sign * plan.unarchived_run_count
         self.object_bytes += sign * sum(plan.object_bytes.values())
 
-    def iter_plans(self, kind: WorkKind) -> Iterator[Plan]:
+    def iter_plans(self, kind: WorkKind, size_class: int | None = None) -> Iterator[Plan]:
         """Yield the plans with work of `kind`, oldest first. The index must not change until the last use."""
-        plans = map(self.plans.__getitem__, bitmaps.iter_from(self._frame_set_ids[kind]))
+        frame_set_ids = self._frame_set_ids[kind] if size_class is None else self._class_ids[kind, size_class]
+        plans = map(self.plans.__getitem__, bitmaps.iter_from(frame_set_ids))
         return (plan for plan in plans if plan.run.run_id in plan.run.frame_set.run_ids)

@@ -6,6 +6,8 @@ Rules:
   It needs no result, so acquisition never waits for processing.
 - Processed wedges go first, oldest first. Results and attachments follow, if they take a significant share of the
   space. Unprocessed wedges and those with gaps go last, because their workers then need the archive.
+- Within each of those, larger releases go before smaller ones, by size class. While releases lag, the size class
+  decides first, so that the tiny wedges of many short runs cannot keep the slots from freeing space.
 - A leased wedge is released only as a last resort, so that workers which hang cannot stop acquisition. An attempt
   that has yet to read it may fail, and the next one reads the archive.
 - With `--keep hits`, a wedge waits for its results before it is archived. The release of an unprocessed wedge does
@@ -14,8 +16,9 @@ Rules:
 
 import contextlib
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from pyroaring import BitMap
 
@@ -33,7 +36,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
-from wedgeline.registry.retention.plans import Plan, PlanIndex, WorkKind
+from wedgeline.registry.retention.plans import SIZE_CLASSES, Plan, PlanIndex, WorkKind, get_size_class
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -142,14 +145,17 @@ class Retention:
         unprocessed_wedges = bitmaps.find_overlapping_blocks(
             filling_frames | self._select_unprocessed(frame_set, held_frames), wedge_size
         )
+        held_wedges = bitmaps.find_overlapping_blocks(held_frames, wedge_size)
+        held_bytes = frame_set.saved_bytes * len(held_frames) // max(len(frame_set.saved), 1)
         return Plan(
             owner,
             bitmaps.find_overlapping_blocks(backlog, wedge_size),
-            bitmaps.find_overlapping_blocks(held_frames, wedge_size) - unprocessed_wedges,
+            held_wedges - unprocessed_wedges,
             unprocessed_wedges,
             {run.run_id: byte_count for run in runs if (byte_count := self._estimate_object_bytes(run))},
             len(backlog),
             bool(archived_frames),
+            get_size_class(held_bytes // max(len(held_wedges), 1)),
         )
 
     def iter_new_wedge_plans(self, plans: PlanIndex, archive: schema.ArchiveRecord) -> Iterator[Plan]:
@@ -231,12 +237,21 @@ class Retention:
     ) -> Iterator[tuple[int, int | None]]:
         """Yield the run id and the wedge index of each job that frees space, best first. None stands for a run job."""
 
-        def iter_plans(kind: WorkKind) -> Iterator[Plan]:
-            return (plan for plan in plans.iter_plans(kind) if plan.run.run_id not in omitted_run_ids)
+        def iter_plans(size_classes: Iterable[int], kind: WorkKind) -> Iterator[Plan]:
+            for size_class in size_classes:
+                yield from (
+                    plan for plan in plans.iter_plans(kind, size_class) if plan.run.run_id not in omitted_run_ids
+                )
 
         if not self.is_space_short or not self._state.locations.has_all_inventories():
             return
-        object_plans = iter_plans(WorkKind.OBJECTS) if self.needs_object_release(plans) else ()
+        for size_classes in ([each] for each in SIZE_CLASSES) if self.is_lagging else [list(SIZE_CLASSES)]:
+            yield from self._iter_class_jobs(partial(iter_plans, size_classes), self.needs_object_release(plans))
+
+    def _iter_class_jobs(
+        self, iter_plans: Callable[[WorkKind], Iterator[Plan]], releases_objects: bool
+    ) -> Iterator[tuple[int, int | None]]:
+        object_plans = iter_plans(WorkKind.OBJECTS) if releases_objects else ()
         for job in self._iter_preferred_jobs(iter_plans(WorkKind.PROCESSED_WEDGES), object_plans):
             self._preferred_job_time = self._state.clock.service
             yield job
