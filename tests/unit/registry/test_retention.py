@@ -23,6 +23,7 @@ from wedgeline.protocol.records import Series, decode_bitmap, pack_rows
 from wedgeline.registry.frame_sets.sealing import REPEAT_COPY_TIMEOUT
 from wedgeline.registry.model.frame_set import parse_rows
 from wedgeline.registry.replicas.receivers import QUARANTINE_TIMEOUT
+from wedgeline.registry.retention import plans
 from wedgeline.registry.retention.policy import LEASE_GRACE_SECONDS, RECLAIM_SECONDS
 
 
@@ -73,13 +74,17 @@ def test_processed_wedges_are_released_before_unprocessed_ones_and_those_with_ga
 
 
 @pytest.mark.parametrize(("is_processed", "free_bytes"), [(True, 9 * 10**8), (False, 10**8)])
-def test_large_wedges_are_released_before_the_tiny_ones_of_older_runs(harness, admin, is_processed, free_bytes):
+@pytest.mark.parametrize(("job_limit", "frame_counts"), [(2, [100, 100, 1, 1, 1]), (3, [1, 1, 1, 100, 100])])
+def test_large_wedges_are_released_before_many_tiny_ones_of_older_runs(
+    harness, admin, monkeypatch, is_processed, free_bytes, job_limit, frame_counts
+):
+    monkeypatch.setattr(plans, "MAX_SMALL_JOB_COUNT", job_limit)
     for index in range(3):
         admin.save_frames(admin.create_run(f"short-{index}", processor=None), range(1))
     large_run = admin.create_run("large", 100, processor=None if is_processed else "processor")
     admin.save_frames(large_run, range(200))
     set_free_bytes(harness, free_bytes)
-    assert list(map(len, ModelArchiver(harness).complete_jobs())) == [100, 100, 1, 1, 1]
+    assert list(map(len, ModelArchiver(harness).complete_jobs())) == frame_counts
 
 
 def test_wedges_with_pending_gaps_are_released_while_their_sender_is_open(harness, admin, run):

@@ -2,7 +2,8 @@
 
 import bisect
 import enum
-from collections.abc import Iterator
+import heapq
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap, BitMap64
@@ -13,6 +14,7 @@ from wedgeline.registry.model.run import Run
 # Below the last bound, most of a job's cost is fixed, so a smaller release frees space at a lower rate.
 RELEASE_SIZE_BOUNDS = (64 << 10, 1 << 20, 16 << 20)
 SIZE_CLASSES = range(len(RELEASE_SIZE_BOUNDS), -1, -1)  # The class of the largest releases is first.
+MAX_SMALL_JOB_COUNT = 100  # The fixed cost of this many jobs delays the larger releases by about 2 s of one slot.
 
 
 def get_size_class(byte_count: int) -> int:
@@ -63,8 +65,14 @@ class Plan:
         }
         return [kind for kind, items in work.items() if items]
 
-    def get_size_class(self, kind: WorkKind) -> int:
-        return get_size_class(max(self.object_bytes.values())) if kind is WorkKind.OBJECTS else self.wedge_size_class
+    def list_releases(self) -> list[tuple[WorkKind, int, int]]:
+        """Return the kind, the size class and the number of the jobs for each kind of release that the plan has."""
+        releases = [
+            (WorkKind.PROCESSED_WEDGES, self.wedge_size_class, len(self.processed_wedges)),
+            (WorkKind.UNPROCESSED_WEDGES, self.wedge_size_class, len(self.unprocessed_wedges)),
+            (WorkKind.OBJECTS, get_size_class(max(self.object_bytes.values(), default=0)), len(self.object_bytes)),
+        ]
+        return [release for release in releases if release[2]]
 
     def remove_job(self, run_id: int, wedge_index: int | None) -> None:
         """Omit a job that has ended, until the plan is made again."""
@@ -84,8 +92,9 @@ class PlanIndex:
     def __init__(self) -> None:
         self.plans: dict[int, Plan] = {}  # The plans are keyed by frame set id.
         self._frame_set_ids = {kind: BitMap64() for kind in WorkKind}
-        # This divides the ids of each kind by `Plan.get_size_class`.
-        self._class_ids = {(kind, size_class): BitMap64() for kind in WorkKind for size_class in SIZE_CLASSES}
+        # These two index `Plan.list_releases`: the frame set ids by kind and size class, and the jobs by size class.
+        self._release_ids = {(kind, size_class): BitMap64() for kind in WorkKind for size_class in SIZE_CLASSES}
+        self._release_job_counts = dict.fromkeys(SIZE_CLASSES, 0)
         self.backlog_frame_count = self.unarchived_run_count = self.object_bytes = 0  # These are sums over `plans`.
 
     def add_plan(self, plan: Plan) -> None:
@@ -93,14 +102,18 @@ class PlanIndex:
             self.plans[plan.run.info.frame_set_id] = plan
             for kind in kinds:
                 self._frame_set_ids[kind].add(plan.run.info.frame_set_id)
-                self._class_ids[kind, plan.get_size_class(kind)].add(plan.run.info.frame_set_id)
+            for kind, size_class, job_count in plan.list_releases():
+                self._release_ids[kind, size_class].add(plan.run.info.frame_set_id)
+                self._release_job_counts[size_class] += job_count
             self._add_to_sums(plan, 1)
 
     def remove_plan(self, frame_set_id: int) -> Plan | None:
         if plan := self.plans.pop(frame_set_id, None):
-            for kind in plan.list_work_kinds():
-                self._frame_set_ids[kind].discard(frame_set_id)
-                self._class_ids[kind, plan.get_size_class(kind)].discard(frame_set_id)
+            for frame_set_ids in self._frame_set_ids.values():
+                frame_set_ids.discard(frame_set_id)
+            for kind, size_class, job_count in plan.list_releases():
+                self._release_ids[kind, size_class].discard(frame_set_id)
+                self._release_job_counts[size_class] -= job_count
             self._add_to_sums(plan, -1)
         return plan
 
@@ -109,8 +122,20 @@ class PlanIndex:
         self.unarchived_run_count += sign * plan.unarchived_run_count
         self.object_bytes += sign * sum(plan.object_bytes.values())
 
-    def iter_plans(self, kind: WorkKind, size_class: int | None = None) -> Iterator[Plan]:
+    def iter_plans(self, kind: WorkKind) -> Iterator[Plan]:
         """Yield the plans with work of `kind`, oldest first. The index must not change until the last use."""
-        frame_set_ids = self._frame_set_ids[kind] if size_class is None else self._class_ids[kind, size_class]
-        plans = map(self.plans.__getitem__, bitmaps.iter_from(frame_set_ids))
+        return self._iter_current_plans(bitmaps.iter_from(self._frame_set_ids[kind]))
+
+    def group_size_classes(self) -> list[list[int]]:
+        """Return the size classes in the order of their release. One with many small jobs follows all larger ones."""
+        late_classes = [each for each in SIZE_CLASSES[1:] if self._release_job_counts[each] > MAX_SMALL_JOB_COUNT]
+        return [[each for each in SIZE_CLASSES if each not in late_classes], *([each] for each in late_classes)]
+
+    def iter_release_plans(self, kind: WorkKind, size_classes: list[int]) -> Iterator[Plan]:
+        """Like `iter_plans`, for the releases of `size_classes`."""
+        id_iterators = [bitmaps.iter_from(self._release_ids[kind, size_class]) for size_class in size_classes]
+        return self._iter_current_plans(heapq.merge(*id_iterators))
+
+    def _iter_current_plans(self, frame_set_ids: Iterable[int]) -> Iterator[Plan]:
+        plans = map(self.plans.__getitem__, frame_set_ids)
         return (plan for plan in plans if plan.run.run_id in plan.run.frame_set.run_ids)

@@ -6,8 +6,8 @@ Rules:
   It needs no result, so acquisition never waits for processing.
 - Processed wedges go first, oldest first. Results and attachments follow, if they take a significant share of the
   space. Unprocessed wedges and those with gaps go last, because their workers then need the archive.
-- Within each of those, larger releases go before smaller ones, by size class. While releases lag, the size class
-  decides first, so that the tiny wedges of many short runs cannot keep the slots from freeing space.
+- If many small releases are due, as after a scan of short runs, they follow the larger ones of the same kind. While
+  releases lag, they follow the larger ones of every kind. They would otherwise keep the slots from freeing space.
 - A leased wedge is released only as a last resort, so that workers which hang cannot stop acquisition. An attempt
   that has yet to read it may fail, and the next one reads the archive.
 - With `--keep hits`, a wedge waits for its results before it is archived. The release of an unprocessed wedge does
@@ -36,7 +36,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
-from wedgeline.registry.retention.plans import SIZE_CLASSES, Plan, PlanIndex, WorkKind, get_size_class
+from wedgeline.registry.retention.plans import Plan, PlanIndex, WorkKind, get_size_class
 from wedgeline.registry.runs.exclusion import Excluder
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -237,16 +237,15 @@ class Retention:
     ) -> Iterator[tuple[int, int | None]]:
         """Yield the run id and the wedge index of each job that frees space, best first. None stands for a run job."""
 
-        def iter_plans(size_classes: Iterable[int], kind: WorkKind) -> Iterator[Plan]:
-            for size_class in size_classes:
-                yield from (
-                    plan for plan in plans.iter_plans(kind, size_class) if plan.run.run_id not in omitted_run_ids
-                )
+        def iter_plans(class_groups: list[list[int]], kind: WorkKind) -> Iterator[Plan]:
+            all_plans = (plan for size_classes in class_groups for plan in plans.iter_release_plans(kind, size_classes))
+            return (plan for plan in all_plans if plan.run.run_id not in omitted_run_ids)
 
         if not self.is_space_short or not self._state.locations.has_all_inventories():
             return
-        for size_classes in ([each] for each in SIZE_CLASSES) if self.is_lagging else [list(SIZE_CLASSES)]:
-            yield from self._iter_class_jobs(partial(iter_plans, size_classes), self.needs_object_release(plans))
+        groups = plans.group_size_classes()
+        for class_groups in [[group] for group in groups] if self.is_lagging else [groups]:
+            yield from self._iter_class_jobs(partial(iter_plans, class_groups), self.needs_object_release(plans))
 
     def _iter_class_jobs(
         self, iter_plans: Callable[[WorkKind], Iterator[Plan]], releases_objects: bool
