@@ -238,6 +238,7 @@ def test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_
     """Nothing tells a mount point that no configuration names from a new archive."""
     archive.mkdir()  # The mount point, which no mount configuration names.
     archiver = start_archiver("--release")
+    client.create_run("empty", None)
     wait_until(lambda: "Archive may be unmounted" in [finding.title for finding in client.get_status().findings])
     run = create_run(client, "run", 60)
     wait_until(lambda: archiver.poll() is not None or run.get_status().released_frame_count)

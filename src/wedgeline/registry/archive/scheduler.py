@@ -438,6 +438,7 @@ class ArchiveScheduler:
             return None
         self._planner.update_plans()
         progress_time = min([self._progress_time, *(job.start_time for job in self._stalled_jobs.values())])
+        unconfirmed_mount = max((slot.unconfirmed_mount for slot in self._slots.values()), default="")
         return ArchiveStatus(
             directory=archive.paths[0].format_path(),
             keeps_only_hits=archive.keeps_only_hits,
@@ -450,5 +451,5 @@ class ArchiveScheduler:
             error=self._get_error(),
             is_release_due=self._retention.is_space_short,
             release_obstacle=self._retention.describe_obstacle(self._planner.plans),
-            unconfirmed_mount=max((slot.unconfirmed_mount for slot in self._slots.values()), default="") or None,
+            unconfirmed_mount=(self._state.frame_sets and unconfirmed_mount) or None,  # Only frames are at risk.
         )
