@@ -163,3 +163,63 @@ def test_concurrent_resets_leave_one_registry(members, monkeypatch):
     assert (names, f"Started the empty registry {registry_id}" in output) == ([], True)
     logs = [read_log_summary(node.data_directory / "etcd") for node in members.nodes]
     assert {log.newest_head.registry_id for log in logs} == {registry_id}
+
+
+def test_reset_names_the_last_dump_of_each_history(members, tmp_path):
+    cluster = members.cluster
+    old_id, _ = describe_registry(cluster)
+    for index in (0, 1):
+        members.copy_disk(index, tmp_path / str(index))
+    with wedgeline.connect(cluster.config_path) as client:
+        client.create_run("confirmed", None)
+    members.count_keys(2)
+    run_cli("registry", "dump", tmp_path / "confirmed.dump", cluster=cluster)
+    cluster.stop()
+    for index in (0, 1):
+        members.restore_disk(index, tmp_path / str(index))
+    members.start(0, 1)
+    cluster.start_node("coordinator-0")
+    run_cli("registry", "recover", "--lost", "registry-2", cluster=cluster)
+    with wedgeline.connect(cluster.config_path, timeout=120) as client:
+        client.get_run("old").set_labels({"history": "rolled back"})
+    arguments = "registry", "dump", tmp_path / "confirmed.dump", "--force"
+    assert "as after a rollback" in run_cli(*arguments, cluster=cluster, expected_status=1).stderr
+    cluster.stop()
+
+    output = run_reset(cluster)
+    assert list(list_dumped_runs(output)) == [old_id]
+    run_names = [list(load_dump(Path(path)).runs_by_name) for path in re.findall(r"(\S+\.dump) on", output)]
+    assert sorted(run_names) == [["old"], ["old", "confirmed"]]
+
+
+def test_log_is_dumped_although_its_disk_cannot_take_a_copy(members):
+    old_id, _ = describe_registry(members.cluster)
+    members.lose_disks(0, 1)
+    (members.nodes[2].data_directory / "private").touch()
+    assert list_dumped_runs(run_reset(members.cluster)) == {old_id: ["old"]}
+
+
+def test_log_that_a_reset_could_not_dump_is_dumped_later(members, tmp_path):
+    cluster = members.cluster
+    old_id, _ = describe_registry(cluster)
+    members.lose_disks(0, 1)
+    members.kill(2)
+    directory = members.nodes[2].data_directory
+    position = read_log_summary(directory / "etcd").newest_head.position
+    (obstacle := directory / f"registry-{old_id}-{position.epoch}-{position.batch}.dump").mkdir()
+    members.start(2)
+    (log_directory,) = re.findall(r"has no dump: .* --log (\S+)`", run_reset(cluster))
+    run_cli("registry", "dump", tmp_path / "dumps/old.dump", "--log", log_directory, cluster=cluster)
+    assert list(load_dump(tmp_path / "dumps/old.dump").runs_by_name) == ["old"]
+    obstacle.rmdir()
+    assert list_dumped_runs(run_reset(cluster))[old_id] == ["old"]
+
+
+def test_forced_dump_replaces_one_of_its_own_registry_only(members, tmp_path):
+    cluster, path = members.cluster, tmp_path / "registry.dump"
+    path.write_text("not a dump")
+    for _ in range(2):
+        run_cli("registry", "dump", path, "--force", cluster=cluster)
+    run_reset(cluster)
+    assert "another registry" in run_cli("registry", "dump", path, "--force", cluster=cluster, expected_status=1).stderr
+    assert list(load_dump(path).runs_by_name) == ["old"]

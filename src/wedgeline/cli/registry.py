@@ -74,14 +74,16 @@ def start_empty_registry(*, cluster: ClusterFile = None, force: bool = False) ->
 
 
 @app.command(name="dump")
-def write_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = False) -> None:
+def write_dump(file: Path, /, *, cluster: ClusterFile = None, force: bool = False, log: Path | None = None) -> None:
     """Write a consistent copy of the running registry to FILE. Run it on a registry host.
 
     Parameters
     ----------
     force
-        Replace FILE if it exists, unless the registry is corrupt.
+        Replace FILE if it exists, unless the registry is corrupt, or FILE is a dump of another registry or history.
+    log
+        Dump this directory etcd-kept-TIME instead, which a reset could not dump. It is copied beside FILE meanwhile.
     """
     from wedgeline.cluster.backup import dump_registry
 
-    print(dump_registry(load_config(cluster), file, force))
+    print(dump_registry(load_config(cluster), file, force, log))

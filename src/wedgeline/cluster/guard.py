@@ -52,7 +52,6 @@ from wedgeline.cluster.guard_messages import (
     GuardEndpoint,
     GuardReport,
     GuardSummary,
-    LogEnded,
     guard_request_decoder,
 )
 from wedgeline.cluster.hosts import listen_on
@@ -84,7 +83,6 @@ from wedgeline.errors import (
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.control import Done
 from wedgeline.protocol.messages import Failure, Message
-from wedgeline.registry.dump import describe_corruption
 from wedgeline.registry.election import create_reset
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.verification import find_corruption
@@ -191,35 +189,38 @@ class LaunchGuard:
             if not self._reset_request_count:
                 self._reset_requested.clear()
 
-    async def _end_log(self, generation: int) -> LogEnded:
-        """Dump and set aside the log, unless it has `generation`, and then store that. etcd must not be running."""
+    async def _end_log(self, generation: int) -> list[str]:
+        """Set aside and dump the log, unless it has `generation`, and then store that. etcd must not be running.
+
+        Return a sentence for each kept log that has no dump. It is kept, so that must not stop a reset.
+        """
         if generation < self._files.read_generation():
             raise PreconditionError(f"a later `wedgeline registry reset` has reached {self._node.name}")
-        problem, directories = None, await asyncio.to_thread(self._files.list_log_directories)
+        directories = await asyncio.to_thread(self._files.list_log_directories)
         with contextlib.suppress(UnavailableError):
             if (state := await self._get_state(include_log=True)).log and state.log_generation >= generation:
                 directories = []
         if directories:
             logger.warning("a reset has ended the registry in this log", extra={"generation": generation})
-            problem = await self._save_dump(directories[0])
         for directory in directories:
             self._files.keep_log(directory)
+        problems = [each for path in self._files.iter_undumped_logs() if (each := await self._save_dump(path))]
         self._files.write_generation(generation)
         self._generation, self._failure_count, self._has_new_registry, self._lost_urls = generation, 0, False, []
-        return LogEnded(self._files.list_dumps(), problem)
+        return problems
 
     async def _save_dump(self, directory: Path) -> str | None:
-        """Return a sentence about what went wrong, or None. The log is kept, so a failure must not stop a reset."""
+        """Return a sentence about what went wrong, or None."""
         try:
             dump = await read_log_dump(self._binary, self._config, self._node, directory)
             await asyncio.to_thread(self._files.write_dump, dump)
-            corruption = describe_corruption(dump)
-            problem = corruption and f"The dump of {self._node.name} is corrupt: {corruption}."
         except (WedgelineError, OSError, msgspec.DecodeError) as error:
-            problem = f"The log of {self._node.name} is kept, but has no dump: {error}."
-        if problem:
-            logger.error("cannot save an intact dump", extra={"error": problem})
-        return problem
+            logger.error("cannot dump a kept log", extra={"path": str(directory), "error": str(error)})
+            return (
+                f"A log of {self._node.name} is kept, but has no dump: {error!s:.300}. To dump it, run `wedgeline "
+                f"registry dump FILE --log {directory}` on {self._node.host}, with FILE on a disk that has space."
+            )
+        return None
 
     async def _create_registry(self, request: CreateRegistry) -> None:
         if self._files.read_generation() != request.head.generation or self._files.log_directory.exists():
@@ -525,7 +526,8 @@ class LaunchGuard:
         try:
             if isinstance(request, EndLog):
                 async with self._suspend_for_reset():
-                    reply = await self._end_log(request.generation)
+                    problems = await self._end_log(request.generation)
+                reply = await asyncio.to_thread(self._files.describe_dumps, problems)
             elif isinstance(request, CreateRegistry):
                 async with self._suspend_for_reset():
                     await self._create_registry(request)

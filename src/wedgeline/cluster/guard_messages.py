@@ -7,8 +7,9 @@ import msgspec
 from wedgeline.cluster.launch_policy import MemberState
 from wedgeline.config import RegistryNodeConfig
 from wedgeline.protocol.control import Done
-from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.messages import Failure, Message
 from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.registry.history import DumpHistory
 from wedgeline.registry.schema import Head
 
 
@@ -58,7 +59,7 @@ class DeclareLost(Message, frozen=True):
 class EndLog(Message, frozen=True):
     """Reply: `LogEnded`, or `PreconditionError` if the node has stored a higher generation.
 
-    The guard stops etcd, dumps its log, sets it aside for good, and stores `generation`.
+    The guard stops etcd, sets its log aside for good, dumps each kept log that has no dump, and stores `generation`.
     """
 
     generation: int
@@ -66,13 +67,13 @@ class EndLog(Message, frozen=True):
 
 class SavedDump(msgspec.Struct, frozen=True):
     path: str
-    registry_id: str
-    position: Position
+    history: DumpHistory
+    is_intact: bool
 
 
 class LogEnded(Message, frozen=True):
     dumps: list[SavedDump]  # The list has every dump of the node, also from earlier resets.
-    problem: str | None  # The problem says why the log has no dump, or a corrupt one.
+    problems: list[str]  # Each is a sentence about a kept log without a dump, or a dump that is unusable or corrupt.
 
 
 class CreateRegistry(Message, frozen=True):

@@ -10,24 +10,24 @@
 """
 
 import contextlib
-import re
 import shutil
 import time
+from collections.abc import Iterator
 from pathlib import Path
+
+import msgspec
 
 from wedgeline.cluster.bootstrap import compute_cluster_tag
 from wedgeline.cluster.etcd_binary import Version, format_version, parse_version
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import get_etcd_directory
 from wedgeline.cluster.files import write_file
-from wedgeline.cluster.guard_messages import SavedDump
+from wedgeline.cluster.guard_messages import LogEnded, SavedDump
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
-from wedgeline.protocol.messages import Position
-from wedgeline.registry.dump import Dump, encode_dump
+from wedgeline.errors import InvalidRequestError
+from wedgeline.registry.dump import Dump, decode_dump, describe_corruption, encode_dump, read_history
 from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored
 from wedgeline.storage.files import sync_directory
-
-_DUMP_NAME_PATTERN = re.compile(r"registry-(\w+)-(\d+)-(\d+)\.dump")
 
 
 def _get_log_position(directory: Path) -> tuple[int, int]:
@@ -40,6 +40,7 @@ def _get_log_position(directory: Path) -> tuple[int, int]:
 class NodeFiles:
     def __init__(self, config: ClusterConfig, node: RegistryNodeConfig) -> None:
         self._directory = node.data_directory
+        self._node_name = node.name
         self.log_directory = get_etcd_directory(node)
         self.replaced_directory = self._directory / "etcd-replaced"
         # A generation ends the logs of every other node, so one on the disk of another cluster must not count.
@@ -91,14 +92,35 @@ class NodeFiles:
         sync_directory(self._directory)
         shutil.rmtree(deleted_directory, ignore_errors=True)
 
-    def write_dump(self, dump: Dump) -> None:
-        head = decode_stored(dump[HEAD_KEY], Head)
-        name = f"registry-{head.registry_id}-{head.position.epoch}-{head.position.batch}.dump"
-        write_file(self._directory / name, encode_dump(dump), 0o600)
+    def _get_dump_path(self, head: Head) -> Path:
+        return self._directory / f"registry-{head.registry_id}-{head.position.epoch}-{head.position.batch}.dump"
 
-    def list_dumps(self) -> list[SavedDump]:
-        return [
-            SavedDump(str(path), match[1], Position(int(match[2]), int(match[3])))
-            for path in sorted(self._directory.glob("*.dump"))
-            if (match := _DUMP_NAME_PATTERN.fullmatch(path.name))
-        ]
+    def iter_undumped_logs(self) -> Iterator[Path]:
+        """Yield each kept log, oldest first, unless a dump of its last head exists by then."""
+        for directory in sorted(self._directory.glob("etcd-kept-*")):
+            head = None
+            with contextlib.suppress(OSError):
+                head = log.newest_head if (log := read_log_summary(directory)) else None
+            if head is None or not self._get_dump_path(head).is_file():
+                yield directory
+
+    def write_dump(self, dump: Dump) -> None:
+        """A corrupt dump replaces no other of the same position."""
+        path = self._get_dump_path(decode_stored(dump[HEAD_KEY], Head))
+        if not (path.exists() and describe_corruption(dump)):
+            write_file(path, encode_dump(dump), 0o600)
+
+    def describe_dumps(self, problems: list[str]) -> LogEnded:
+        """Read every dump. Each one that is unusable or corrupt adds a sentence after `problems`."""
+        reply = LogEnded([], problems.copy())
+        for path in sorted(self._directory.glob("registry-*.dump")):
+            try:
+                dump = decode_dump(path.read_bytes(), "the file")
+                corruption = describe_corruption(dump)
+            except (OSError, InvalidRequestError, msgspec.DecodeError) as error:
+                dump, corruption = {}, str(error)
+            if history := read_history(dump):
+                reply.dumps.append(SavedDump(str(path), history, corruption is None))
+            if corruption:
+                reply.problems.append(f"The dump {path} on {self._node_name} is corrupt: {corruption}.")
+        return reply

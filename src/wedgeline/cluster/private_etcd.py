@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import secrets
 import shutil
+import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -47,7 +48,25 @@ async def _run_private_etcd(
 
 
 async def read_log_dump(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, directory: Path) -> Dump:
-    """Return the records after the last entry of the log in `directory`, on which no etcd may be running."""
+    """Return the records after the last entry of the log in `directory`, on which no etcd may be running.
+
+    etcd runs on a copy in the data directory of `node`, or in the temporary directory if that fails, as on a full disk.
+    """
+    try:
+        return await _read_log_copy(binary, config, node, directory)
+    except (OSError, UnavailableError):
+        return await read_log_dump_elsewhere(binary, config, node, directory, None)
+
+
+async def read_log_dump_elsewhere(
+    binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, directory: Path, scratch_directory: Path | None
+) -> Dump:
+    """Like `read_log_dump`, with the copy below `scratch_directory`. None means the temporary directory."""
+    with tempfile.TemporaryDirectory(prefix="wedgeline-etcd-", dir=scratch_directory) as name:
+        return await _read_log_copy(binary, config, msgspec.structs.replace(node, data_directory=Path(name)), directory)
+
+
+async def _read_log_copy(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig, directory: Path) -> Dump:
     summary = await asyncio.to_thread(read_log_summary, directory)
     if summary is None:
         raise UnavailableError(f"{directory} holds no readable log")

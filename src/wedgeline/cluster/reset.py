@@ -2,7 +2,7 @@
 
 The command chooses a *generation* above that of every earlier registry, and then takes two steps:
 
-1. Each launch guard that answers stops etcd, dumps its log, keeps the log under another name, and stores the
+1. Each launch guard that answers stops etcd, keeps its log under another name, dumps it, and stores the
    generation.
 2. One of them creates a log that holds only the new head, and the receivers of this command's cluster file. The
    others join it as learners.
@@ -15,16 +15,17 @@ is deleted, and a repetition chooses a still higher generation, so the command c
 import functools
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from wedgeline.cluster import probes
-from wedgeline.cluster.guard_messages import CreateRegistry, GuardReport, LogEnded
+from wedgeline.cluster.guard_messages import CreateRegistry, GuardReport, LogEnded, SavedDump
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import PreconditionError, UnavailableError
 from wedgeline.protocol.data import ReceiverReport
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.registry.election import create_reset_head
 from wedgeline.transport.connection import CONNECTION_ERRORS, describe_error
@@ -60,7 +61,10 @@ def reset_registry(config: ClusterConfig) -> str:
     except CONNECTION_ERRORS as error:
         raise UnavailableError(f"the reset is incomplete: {describe_error(error)}; repeat the command") from None
     waiting_names = _wait_for_nodes(config, nodes, list(receiver_reports), head.registry_id)
-    lines = [f"Started the empty registry {head.registry_id}.", *_describe_dumps(nodes, replies)]
+    lines = [
+        f"Started the empty registry {head.registry_id}.",
+        *describe_dumps(nodes, replies, receiver_reports.values()),
+    ]
     absent_names = [node.name for node in config.registry_nodes if node not in nodes]
     absent_names += [receiver.name for receiver in config.receivers if receiver.name not in receiver_reports]
     if absent_names:
@@ -85,7 +89,7 @@ def choose_generation(guard_reports: Iterable[GuardReport], receiver_reports: It
 def _list_earlier_registry_ids(receiver_reports: Iterable[ReceiverReport], replies: list[LogEnded]) -> list[str]:
     """Return the id of each registry of this cluster that a receiver or a registry node knows."""
     registry_ids = [key for report in receiver_reports for key in (*report.earlier_registry_ids, report.registry_id)]
-    registry_ids += [dump.registry_id for reply in replies for dump in reply.dumps]
+    registry_ids += [dump.history.head.registry_id for reply in replies for dump in reply.dumps]
     return list(dict.fromkeys(filter(None, registry_ids)))
 
 
@@ -109,13 +113,37 @@ def _wait_for_nodes(
         time.sleep(POLL_INTERVAL)
 
 
-def _describe_dumps(nodes: list[RegistryNodeConfig], replies: list[LogEnded]) -> list[str]:
-    """Name the most advanced dump of each earlier registry, including those that an interrupted reset has saved."""
-    dumps = [(dump, node) for node, reply in zip(nodes, replies, strict=True) for dump in reply.dumps]
-    dumps.sort(key=lambda entry: entry[0].position)
-    lines = [
-        f"The newest dump of registry {dump.registry_id} is {dump.path} on {node.name} ({node.host})."
-        for dump, node in {dump.registry_id: (dump, node) for dump, node in dumps}.values()
-    ]
-    lines += [reply.problem for reply in replies if reply.problem]
+def describe_dumps(
+    nodes: list[RegistryNodeConfig], replies: list[LogEnded], receiver_reports: Collection[ReceiverReport]
+) -> list[str]:
+    """Name the last dump of each history of each earlier registry, including those of an interrupted reset.
+
+    A position orders only the dumps of one history, because a takeover after a rollback raises the epoch. Among several
+    histories, the first is one that has not halted, and then the one that the most receivers have seen.
+    """
+
+    def rank_dump(dump: SavedDump) -> tuple[bool, int, Position]:
+        history = dump.history
+        seen_count = sum(history.has_position(each.registry_id, each.seen_position) for each in receiver_reports)
+        return history.head.halt_reason is None, seen_count, history.head.position
+
+    entries = [(dump, node) for node, reply in zip(nodes, replies, strict=True) for dump in reply.dumps]
+    entries.sort(key=lambda entry: (entry[0].history.head.position, entry[0].is_intact), reverse=True)
+    last_entries: list[tuple[SavedDump, RegistryNodeConfig]] = []
+    for dump, node in entries:
+        if not any(
+            each.is_intact >= dump.is_intact and each.history.includes_dump(dump.history) for each, _ in last_entries
+        ):
+            last_entries.append((dump, node))
+    lines, named_ids = [], set()
+    for dump, node in sorted(last_entries, key=lambda entry: (entry[0].is_intact, rank_dump(entry[0])), reverse=True):
+        registry_id, location = dump.history.head.registry_id, f"{dump.path} on {node.name} ({node.host})"
+        lines.append(
+            f"The dump {location} has other writes of registry {registry_id}, as after a rollback. Export it too, into "
+            "another directory."
+            if registry_id in named_ids
+            else f"The newest dump of registry {registry_id} is {location}."
+        )
+        named_ids.add(registry_id)
+    lines += [problem for reply in replies for problem in reply.problems]
     return lines or ["No registry node that answered had a log to dump."]

@@ -5,7 +5,9 @@ A dump file is `MAGIC`, the XXH3-128 of the rest, and a MessagePack map of the k
 
 import contextlib
 import math
+from collections.abc import Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import xxhash
@@ -20,6 +22,7 @@ from wedgeline.registry.damaged_records import DamagedRecords, LoadError
 from wedgeline.registry.digest import compute_digest
 from wedgeline.registry.election import decode_head
 from wedgeline.registry.etcd import EtcdStore, retry_until_available
+from wedgeline.registry.history import DumpHistory
 from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.state import Settings, State, StoreStatus
 from wedgeline.registry.verification import DIGEST_MISMATCH, describe_corrupt_value
@@ -29,6 +32,7 @@ KEY_PREFIX = b"wedgeline/"
 _HEADER_SIZE = len(MAGIC) + 16
 
 Dump = dict[bytes, bytes]
+_Record = TypeVar("_Record", bound=schema.Record)
 
 
 def encode_dump(dump: Dump) -> bytes:
@@ -61,6 +65,22 @@ def describe_corruption(dump: Dump) -> str | None:
 def _select_records(dump: Dump) -> Dump:
     prefixes = tuple(record_type.format_key() for record_type in registry_state.LOAD_ORDER)
     return {key: value for key, value in dump.items() if key.startswith(prefixes)}
+
+
+def read_history(dump: Dump) -> DumpHistory | None:
+    """Return None if the head is damaged. Another damaged record only makes the history include fewer positions."""
+
+    def iter_records(record_type: type[_Record]) -> Iterator[_Record]:
+        prefix = record_type.format_key()
+        for key in sorted(key for key in dump if key.startswith(prefix)):
+            with contextlib.suppress(msgspec.DecodeError):
+                yield schema.decode_stored(dump[key], record_type)
+
+    try:
+        head = schema.decode_stored(dump[schema.HEAD_KEY], schema.Head)
+    except (KeyError, msgspec.DecodeError):
+        return None
+    return DumpHistory(head, list(iter_records(schema.EpochRecord)), list(iter_records(schema.SkipRecord)))
 
 
 def update_digest(dump: Dump) -> Dump:

@@ -9,6 +9,7 @@ A rolled-back registry must not issue the lost positions again before such a wit
 A needless skip costs one small record, and a forgotten record only makes the check accept more positions.
 """
 
+import msgspec
 import xxhash
 
 from wedgeline.protocol.messages import Position
@@ -69,3 +70,24 @@ class History:
             if (skip.epoch, skip.batch) < (position.epoch, position.batch):
                 return skip.has_position(position)
         return False
+
+
+class DumpHistory(msgspec.Struct, frozen=True):
+    """The records of a dump that say which positions have led to it. Only those order the dumps of one registry."""
+
+    head: Head
+    epochs: list[EpochRecord]
+    skips: list[SkipRecord]  # The skips are in the order of their positions.
+
+    def has_position(self, registry_id: str | None, position: Position) -> bool:
+        """Return whether the dump has every write that the registry `registry_id` had at `position`."""
+        history = History(self.head, BatchQueue(self.head.position))
+        records: list[EpochRecord | SkipRecord] = [*self.epochs, *self.skips]
+        for record in records:
+            history.restore_record(record)
+        return registry_id == self.head.registry_id and history.has_position(position)
+
+    def includes_dump(self, other: "DumpHistory") -> bool:
+        return other.head.position <= self.head.position and self.has_position(
+            other.head.registry_id, other.head.position
+        )
