@@ -14,6 +14,7 @@ from wedgeline.client.archive_reader import ArchiveReadError, report_losses
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
 from wedgeline.client.readable_run import LOSS_QUERY_TIMEOUT, ReadableRun
+from wedgeline.client.status_lists import complete_lists
 from wedgeline.errors import (
     IncompleteRunError,
     UnavailableError,
@@ -81,25 +82,12 @@ class RunReader(ReadableRun):
         return [type(self)(self.registry, self._records, info) for info in infos]
 
     def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
-        """Return the status with every gap, lost frame and excluded frame, or `gap_limit` ranges of each."""
+        """Return the status with whole lists, also for the stages, or with `gap_limit` entries in each."""
         gap_limit = None if gap_limit is None else convert_to_integer("gap_limit", gap_limit)
         page_size = PAGE_SIZE if gap_limit is None else min(gap_limit, PAGE_SIZE)
         request = control.GetRunStatus(self.info.run_id, page_size)
         status = self._call(request, control.RunStatusReply, timeout).status
-        for gaps in (status.gaps, status.lost_frames, status.excluded_frames):
-            last_page_size = len(gaps)
-            while last_page_size == PAGE_SIZE and (gap_limit is None or len(gaps) < gap_limit):
-                page_request = control.GetGaps(
-                    self.info.run_id,
-                    gaps[-1].last_frame + 1,
-                    PAGE_SIZE,
-                    is_lost=gaps is status.lost_frames,
-                    is_excluded=gaps is status.excluded_frames,
-                )
-                page = self._call(page_request, control.GapList, timeout).gaps
-                gaps += page
-                last_page_size = len(page)
-            del gaps[len(gaps) if gap_limit is None else gap_limit :]
+        complete_lists(self.registry, self.info.run_id, status, gap_limit, timeout)
         return status
 
     def wait_until_complete(self, timeout: float | None = None, allow_gaps: bool = False) -> RunStatus:
@@ -142,7 +130,8 @@ class RunReader(ReadableRun):
             )
         if not status.is_complete and not allow_gaps:
             raise IncompleteRunError(f"run {self.name} is not complete: {status.summary}")
-        return self.get_status() if status.gap_count > len(status.gaps) else status
+        is_truncated = any(each.truncated_lists for each in (status, *status.stage_statuses))
+        return self.get_status() if is_truncated else status
 
     def _list_wedge_results(self, wedge_index: int, timeout: float) -> list[control.AcceptedResult]:
         return self._call(control.GetResult(self.info.run_id, wedge_index), control.ResultList, timeout).results

@@ -32,7 +32,16 @@ from wedgeline.protocol.limits import (
 from wedgeline.protocol.messages import Failure, Message, Position
 from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
 from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable, Series
-from wedgeline.protocol.status import ClusterStatus, FailingWedge, Gap, ReceiverHealth, RunRow, RunStatus, WedgeEvent
+from wedgeline.protocol.status import (
+    ClusterStatus,
+    FailingWedge,
+    Gap,
+    ReceiverHealth,
+    RunListName,
+    RunRow,
+    RunStatus,
+    WedgeEvent,
+)
 
 EMPTY_BITMAP = BitMap().serialize()
 
@@ -1107,7 +1116,10 @@ class LeaseUpdates(Message, frozen=True):
 
 
 class GetRunStatus(Message, frozen=True):
-    """Reply: `RunStatusReply`. With `wait_seconds`, parks until the run is drained. `gap_limit` is at most 100,000."""
+    """Reply: `RunStatusReply`. With `wait_seconds`, parks until the run is drained.
+
+    `gap_limit` is at most 100,000. The lists are also limited in bytes, and `GetListPage` returns a truncated one.
+    """
 
     run_id: Identifier
     gap_limit: Count
@@ -1116,6 +1128,22 @@ class GetRunStatus(Message, frozen=True):
 
 class RunStatusReply(Message, frozen=True):
     status: RunStatus
+
+
+class GetListPage(Message, frozen=True):
+    """Reply: `ListPage`, with the numbers of one list of a run's status from `first_number` on."""
+
+    run_id: Identifier
+    list_name: RunListName
+    first_number: Count
+
+
+class ListPage(Message, frozen=True):
+    # Each entry holds a reason, whether its numbers are pending, and a roaring bitmap. A range can span pages.
+    classes: list[tuple[str, bool, bytes]]
+    next_number: int | None  # The next page starts at this number. It is None on the last page.
+    unconfirmed_frames: bytes | None = None  # A range that has a frame of this roaring bitmap is pending.
+    is_incomplete: bool = False  # The registry cannot name all numbers of the list at present.
 
 
 class GetGaps(Message, frozen=True):
@@ -1407,6 +1435,7 @@ WorkerRequest = (
     | CommitResult
     | UpdateLeases
     | GetRunStatus
+    | GetListPage
     | GetGaps
     | ListFaults
     | GetResult
@@ -1484,6 +1513,7 @@ Reply = (
     | WritePermit
     | LeaseUpdates
     | RunStatusReply
+    | ListPage
     | GapList
     | FaultList
     | ResultList

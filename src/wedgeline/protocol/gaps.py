@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+import msgspec
 from pyroaring import BitMap
 
 from wedgeline.protocol.records import format_ranges, iter_ranges
@@ -38,3 +39,10 @@ def list_unexcluded_gaps(gaps: list[Gap], excluded_frames: list[Gap]) -> list[Ga
     """Return the `gaps` that make a run incomplete."""
     excluded = get_gap_frames(excluded_frames)
     return [gap for gap in gaps if not excluded.contains_range(gap.first_frame, gap.last_frame + 1)]
+
+
+def mark_pending_gaps(unconfirmed_frames: BitMap, *gap_lists: list[Gap]) -> None:
+    for gaps in gap_lists if unconfirmed_frames else ():
+        for index, gap in enumerate(gaps):
+            if unconfirmed_frames.range_cardinality(gap.first_frame, gap.last_frame + 1):
+                gaps[index] = msgspec.structs.replace(gap, is_pending=True)

@@ -59,6 +59,16 @@ class Gap(msgspec.Struct, frozen=True, gc=False):
     is_pending: bool = False  # An open sender session may still save it, and has reported no failure.
 
 
+class RunListName(enum.StrEnum):
+    """The lists of a `RunStatus` that can be longer than one reply."""
+
+    GAPS = "gaps"
+    LOST_FRAMES = "lost_frames"
+    EXCLUDED_FRAMES = "excluded_frames"
+    LATE_FRAMES = "late_frames"
+    LOST_RESULT_WEDGES = "lost_result_wedges"
+
+
 class FailingWedge(msgspec.Struct, frozen=True):
     wedge_index: int
     failure_count: int
@@ -139,6 +149,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     pending_frame_count: int  # This counts the frames in pending gaps.
     gap_count: int
     gaps: list[Gap]  # Only the first `gap_limit` gaps are listed.
+    truncated_lists: list[RunListName] = []  # These lists of this status omit entries. All the others are whole.
     # This counts the frames in gaps that are neither pending nor excluded. Each blocks its wedge.
     blocking_frame_count: int = 0
     blocking_frames: list[Gap] = []  # These are the first few ranges of the frames in `blocking_frame_count`.

@@ -1,7 +1,7 @@
 """Bitmap algebra whose Python cost does not depend on the number of frames."""
 
 import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -15,6 +15,8 @@ _Key = TypeVar("_Key")
 CONTAINER_BITS = 16  # The numbers of one roaring container differ only in this many low bits.
 RUN_COOKIE = 12347  # This value starts a serialized bitmap that has run containers.
 MIN_OFFSET_CONTAINER_COUNT = 4  # A serialized bitmap with fewer containers has no table of offsets.
+MIN_WINDOW_SIZE = 1 << 12  # Ranges are listed in windows of numbers, which double in size.
+MAX_WINDOW_SIZE = 1 << 22
 MAX_ADDED_RANGE_COUNT = 256  # Up to this many ranges are added one by one, which costs less than their serialization.
 
 
@@ -58,12 +60,21 @@ def take_lowest(numbers: BitMap, count: int) -> BitMap:
     return numbers.copy() if len(numbers) <= count else numbers & create_range(0, numbers[count])
 
 
+def find_container_stop(bitmaps: Sequence[BitMap], first: int, limit: int) -> tuple[int, int]:
+    """Return the number below which `bitmaps` have about `limit` containers from `first` on, and that count."""
+    stop, container_count = first, 0
+    while container_count < limit:
+        keys = [each.next_set_bit(stop) >> CONTAINER_BITS for each in bitmaps if each and stop <= each.max()]
+        if not keys:
+            break
+        stop = (min(keys) + 1) << CONTAINER_BITS
+        container_count += keys.count(min(keys))
+    return stop, container_count
+
+
 def take_containers(numbers: BitMap, limit: int) -> tuple[BitMap, int]:
     """Remove the lowest `limit` containers from `numbers`. Return their numbers, and how many there were."""
-    stop = container_count = 0
-    while container_count < limit and numbers and stop <= numbers.max():
-        stop = ((numbers.next_set_bit(stop) >> CONTAINER_BITS) + 1) << CONTAINER_BITS
-        container_count += 1
+    stop, container_count = find_container_stop([numbers], 0, limit)
     if not numbers:
         return BitMap(), 0
     taken = numbers.copy() if stop > numbers.max() else numbers & create_range(numbers.min(), stop)
@@ -87,6 +98,19 @@ def list_highest(identifiers: BitMap64, count: int) -> list[int]:
 def find_range_bounds(numbers: BitMap) -> tuple[BitMap, BitMap]:
     """Return the first and the last numbers of the maximal ranges."""
     return numbers - numbers.shift(1), numbers - numbers.shift(-1)
+
+
+def iter_intervals(numbers: BitMap, first: int = 0) -> Iterator[tuple[int, int]]:
+    """Yield the first and the last number of each maximal range from `first` on. The cost follows what is consumed."""
+    window_size, open_start = MIN_WINDOW_SIZE, None
+    while numbers and first <= numbers.max():
+        start = numbers.next_set_bit(first)
+        first, window_size = start + window_size, min(2 * window_size, MAX_WINDOW_SIZE)
+        for range_start, last in zip(*find_range_bounds(numbers & create_range(start, first)), strict=True):
+            open_start = range_start if open_start is None else open_start
+            if last + 1 < first or first not in numbers:
+                yield open_start, last
+                open_start = None
 
 
 def select_partition(numbers: BitMap, partition: Partition) -> BitMap:

@@ -91,6 +91,7 @@ QueryRequest = (
     | control.SearchRuns
     | control.ListRunRows
     | control.ListRunStatuses
+    | control.GetListPage
     | control.GetGaps
     | control.GetWedgeMap
     | control.GetWedgeHistory
@@ -246,6 +247,7 @@ class StateMachine:
             control.UpdateLeases: LeaseUpdater(state, scheduler, self._derive_states).update_leases,
             control.GetFrameTable: queries.get_frame_table,
             control.GetRunStatus: queries.get_run_status,
+            control.GetListPage: queries.get_list_page,
             control.GetGaps: queries.get_gaps,
             control.ListFaults: queries.list_faults,
             control.GetResult: queries.get_result,

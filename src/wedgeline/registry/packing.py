@@ -29,7 +29,14 @@ from wedgeline.registry.model.frame_log import LogSection
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.packed_parts import IndexedPart, PartIndex, WritePart
 from wedgeline.registry.model.replica_policy import group_objects
-from wedgeline.registry.model.run import PackedWedges, Run, add_counters, count_inline_bytes, list_result_objects
+from wedgeline.registry.model.run import (
+    PackedWedges,
+    Run,
+    add_counters,
+    count_inline_bytes,
+    list_result_objects,
+    take_results,
+)
 from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
@@ -37,6 +44,7 @@ MAX_INLINE_PART_COUNT = 32  # One step makes at most this many inline parts.
 MAX_LOG_KEY_COUNT = 1000  # One job stops adding log sections once it has this many keys to delete.
 FREE_SMALL_PART_COUNT = 4  # A collection gets this many parts under half their full size after the plain `pack_delay`.
 MAX_MERGED_FAILURE_SIZE = 1 << 20  # The merged failures of one summary take at most this many bytes.
+MAX_PART_RESULT_BYTES = 4 << 20  # A part is full once its results have this many bytes.
 RETRY_DELAY = 10.0
 LOSS_SCAN_INTERVAL = 1.0
 
@@ -192,8 +200,8 @@ class Packer:
 
     def _pack_wedges(self, run: Run, is_idle: bool) -> None:
         part_wedge_count = self._state.settings.part_wedge_count
-        if is_idle or len(run.committed) >= part_wedge_count:
-            wedges = run.committed[:part_wedge_count]
+        if is_idle or len(run.committed) >= part_wedge_count or run.committed_bytes >= MAX_PART_RESULT_BYTES:
+            wedges = take_results(run.committed[:part_wedge_count], MAX_PART_RESULT_BYTES)
             indexes = [wedge.wedge_index for wedge in wedges]
             content = PackedWedges(indexes, [msgspec.Raw(msgspec.msgpack.encode(wedge)) for wedge in wedges])
             save_summary = partial(self._summarize_wedges, run, wedges)
@@ -209,6 +217,7 @@ class Packer:
             )
             if wedge.result.groups:
                 add_group_counts(groups, wedge.result.groups.counts)
+            run.committed_bytes -= wedge.result.estimate_size()
             del run.wedges[wedge.wedge_index]
         del run.committed[: len(wedges)]
         self._state.inline_bytes -= count_inline_bytes(wedges)

@@ -24,6 +24,7 @@ FORMAT_VERSION = 5
 OLDEST_FORMAT_VERSION = 1
 CHECKSUM_FORMAT_VERSION = 3
 CHECKSUM_SIZE = 8
+CRYSTAL_ENTRY_SIZE = 8  # An encoded frame number and its count of crystals take at most this many bytes.
 HEAD_KEY = b"wedgeline/head"
 RESET_HINT = "start an empty registry with `wedgeline registry reset --force`, which ends the open runs"
 
@@ -520,6 +521,14 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unclassified_frames: bytes | None = None  # This roaring bitmap holds the frames that are neither hits nor non-hits.
     # The result has `hit_frames`, and the worker has inferred `is_complete`. That permits no discard.
     is_inferred: bool = False
+
+    def estimate_size(self) -> int:
+        """Return the bytes of the fields whose size grows with the wedge, without encoding them."""
+        size = len(self.hit_frames or b"") + len(self.payload or b"")
+        if groups := self.groups:
+            size += sum(len(name) + len(data) for name, data in groups.frames.items())
+            size += CRYSTAL_ENTRY_SIZE * len(groups.crystal_counts or ()) + len(groups.parent_hit_frames or b"")
+        return size
 
     def decode_hit_frames(self) -> BitMap | None:
         """Return None unless the result shows that no other frame of its wedge is a known hit."""

@@ -24,6 +24,7 @@ import msgspec
 from wedgeline.errors import ProtocolError, UnavailableError, WedgelineError
 from wedgeline.protocol import control
 from wedgeline.protocol.codec import encode_value
+from wedgeline.protocol.limits import MAX_CONTROL_MESSAGE_SIZE, validate_range
 from wedgeline.protocol.messages import Failure, Position, format_call_key
 from wedgeline.rpc.coordinator_search import CloseConnection, CoordinatorSearch, OpenConnection
 from wedgeline.transport.connection import describe_error
@@ -36,6 +37,7 @@ IDLE_PING_DELAY = 3.0
 PONG_TIMEOUT = 0.5
 MAX_PONG_TIMEOUT = 8.0
 LARGE_REQUEST_SIZE = 16 << 10
+MAX_REQUEST_SIZE = MAX_CONTROL_MESSAGE_SIZE - 1024  # The other fields of a `Call` take less than the difference.
 CONFIRMATION_TIMEOUT = 0.5  # A call that is this late starts a search for a higher epoch.
 FIRST_DIRECT_PROBE_DELAY = 0.3  # A relay that a mere takeover has caused must end before status reports it.
 DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
@@ -46,12 +48,13 @@ CANCELLED_REQUEST_TYPES = (control.FinishRun, control.ExcludeFrames, control.Del
 
 
 class OutgoingCall:
-    """The constructor raises `InvalidRequestError` if `request` cannot be encoded."""
+    """The constructor raises `InvalidRequestError` if `request` cannot be encoded, or is too large."""
 
     def __init__(self, request: control.Request, now: float, on_reply: Callable[[control.Reply], None]) -> None:
         self.request = request
         self.on_reply = on_reply
         self.encoded_request = encode_value(request)
+        validate_range(f"the size of {type(request).__name__} in bytes", len(self.encoded_request), 0, MAX_REQUEST_SIZE)
         self.due_time: float = now + getattr(request, "wait_seconds", 0)  # A parked request stops waiting at this time.
         self.call_id = UNTRACKED_CALL_ID
         # A `Ping` queues behind a large request on a slow link. Without a longer timeout for each repeat, the route

@@ -12,13 +12,11 @@ repeated reports and across takeovers, because positions only rise.
 from collections.abc import Iterable
 from functools import cache, partial
 
-import msgspec
 from pyroaring import BitMap
 
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import ROW
-from wedgeline.protocol.status import Gap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model.frame_set import FrameSet, ReportProgress
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
@@ -105,10 +103,3 @@ def find_unconfirmed_frames(state: State, call: PendingCall, frame_set: FrameSet
         raise NotReadyError(Topic(TopicKind.REPORT, frame_set.frame_set_id))
     late_frames = bitmaps.select_partitions(frames, (record.partition for record in late_sessions))
     return late_frames | (frames & frame_set.find_retried_frames())
-
-
-def mark_pending_gaps(unconfirmed_frames: BitMap, *gap_lists: list[Gap]) -> None:
-    for gaps in gap_lists if unconfirmed_frames else ():
-        for index, gap in enumerate(gaps):
-            if unconfirmed_frames.range_cardinality(gap.first_frame, gap.last_frame + 1):
-                gaps[index] = msgspec.structs.replace(gap, is_pending=True)

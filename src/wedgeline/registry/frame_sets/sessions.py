@@ -200,15 +200,21 @@ class Sessions:
         return self._state.clock.service - request_time >= SENDER_SILENCE_TIMEOUT
 
     def abandon_senders(self, frame_set: FrameSet) -> None:
-        """On an operator's request, stop waiting for the senders and frames that sealing cannot account for."""
+        """On an operator's request, stop waiting for the senders and frames that sealing cannot account for.
+
+        Each record ends a group, because one transaction cannot hold every partition. The caller repeats the request
+        to a successor that has loaded only some.
+        """
         for record in list(frame_set.awaited_sessions.values()):
             if self.is_silent(record):
                 self.update_sender(record, SenderState.UNKNOWN)
+                self._state.batches.end_group()
         for session_id in frame_set.active_sessions:
             record = self.records[session_id]
             if record.state == SessionState.SEALING and not record.is_abandoned:
                 record.is_abandoned = True
                 self._state.batches.put_record(record)
+                self._state.batches.end_group()
 
     def start_sealing(self, session: ActiveSession) -> None:
         if session.record.state == SessionState.OPEN:

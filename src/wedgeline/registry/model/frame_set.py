@@ -5,12 +5,13 @@ of size 0 stands for a saved frame whose bytes and row are both lost.
 """
 
 import bisect
+import functools
 import heapq
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -128,32 +129,30 @@ class RowStore:
             start = stop
 
 
-class GapClass(NamedTuple):
-    """Frames that are missing for one reason, and the bounds of their ranges."""
+@dataclass(frozen=True)
+class GapClass:
+    """Frames that are missing for one reason."""
 
     reason: str
     is_pending: bool
     frames: BitMap
-    firsts: BitMap
-    lasts: BitMap
 
-    @classmethod
-    def create(cls, reason: str, is_pending: bool, frames: BitMap) -> "GapClass":
-        return cls(reason, is_pending, frames, *bitmaps.find_range_bounds(frames))
+    @functools.cached_property
+    def gap_count(self) -> int:
+        return self.frames.difference_cardinality(self.frames.shift(1))
 
     def iter_gaps(self, first_frame: int, reason_size: int) -> Iterator[Gap]:
         reason = self.reason.encode()[:reason_size].decode(errors="ignore")
-        firsts: Iterable[int] = bitmaps.iter_from(self.firsts, first_frame)
-        if first_frame in self.frames and first_frame not in self.firsts:
-            firsts = itertools.chain([first_frame], firsts)
-        for first, last in zip(firsts, bitmaps.iter_from(self.lasts, first_frame), strict=True):
+        for first, last in bitmaps.iter_intervals(self.frames, first_frame):
             yield Gap(first, last, reason, self.is_pending)
 
 
 def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list[Gap]:
-    gap_count = min(limit, sum(len(gap_class.firsts) for gap_class in gap_classes))
+    gap_count = min(limit, sum(len(gap_class.frames) for gap_class in gap_classes))
     if not gap_count:
         return []
+    if any(gap_count * len(gap_class.reason.encode()) > MAX_GAP_TEXT_SIZE for gap_class in gap_classes):
+        gap_count = min(limit, sum(gap_class.gap_count for gap_class in gap_classes))
     streams = [gap_class.iter_gaps(first_frame, MAX_GAP_TEXT_SIZE // gap_count) for gap_class in gap_classes]
     return list(itertools.islice(heapq.merge(*streams, key=lambda gap: gap.first_frame), limit))
 
@@ -369,5 +368,5 @@ class FrameSet:
             missing -= self.find_failed_frames()
             pending = self.select_pending_frames(missing)
             groups += [(PENDING_REASON, True, pending), (UNREPORTED_REASON, False, missing - pending)]
-            self._gap_classes = (self.version, [GapClass.create(*group) for group in groups if group[2]])
+            self._gap_classes = (self.version, [GapClass(*group) for group in groups if group[2]])
         return self._gap_classes[1]

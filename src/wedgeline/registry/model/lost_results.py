@@ -23,12 +23,14 @@ from wedgeline.registry.schema import WedgeRecord
 PARTS_PER_STEP = 4
 # Status waits this long from the start of a search. After that, it lists what has been found so far.
 STATUS_WAIT_SECONDS = 1.0
+STALL_SECONDS = 3.0
 
 
 @dataclass(slots=True)
 class Search:
     lost_objects: Inventory  # The objects are results, attachments and parts.
     start_time: float
+    step_time: float  # A part was last searched at this service time.
     wedge_indexes: BitMap = field(default_factory=BitMap)
     part_count: int = 0  # This many parts have been searched so far.
 
@@ -51,14 +53,20 @@ class LostResults:
         )
         return max(object_count, len(search.wedge_indexes)), search.wedge_indexes
 
+    def is_searching(self, run: Run) -> bool:
+        """Whether the last `find_wedges` may have omitted some wedges."""
+        search = self._searches.get(run.run_id)
+        return search is not None and search.part_count < len(run.parts.entries)
+
     def is_awaited(self, run: Run) -> bool:
         """Whether a status call should wait for the search."""
         search = self._get_search(run)
-        return (
-            search is not None
-            and search.part_count < len(run.parts.entries)
-            and self._clock.service < search.start_time + STATUS_WAIT_SECONDS
-        )
+        return bool(search and self.is_searching(run) and self._clock.service < search.start_time + STATUS_WAIT_SECONDS)
+
+    def is_search_advancing(self, run: Run) -> bool:
+        """Whether a call for the whole list should wait. A part that cannot be read stops the search."""
+        search = self._get_search(run)
+        return bool(search and self.is_searching(run) and self._clock.service < search.step_time + STALL_SECONDS)
 
     def advance_searches(self) -> None:
         for run_id, search in list(self._searches.items()):
@@ -78,7 +86,7 @@ class LostResults:
             self._searches.pop(run.run_id, None)
             return None
         if search is None or search.lost_objects != lost_objects:
-            search = self._searches[run.run_id] = Search(lost_objects, self._clock.service)
+            search = self._searches[run.run_id] = Search(lost_objects, self._clock.service, self._clock.service)
             search.wedge_indexes = bitmaps.compute_union(
                 numbers for part, numbers in run.parts.entries if self._has_object(search, part.pointer)
             )
@@ -106,5 +114,6 @@ class LostResults:
             for part in readable_parts:
                 self._search_wedges(search, map(wedge_decoder.decode, run.read_part(part).records))
             search.part_count += len(parts)
+            search.step_time = self._clock.service
             return bool(parts)
         return False

@@ -30,6 +30,7 @@ from wedgeline.registry.model.exclusions import ExclusionTable
 from wedgeline.registry.model.frame_set import UNREPORTED_REASON, FrameSet, GapClass
 from wedgeline.registry.model.optional_frames import classify_omissions, classify_optional_frames
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex
+from wedgeline.registry.paging import PAGE_BYTES, take_page
 from wedgeline.registry.schema import (
     ExclusionRecord,
     GroupTallyRecord,
@@ -42,7 +43,6 @@ from wedgeline.registry.schema import (
 )
 
 RESULT_PAGE_SIZE = 1000
-GROUPED_RESULT_PAGE_SIZE = 100  # The groups of one result take up to 250 kB.
 # The first bitmap operation searches this many wedges for a hole. Each further operation doubles the window.
 WATERMARK_WINDOW_SIZE = 1024
 MAX_SUMMED_COUNTER_COUNT = 1024
@@ -81,6 +81,10 @@ def add_counters(totals: dict[str, int], counters: dict[str, int]) -> None:
 def list_result_objects(wedges: Iterable[WedgeRecord]) -> list[ObjectPointer]:
     """Return the pointers of the results that the receivers store, which are those that are not inline."""
     return [result.pointer for wedge in wedges if (result := wedge.result) and result.payload is None]
+
+
+def take_results(wedges: Iterable[WedgeRecord], byte_limit: int) -> list[WedgeRecord]:
+    return take_page(wedges, byte_limit, lambda wedge: wedge.result.estimate_size() if wedge.result else 0)
 
 
 def count_inline_bytes(wedges: Iterable[WedgeRecord]) -> int:
@@ -124,6 +128,7 @@ class Run:
         self.failing = BitMap()  # These wedges have failed and have no result.
         self.wedges: dict[int, WedgeRecord] = {}
         self.committed: list[WedgeRecord] = []  # These are the records in `wedges` that have a result, in commit order.
+        self.committed_bytes = 0  # This is the sum of `estimate_size` over the results in `committed`.
         self.parts = PartIndex()
         self.watermark = record.lowest_watermark
         self.idle_start_time = 0.0  # At this service time, a lease last ended or the backlog began.
@@ -319,7 +324,7 @@ class Run:
 
     def classify_exclusions(self) -> list[GapClass]:
         """Return what users see as excluded: the exclusions, and the frames that a grant would omit now."""
-        return [GapClass.create(reason, False, frames) for reason, frames in self._group_omitted_frames().items()]
+        return [GapClass(reason, False, frames) for reason, frames in self._group_omitted_frames().items()]
 
     def find_omitted_frames(self) -> BitMap:
         """Return the frames of `classify_exclusions`."""
@@ -420,6 +425,7 @@ class Run:
         self.failing.discard(wedge.wedge_index)
         self.completed.add(wedge.wedge_index)
         self.committed.append(wedge)
+        self.committed_bytes += result.estimate_size()
         if wedge.wedge_index == self.watermark:
             self.advance_watermark()
         add_counters(self.counters, result.counters)
@@ -461,15 +467,14 @@ class Run:
         return index if index < len(self.parts.entries) else None
 
     def list_committed(self, after: int, limit: int = RESULT_PAGE_SIZE) -> list[WedgeRecord]:
-        """Return one page of at most `limit` wedges whose cursor is above `after`."""
+        """Return one page of at most `limit` wedges whose cursor is above `after`. Large results make it shorter."""
         index = self.find_cursor_part(after)
-        page_size = min(limit, RESULT_PAGE_SIZE if self.info.group_by is None else GROUPED_RESULT_PAGE_SIZE)
         if index is None:
             start = after - self.parts.entry_offsets[-1]
-            return self.committed[start : start + page_size]
+            return take_results(self.committed[start : start + limit], PAGE_BYTES)
         start = after - self.parts.entry_offsets[index]
-        records = self.read_part(self.parts.entries[index].part).records[start : start + page_size]
-        return [wedge_decoder.decode(record) for record in records]
+        records = self.read_part(self.parts.entries[index].part).records[start : start + limit]
+        return take_results(map(wedge_decoder.decode, records), PAGE_BYTES)
 
     def read_part(self, part: PackedPart) -> PackedWedges:
         return _decode_wedge_part(self.part_cache.get_payloads([part], self.info.primaries)[0])

@@ -34,6 +34,7 @@ TICK_COST_LIMIT = 40_000
 RESULT_COST = 40
 NAME_COST = 60
 PASS_STEP_SIZE = 1000  # After a takeover, one tick examines this many frame sets.
+MAX_STEP_RESULT_COUNT = 100
 PREFETCH_BLOCK_COUNT = 8
 PREFETCH_CHUNK_COUNT = 32
 IDLE_JOIN_COUNT = 32  # This many runs keep their joined values while their tally is current.
@@ -182,7 +183,9 @@ class GroupCounter:
 
     def _add_results(self, run: Run, tally: GroupTallyRecord) -> GroupTallyRecord:
         log, counts, facts = run.frame_set.chunks, dict(tally.counts), ResultFacts()
-        wedges = run.list_committed(tally.result_count, max(BLOCK_SIZE // run.info.wedge_size, 1))
+        wedges = run.list_committed(
+            tally.result_count, min(max(BLOCK_SIZE // run.info.wedge_size, 1), MAX_STEP_RESULT_COUNT)
+        )
         for wedge in wedges:
             assert wedge.result is not None and wedge.result.groups is not None
             self._cost += RESULT_COST

@@ -12,6 +12,7 @@ from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.model.exclusions import BLOCK_SIZE
+from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.exclusion import Excluder, plan_inherited_exclusions
 from wedgeline.registry.runs.labels import iter_matching_runs
@@ -176,7 +177,7 @@ class RunRequests:
 
     def list_runs(self, _: PendingCall, request: control.ListRuns) -> control.Reply:
         runs = itertools.islice(iter_matching_runs(self._state, request.after_run_id, request.where), RUN_PAGE_SIZE)
-        return control.RunList([run.info for run in runs])
+        return control.RunList(take_page(run.info for run in runs))
 
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
         run = self._state.get_run(request.run_id)

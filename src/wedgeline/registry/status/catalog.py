@@ -21,9 +21,10 @@ from wedgeline.health.findings import DEFECT_TITLE, StorageStatus
 from wedgeline.health.space import ARCHIVE_TITLE, iter_archive_findings
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_range
-from wedgeline.protocol.status import Finding, RunRow, RunStatus
+from wedgeline.protocol.status import Finding, RunListName, RunRow, RunStatus
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic
 from wedgeline.registry.runs.group_tally import is_tally_current
 from wedgeline.registry.runs.labels import iter_matching_runs
@@ -169,7 +170,9 @@ class RunCatalog:
         uncached_runs = [run for run, status in page.items() if status is None]
         may_cache = self._is_cache_valid(self._describe_storage())
         computed = iter(self._compute_statuses(uncached_runs, self._list_doubtful_ids(), may_cache))
-        return control.RunRowList([RunRow.create(run.run_id, status or next(computed)) for run, status in page.items()])
+        return control.RunRowList(
+            take_page(RunRow.create(run.run_id, status or next(computed)) for run, status in page.items())
+        )
 
     def list_run_statuses(self, call: PendingCall, request: control.ListRunStatuses) -> control.Reply:
         validate_range("gap_limit", request.gap_limit, 0, MAX_LISTED_GAP_COUNT)
@@ -185,8 +188,9 @@ class RunCatalog:
         }
         if runs := [run for run in page if run not in statuses]:
             statuses |= zip(runs, self._queries.describe_current_runs(call, runs, request.gap_limit), strict=True)
-        last_run_id = max((run.run_id for run in page), default=request.after_run_id)
-        return control.RunStatusList([statuses[run] for run in page], last_run_id)
+        listed_statuses = take_page(statuses[run] for run in page)
+        last_run_id = list(page)[len(listed_statuses) - 1].run_id if page else request.after_run_id
+        return control.RunStatusList(listed_statuses, last_run_id)
 
 
 def _adapt_status(status: RunStatus, gap_limit: int, count_workers: Callable[[str | None], int]) -> RunStatus:
@@ -194,6 +198,9 @@ def _adapt_status(status: RunStatus, gap_limit: int, count_workers: Callable[[st
     return replace(
         status,
         worker_count=count_workers(status.processor),
+        truncated_lists=[
+            name for name in RunListName if name in status.truncated_lists or len(getattr(status, name)) > gap_limit
+        ],
         gaps=status.gaps[:gap_limit],
         lost_frames=status.lost_frames[:gap_limit],
         excluded_frames=status.excluded_frames[:gap_limit],

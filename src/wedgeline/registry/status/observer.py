@@ -74,7 +74,7 @@ def estimate_expected_bytes(run: Run) -> float | None:
 
 def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -> list[GapClass]:
     return [
-        GapClass.create(other.reason, is_pending, other.frames & frames)
+        GapClass(other.reason, is_pending, other.frames & frames)
         for other in gap_classes
         if other.is_pending == is_pending
     ]
@@ -429,4 +429,4 @@ class Observer:
         frames = bitmaps.compute_union(map(self._sealer.find_blocking_frames, overdue_sessions))
         status.sealing_receivers = [receiver.info.name for receiver in receivers]
         status.unadopted_frame_count = len(frames)
-        status.unadopted_frames = list_gaps([GapClass.create(UNADOPTED_REASON, True, frames)], 0, LIST_LIMIT)
+        status.unadopted_frames = list_gaps([GapClass(UNADOPTED_REASON, True, frames)], 0, LIST_LIMIT)

@@ -7,11 +7,12 @@ from pyroaring import BitMap64
 from wedgeline.health.cluster_rules import assess_cluster
 from wedgeline.migration.restored_frames import list_leftover_findings
 from wedgeline.protocol import control
+from wedgeline.protocol.gaps import mark_pending_gaps
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import ClusterStatus, ReceiverStatus, RunStatus
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.report_barrier import find_unconfirmed_frames, mark_pending_gaps
+from wedgeline.registry.frame_sets.report_barrier import find_unconfirmed_frames
 from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.replica_policy import count_records
 from wedgeline.registry.model.run import Run

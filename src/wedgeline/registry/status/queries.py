@@ -1,14 +1,16 @@
 """The reads of one run."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.status import RunStatus, WedgeEvent, WedgeState
+from wedgeline.protocol.gaps import mark_pending_gaps
+from wedgeline.protocol.status import RunListName, RunStatus, WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.report_barrier import (
     find_unconfirmed_frames,
-    mark_pending_gaps,
     request_frame_reports,
     request_reports,
 )
@@ -16,6 +18,7 @@ from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import FrameSet, list_gaps
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import INVENTORY_TOPIC, NotReadyError, PendingCall, Topic, TopicKind
 from wedgeline.registry.runs.archived_records import locate_archived_frames, locate_archived_objects
 from wedgeline.registry.runs.group_tally import is_tally_current
@@ -24,14 +27,15 @@ from wedgeline.registry.state import State
 from wedgeline.registry.status.run_status import RunReporter
 
 MAX_PAGE_SIZE = 100_000
+LIST_PAGE_CONTAINER_COUNT = 128  # The bitmaps of one `ListPage` have this many containers, of up to 8 KiB each.
 TALLY_TIMEOUT = 3.0  # A status waits this long for the tally of its groups, and then says that it lags.
 COPY_COUNT_TIMEOUT = 2.0  # The status of a finished run waits this long for its copies to be counted after a loss.
 MAX_MAP_WEDGE_COUNT = 16 << 20
 
 
-def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[control.AcceptedResult]:
+def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> Iterator[control.AcceptedResult]:
     has_final_loss = bool(state.locations.lost) and state.locations.is_loss_final
-    return [
+    return (
         control.AcceptedResult(
             wedge.wedge_index,
             result.cursor,
@@ -50,7 +54,7 @@ def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> list[
         )
         for wedge in wedges
         if (result := wedge.result)
-    ]
+    )
 
 
 class RunQueries:
@@ -123,6 +127,27 @@ class RunQueries:
             mark_pending_gaps(frames, status.gaps, status.lost_frames)
         return statuses
 
+    def get_list_page(self, call: PendingCall, request: control.GetListPage) -> control.Reply | Topic:
+        run, list_name, lost_results = self._state.get_run(request.run_id), request.list_name, self._state.lost_results
+        lists_wedges, unconfirmed_frames = list_name is RunListName.LOST_RESULT_WEDGES, BitMap()
+        if lists_wedges and lost_results.is_search_advancing(run):
+            return Topic(TopicKind.PACKED_PART)
+        if list_name in (RunListName.GAPS, RunListName.LOST_FRAMES):
+            unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
+        classes, first = (
+            self._reporter.classify_frames(run, list_name),
+            min(request.first_number, limits.MAX_FRAME_COUNT),
+        )
+        stop = bitmaps.find_container_stop([each.frames for each in classes], first, LIST_PAGE_CONTAINER_COUNT)[0]
+        numbers = bitmaps.create_range(first, stop)
+        pages = [(each, each.frames & numbers) for each in classes]
+        return control.ListPage(
+            [(each.reason, each.is_pending, bitmaps.serialize_bitmap(frames)) for each, frames in pages if frames],
+            stop if any(each.frames and each.frames.max() >= stop for each in classes) else None,
+            bitmaps.serialize_bitmap(unconfirmed_frames & bitmaps.compute_union(frames for _, frames in pages)),
+            lists_wedges and lost_results.is_searching(run),
+        )
+
     def get_gaps(self, call: PendingCall, request: control.GetGaps) -> control.Reply:
         limits.validate_range("limit", request.limit, 0, MAX_PAGE_SIZE)
         run = self._state.get_run(request.run_id)
@@ -146,7 +171,7 @@ class RunQueries:
     def get_result(self, _: PendingCall, request: control.GetResult) -> control.Reply:
         run = self._state.get_run(request.run_id)
         wedge = run.get_wedge(request.wedge_index)
-        return control.ResultList(describe_results(self._state, run, [wedge] if wedge else []))
+        return control.ResultList(list(describe_results(self._state, run, [wedge] if wedge else [])))
 
     def list_results(self, call: PendingCall, request: control.ListResults) -> control.Reply | Topic:
         """`is_drained` is set only on the page that holds the last result, or after it."""
@@ -161,8 +186,9 @@ class RunQueries:
         wedges = run.list_committed(request.after)
         if not wedges and not run.is_drained and self._state.clock.monotonic < call.deadline:
             return Topic(TopicKind.RESULT, run.run_id)
-        is_last_page = request.after + len(wedges) >= len(run.completed)
-        return control.ResultList(describe_results(self._state, run, wedges), run.is_drained and is_last_page)
+        results = take_page(describe_results(self._state, run, wedges))
+        is_last_page = request.after + len(results) >= len(run.completed)
+        return control.ResultList(results, run.is_drained and is_last_page)
 
     def get_archived_objects(self, _: PendingCall, request: control.GetArchivedObjects) -> control.Reply:
         run = self._state.get_run(request.run_id)

@@ -1,7 +1,7 @@
 """The status of one run: counts, rates and the time left."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from pyroaring import BitMap
 
@@ -17,6 +17,8 @@ from wedgeline.protocol.status import (
     UNCONVERTED_GAP_REASON,
     FailingWedge,
     Finding,
+    Gap,
+    RunListName,
     RunStatus,
 )
 from wedgeline.registry import bitmaps
@@ -25,6 +27,7 @@ from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model.frame_set import GapClass, list_gaps
 from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.paging import PAGE_BYTES, take_page
 from wedgeline.registry.runs.archived_records import find_unreachable_wedges
 from wedgeline.registry.runs.exclusion import find_excludable_gaps
 from wedgeline.registry.runs.group_tally import get_group_counts
@@ -35,6 +38,8 @@ from wedgeline.registry.state import State
 from wedgeline.registry.status.observer import Observer, WorkerPool
 
 MAX_FAILING_WEDGE_COUNT = 100
+MIN_LIST_BYTES = 4096  # The lists of one reply share `PAGE_BYTES`, but each may take this many bytes.
+GAP_BYTES = 64  # An encoded `Gap` has at most this many bytes besides its reason.
 LATE_REASON = "saved after its wedge went on without it"
 LOST_REASON = "no reachable receiver holds a copy"
 
@@ -51,7 +56,21 @@ class RunReporter:
             LOST_REASON: self._state.locations.find_lost_frames(run.info.frame_set_id),
             ARCHIVE_LOSS_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).find_lost_frames(),
         }
-        return [GapClass.create(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
+        return [GapClass(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
+
+    def classify_frames(self, run: Run, list_name: RunListName) -> list[GapClass]:
+        """Return the numbers of one list of the status. Those of `LOST_RESULT_WEDGES` are wedge indexes."""
+        match list_name:
+            case RunListName.GAPS:
+                return run.frame_set.classify_gaps()
+            case RunListName.LOST_FRAMES:
+                return self.classify_lost_frames(run)
+            case RunListName.EXCLUDED_FRAMES:
+                return run.classify_exclusions()
+            case RunListName.LATE_FRAMES:
+                return [GapClass(LATE_REASON, False, run.find_late_frames())]
+            case RunListName.LOST_RESULT_WEDGES:
+                return [GapClass(LOST_REASON, False, self._state.lost_results.find_wedges(run)[1])]
 
     def awaits_copy_count(self, run: Run) -> bool:
         """Whether a status call should wait, because it would soon know if the finished `run` has lost records."""
@@ -74,12 +93,12 @@ class RunReporter:
         return control.FaultList(
             list_gaps(final_classes + overdue_classes, first_frame, limit),
             list_gaps(self.classify_lost_frames(run), first_frame, limit),
-            self._list_failing_wedges(run, -(-first_frame // run.info.wedge_size), limit),
+            list(self._iter_failing_wedges(run, -(-first_frame // run.info.wedge_size), limit)),
         )
 
-    def _list_failing_wedges(self, run: Run, first_index: int, limit: int) -> list[FailingWedge]:
+    def _iter_failing_wedges(self, run: Run, first_index: int, limit: int) -> Iterator[FailingWedge]:
         now = self._state.clock.service
-        return [
+        return (
             FailingWedge(
                 index,
                 run.wedges[index].failure_count,
@@ -89,7 +108,7 @@ class RunReporter:
                 sum(kind == "expired" for kind, *_ in run.wedges[index].events),
             )
             for index in itertools.islice(bitmaps.iter_from(run.failing, first_index), limit)
-        ]
+        )
 
     def describe_runs(self, runs: Sequence[Run], gap_limit: int) -> list[RunStatus]:
         """The figures that depend on other runs are computed once for all of `runs`."""
@@ -98,8 +117,10 @@ class RunReporter:
         all_runs = dict.fromkeys(member for run in runs for member in (run, *run.stages))
         processors = dict.fromkeys(run.info.processor for run in all_runs)
         pools = {processor: self._observer.measure_pool(processor) for processor in processors}
+        list_bytes = max(PAGE_BYTES // (len(RunListName) * max(len(all_runs), 1)), MIN_LIST_BYTES)
         statuses = {
-            run: self.describe_run(run, gap_limit, pools[run.info.processor], storage, defects) for run in all_runs
+            run: self.describe_run(run, gap_limit, list_bytes, pools[run.info.processor], storage, defects)
+            for run in all_runs
         }
         for run in runs:
             if run.stages:
@@ -107,7 +128,13 @@ class RunReporter:
         return [statuses[run] for run in runs]
 
     def describe_run(
-        self, run: Run, gap_limit: int, pool: WorkerPool, storage: StorageStatus, defects: list[Finding]
+        self,
+        run: Run,
+        gap_limit: int,
+        list_bytes: int,
+        pool: WorkerPool,
+        storage: StorageStatus,
+        defects: list[Finding],
     ) -> RunStatus:
         frame_set, info, locations = run.frame_set, run.info, self._state.locations
         now = self._state.clock.monotonic
@@ -116,6 +143,16 @@ class RunReporter:
 
         def count_records(inventory: Inventory, holds_frames: bool) -> int:
             return sum(len(inventory.get(series, ())) for series in series_list if series.holds_frames == holds_frames)
+
+        truncated_lists: set[RunListName] = set()
+
+        def list_first_gaps(list_name: RunListName, classes: list[GapClass]) -> list[Gap]:
+            gap_bytes = GAP_BYTES + max((len(each.reason.encode()) for each in classes), default=0)
+            limit = min(gap_limit, max(list_bytes // gap_bytes, 1))
+            gaps = list_gaps(classes, 0, limit + 1)
+            if len(gaps) > limit:
+                truncated_lists.add(list_name)
+            return gaps[:limit]
 
         copies = self._state.copies.get_frame_copies(info.frame_set_id)
         gap_classes = frame_set.classify_gaps()
@@ -158,8 +195,8 @@ class RunReporter:
             saved_bytes=frame_set.saved_bytes,
             missing_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes),
             pending_frame_count=sum(len(gap_class.frames) for gap_class in gap_classes if gap_class.is_pending),
-            gap_count=sum(len(gap_class.firsts) for gap_class in gap_classes),
-            gaps=list_gaps(gap_classes, 0, gap_limit),
+            gap_count=sum(gap_class.gap_count for gap_class in gap_classes),
+            gaps=list_first_gaps(RunListName.GAPS, gap_classes),
             under_replicated_frame_count=count_records(locations.under_replicated, True)
             + locations.count_unreported_single_copies(info.frame_set_id),
             lost_frame_count=count_records(locations.lost, True) + len(copies.find_lost_frames()),
@@ -172,7 +209,7 @@ class RunReporter:
             unverified_result_count=len(run.completed) - run.complete_result_count,
             unreachable_wedge_count=len(find_unreachable_wedges(self._state, run) - run.awaiting_parent),
             unreadable_wedge_count=self._scheduler.count_unreadable_wedges(run),
-            lost_frames=list_gaps(self.classify_lost_frames(run), 0, gap_limit),
+            lost_frames=list_first_gaps(RunListName.LOST_FRAMES, self.classify_lost_frames(run)),
             under_replicated_object_count=count_records(locations.under_replicated, False),
             lost_object_count=count_records(locations.lost, False),
             watermark=run.watermark,
@@ -183,11 +220,11 @@ class RunReporter:
             backlog_wedge_count=run.backlog_wedge_count,
             leased_wedge_count=len(run.leased),
             failing_wedge_count=len(run.failing),
-            failing_wedges=self._list_failing_wedges(run, 0, MAX_FAILING_WEDGE_COUNT),
+            failing_wedges=take_page(self._iter_failing_wedges(run, 0, MAX_FAILING_WEDGE_COUNT), list_bytes),
             sender_count=len(frame_set.list_open_sessions()),
             worker_count=pool.worker_count,
             lost_result_count=lost_result_count,
-            lost_result_wedges=list(itertools.islice(lost_result_wedges, gap_limit)),
+            lost_result_wedges=list(itertools.islice(lost_result_wedges, min(gap_limit, list_bytes // GAP_BYTES))),
             parent=run.parent.info.name if run.parent else None,
             owner=None if owner is run else owner.info.name,
             stages=[stage.info.name for stage in run.stages],
@@ -204,10 +241,10 @@ class RunReporter:
             geometry_error=None if info.original_run else run.acquisition_facts.geometry_error,
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
-            excluded_frames=list_gaps(exclusions, 0, gap_limit),
+            excluded_frames=list_first_gaps(RunListName.EXCLUDED_FRAMES, exclusions),
             blocking_frame_count=len(blocking_frames),
             late_frame_count=len(late_frames),
-            late_frames=list_gaps([GapClass.create(LATE_REASON, False, late_frames)], 0, gap_limit),
+            late_frames=list_first_gaps(RunListName.LATE_FRAMES, [GapClass(LATE_REASON, False, late_frames)]),
             is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
             is_frame_count_provisional=frame_set.record.provisional_frame_count is not None,
             untaken_frame_count=frame_set.count_untaken_frames(),
@@ -232,6 +269,9 @@ class RunReporter:
             lacks_archived_objects=copies.lacks_objects(run.run_id),
             uncounted_record_count=locations.count_unassessed_records(series_list),
         )
+        if len(status.lost_result_wedges) < len(lost_result_wedges) or self._state.lost_results.is_searching(run):
+            truncated_lists.add(RunListName.LOST_RESULT_WEDGES)
+        status.truncated_lists = [name for name in RunListName if name in truncated_lists]
         status.is_complete = run.is_drained and not blocking_frames and not has_unreadable_data(status)
         self._observer.add_observations(run, status, pool)
         status.findings += defects

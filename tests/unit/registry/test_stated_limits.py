@@ -1,0 +1,125 @@
+"""Every step and every reply of the coordinator is bounded, in a state that is large in one dimension at a time.
+
+A step is measured in CPU time of its thread, which other processes hardly change. `MAX_STEP_SECONDS` leaves a margin
+for a slow machine: `pytest -s` prints the longest steps.
+"""
+
+import gc
+import time
+from collections import defaultdict
+from typing import get_args
+
+import pytest
+
+from tests.unit.registry import harness as harness_module
+from tests.unit.registry import large_states
+from wedgeline.protocol import control, limits
+from wedgeline.protocol.codec import PREFIX_SIZE
+from wedgeline.protocol.demand import GetWorkerDemand
+from wedgeline.protocol.status import RunListName
+from wedgeline.registry.core import CoordinatorCore, SendAnswer
+from wedgeline.registry.machine import QueryRequest
+from wedgeline.registry.status.catalog import MAX_LISTED_GAP_COUNT
+from wedgeline.registry.status.overview import MAX_SEARCH_LIMIT
+from wedgeline.registry.status.queries import MAX_PAGE_SIZE
+
+MAX_STEP_SECONDS = 2.0
+MAX_REPLY_SIZE = limits.MAX_CONTROL_MESSAGE_SIZE * 3 // 4
+
+
+class StepRecorder:
+    """Records the longest step and the largest reply of each kind."""
+
+    def __init__(self, monkeypatch):
+        self.seconds, self.reply_sizes = defaultdict(float), defaultdict(int)
+        for name in ("receive_call", "take_outputs", "finish_store_request", "finish_part_request", "close_connection"):
+            monkeypatch.setattr(CoordinatorCore, name, self._wrap_method(getattr(CoordinatorCore, name)))
+
+    def _wrap_method(self, method):
+        def record_step(core, *arguments, **keywords):
+            kind, start_time = f"{method.__name__} while {core.phase}", time.thread_time()
+            outputs = method(core, *arguments, **keywords)
+            seconds = time.thread_time() - start_time
+            if method.__name__ == "receive_call":
+                kind = type(control.request_decoder.decode(arguments[-1].request)).__name__
+            self.seconds[kind] = max(self.seconds[kind], seconds)
+            for output in outputs or ():
+                if isinstance(output, SendAnswer) and len(output.data) > 1 << 20:
+                    kind = type(control.answer_decoder.decode(output.data[PREFIX_SIZE:]).reply).__name__
+                    self.reply_sizes[kind] = max(self.reply_sizes[kind], len(output.data))
+            return outputs
+
+        return record_step
+
+
+def list_queries(run):
+    """Return each query with its largest arguments."""
+    run_id = run.run_id
+    return [
+        control.GetClusterStatus(),
+        GetWorkerDemand("processor"),
+        control.GetRunStatus(run_id, MAX_PAGE_SIZE),
+        control.SearchRuns("", True, 0, MAX_SEARCH_LIMIT),
+        control.ListRuns(),
+        control.ListRunRows(),
+        control.ListRunStatuses(0, MAX_LISTED_GAP_COUNT),
+        *(control.GetListPage(run_id, list_name, 0) for list_name in RunListName),
+        control.GetGaps(run_id, 0, limits.MAX_FAULT_PAGE_SIZE),
+        control.GetGaps(run_id, 0, limits.MAX_FAULT_PAGE_SIZE, is_excluded=True),
+        control.ListFaults(run_id, 0, limits.MAX_FAULT_PAGE_SIZE),
+        control.GetWedgeMap(run_id),
+        control.GetWedgeHistory(run_id, 0),
+        control.GetResult(run_id, 0),
+        control.ListResults(run_id, 0),
+        control.GetFrameTable(run_id, 0, MAX_PAGE_SIZE, awaits_reports=False),
+        control.ListChunks(run_id, 0, limits.MAX_FRAME_COUNT),
+        control.GetRequiredRecords(run_id),
+        control.GetLostRecords(run_id),
+        control.GetExports(run_id),
+        control.GetArchivedObjects(run_id),
+    ]
+
+
+def test_every_query_is_measured(run):
+    assert set(get_args(QueryRequest)) <= set(map(type, list_queries(run)))
+
+
+@pytest.fixture
+def disable_garbage_collector():
+    """A collection would scan the objects of the harness and of earlier tests, inside a step."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.parametrize(
+    "build_state", [value for name, value in vars(large_states).items() if name.startswith("build_")]
+)
+def test_steps_and_replies_are_bounded(monkeypatch, disable_garbage_collector, build_state):
+    monkeypatch.setattr(harness_module, "check_invariants", lambda _: None)
+    monkeypatch.setattr(harness_module, "describe_durable_state", lambda _: None)
+    monkeypatch.setattr(harness_module, "ModelReceiver", large_states.BulkReceiver)
+    recorder = StepRecorder(monkeypatch)
+    harness = harness_module.Harness("abcdef" * 32 if build_state is large_states.build_many_receivers else "abc")
+    admin = harness.create_client()
+    run = build_state(admin)
+
+    def send_queries():
+        harness.advance_time(1.2)
+        for request in list_queries(run):
+            admin.wait_for_reply(request)
+
+    send_queries()
+    harness.restart_coordinator()
+    harness.wait_until(lambda: harness.active_node)
+    send_queries()
+    for receiver in harness.receivers:
+        if receiver.info.failure_domain == "a":
+            receiver.stop()
+    send_queries()
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    harness.advance_time(0.5)
+    print({kind: round(seconds, 2) for kind, seconds in recorder.seconds.items() if seconds > 0.05})
+    print(dict(recorder.reply_sizes))
+    assert {kind: seconds for kind, seconds in recorder.seconds.items() if seconds > MAX_STEP_SECONDS} == {}
+    assert {kind: size for kind, size in recorder.reply_sizes.items() if size > MAX_REPLY_SIZE} == {}
