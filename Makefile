@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 # Each test process runs a cluster of about ten processes, which mostly wait.
 TEST_PROCESSES ?= $(shell n=$$(( $$(nproc) * 3 / 4 )); echo $$(( n < 2 ? 2 : n )))
-PYTEST_OPTIONS = -n $(TEST_PROCESSES) --dist worksteal --durations 20
+PYTEST_OPTIONS = -n $(TEST_PROCESSES) --dist worksteal --durations 20 -r fEs
 FAULT_TESTS := tests/simulation/test_mutations.py tests/faults
 # Together these use every dependency in the way that the product does.
 DEPENDENCY_TESTS := tests/unit/formats tests/unit/gateway tests/unit/merging tests/unit/protocol \

@@ -30,6 +30,13 @@ def pytest_runtest_teardown(item):
     faulthandler.dump_traceback_later(timeout, file=item.config.stash[fault_handler_stderr_fd_key])
 
 
+@pytest.hookimpl(optionalhook=True)
+def pytest_testnodedown(node, error):
+    """Print how a test process has died, which xdist omits. A negative status is a signal."""
+    if error:
+        print(f"\ntest process {node.gateway.id} has died with exit status {node.gateway._io.wait()}", flush=True)
+
+
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
     """Begin the share of each test process with a test that takes minutes, so that the other tests run meanwhile.

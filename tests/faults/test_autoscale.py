@@ -129,6 +129,7 @@ def test_scale_down_cancels_the_pending_job_and_lets_the_running_one_finish_its_
     site.wait_for_jobs()
     assert [site.get_state(running_id), site.get_state(pending_id)] == ["COMPLETED", "CANCELLED"]
     assert f"@{running_id}/" in run.get_result(0).worker_id
+    assert log_path.read_text().count('"event":"granted"') == 1  # The first lease has given the result.
 
 
 def test_lost_reply_late_submission_and_second_autoscaler_double_no_job(site):

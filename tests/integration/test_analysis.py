@@ -19,8 +19,10 @@ from wedgeline.archive.results import ResultExporter
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import RunFiles, fetch_descriptor
 from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.merging import Merger, follow_runs
-from wedgeline.protocol.control import RunJob
+from wedgeline.protocol.control import Done, RunJob, SetPaused
 from wedgeline.rpc import frame_headers
 
 SHAPE = (264, 264)  # Such an image is large enough for the receivers to omit its pixels.
@@ -273,6 +275,7 @@ def test_table_has_every_value_of_a_result_except_a_nan(client):
         sender.send_frames(0, [b"frame"] * 2)
     run.finish()
     rows = [{"frame": 0, "sum": 0, "mean": float("nan"), "name": "\udc80"}, {"frame": 1, "sum": 4, "mean": 0.5}]
+    rows[1] |= {"large": 2**70 + 1, "huge": 10**400}
     client.claim_wedge("nan", timeout=60).commit("\n".join(map(json.dumps, rows)).encode())
     table = run.get_frame_table()
     assert (table["sum"].tolist(), table["mean"].tolist()) == ([0, 4], [None, 0.5])
@@ -289,3 +292,31 @@ def test_exports_say_that_the_frame_count_is_uncertain(client, shared_cluster, t
             output = run_cli("export", kind, run.name, tmp_path / kind, cluster=shared_cluster).stdout
             assert ("frame count is uncertain" in output) == is_uncertain
         run.finish(1)
+
+
+def test_late_frames_and_a_pause_are_reported_by_every_reader(client, tmp_path):
+    run = client.create_run("late", "late", 4)
+    run.finish(4)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 3)
+    run.exclude_frames([3], "not sent")
+    client.claim_wedge("late", timeout=60).commit(encode_stream(create_random_crystals(range(3))))
+    with run.open_sender() as sender:
+        sender.send_frame(3, b"frame")
+    client.registry.call(SetPaused(run.info.run_id, True, "it may hold two series"), Done)
+    export_frames(client, run, tmp_path)
+    ResultExporter(client, run, tmp_path / "late.stream", "raw").replace_file(False)
+    for source in (client, wedgeline.open_archive(tmp_path)):
+        (statistics,) = follow_runs(source, ["late"], Merger("P43212"), follow=False)
+        for warnings in (statistics.warnings, source.get_run("late").get_frame_table().warnings):
+            assert "1 late frame," in warnings[-2] or "frames 3 of run late are late" in warnings[-2]
+            assert warnings[-1] == "run late is paused: it may hold two series"
+
+
+def test_directory_may_hold_a_copy_of_an_archive_and_runs_of_any_name(client, tmp_path):
+    for path in (tmp_path / "archive" / "nested", tmp_path / "scan_manifests"):
+        path.mkdir(parents=True)
+        RunDirectory(path, fetch_descriptor(client, client.create_run(path.name, None))).claim()
+        (path / "notes.json").write_bytes(encode_with_checksum({}))
+    (tmp_path / "archive" / MARKER_NAME).touch()
+    assert {run.name for run in wedgeline.open_archive(tmp_path).list_runs()} == {"nested", "scan_manifests"}

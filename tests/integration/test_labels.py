@@ -112,3 +112,13 @@ def test_deletion_needs_an_export_with_the_current_labels(shared_cluster, client
     run_cli(*arguments, cluster=shared_cluster)
     run.delete()
     assert read_labels(tmp_path) == {"sample": "lysozyme"}
+
+
+def test_label_that_a_stage_has_removed_stays_hidden_after_a_change_of_another(client):
+    run = client.create_run("hiding", "hiding", stages=[wedgeline.Stage("index", "hiding-index")], labels={"a": "1"})
+    (stage,) = run.list_stages()
+    stage.set_labels({"a": None})
+    run.set_labels({"a": None})
+    stage.set_labels({"b": "2"})
+    run.set_labels({"a": "3"})
+    assert stage.get_labels() == {"b": "2"}

@@ -28,6 +28,9 @@ def test_program_finishes_its_wedge_and_no_other_is_claimed(pool):
     assert worker.wait(120) == 0
     results = [run.get_result(index) for index in range(2)]
     assert [bytes(result.payload) for result in results if result is not None] == [b"whole\n"]
+    # Unlike a wedge's history, the worker's log outlasts a takeover.
+    assert [event["wedge"] for event in worker.list_events("granted")] == [0]
+    assert (run.get_result(0).token, list_event_kinds(run, 1)) == (worker.list_events("granted")[0]["token"], [])
 
 
 def test_sigterm_ends_a_drain_with_idle_slots_and_releases_the_wedge(pool):

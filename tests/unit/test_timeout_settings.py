@@ -31,3 +31,10 @@ def test_teardown_that_blocks_after_a_failure_prints_its_stack(request, tmp_path
             wait_until(lambda: "in block_teardown" in log_path.read_text())
         finally:
             process.kill()
+
+
+def test_process_that_dies_leaves_its_signal_and_its_stack(request, tmp_path):
+    (tmp_path / "test_crash.py").write_text("import ctypes\ndef test_segmentation_fault(): ctypes.string_at(0)")
+    command = [sys.executable, "-m", "pytest", "-p", "tests.conftest", "-n", "1", tmp_path]
+    outcome = subprocess.run(command, cwd=request.config.rootpath, capture_output=True, text=True)
+    assert "has died with exit status -11" in outcome.stdout and "in test_segmentation_fault" in outcome.stderr

@@ -38,7 +38,13 @@ def _list_run_names(path: Path) -> set[str]:
     run_names = {name.rpartition("_")[0] for name in names}
     # An archiver creates the directory of the manifests before it publishes the first one.
     layouts = (ExportLayout(path, name) for name in run_names)
-    return {each.run_name for each in layouts if each.description_path.exists() or each.list_manifest_paths()}
+    return {each.run_name for each in layouts if each.description_path.exists() or _has_manifests(each)}
+
+
+def _has_manifests(layout: ExportLayout) -> bool:
+    """In an archive, `NAME_manifests` can also be the directory of a run of that name."""
+    path = layout.manifest_directory
+    return bool(layout.list_manifest_paths()) and not ExportLayout(path, path.name).manifest_directory.exists()
 
 
 class Archive:
@@ -91,6 +97,9 @@ class Archive:
                 names = {subdirectory.partition("@")[0]} - {"lost+found"}  # Only root can read that of a file system.
             for name in names:
                 layouts[name].append(ExportLayout(path, name))
+            if not names and os.path.exists(path / MARKER_NAME) and not os.path.exists(self.path / MARKER_NAME):
+                for name, nested_layouts in Archive(path)._layouts.items():  # The subdirectory is a copy of an archive.
+                    layouts[name] += nested_layouts
         return dict(layouts)
 
     def _load_runs(self, name: str) -> list[tuple[ArchivedRun, Manifest]]:

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_file import find_expected_wedges
-from wedgeline.protocol.gaps import get_gap_frames, list_intervals
+from wedgeline.protocol.gaps import LATE_REASON, get_gap_frames, list_intervals
 from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import Gap
 
@@ -44,6 +44,9 @@ class ArchivedRunStatus:
         self.is_frame_count_uncertain = manifest.is_frame_count_uncertain
         self.gaps = manifest.gaps
         self.excluded_frames = manifest.excluded_frames
+        self.late_frames = [Gap(first, last, LATE_REASON) for first, last in manifest.late_frames]
+        self.late_frame_count = len(get_gap_frames(self.late_frames))
+        self.pause_reason = manifest.pause_reason
         self.missing_frame_count = len(gap_frames)
         self.saved_frame_count = manifest.frame_count - len(gap_frames)
         self.blocking_frame_count = len(

@@ -153,6 +153,10 @@ class _TableBuilder:
         frames = self._saved_frames - get_gap_frames(status.excluded_frames) if run.processor else BitMap()
         if pending_wedges := find_wedges(frames, run.wedge_size) - listed_wedges - lost_wedges:
             self.warnings.append(f"wedges {format_numbers(pending_wedges)} of run {run.name} have no result")
+        if late_frames := get_gap_frames(status.late_frames) & self._numbers:
+            self.warnings.append(f"frames {format_numbers(late_frames)} of run {run.name} are late, and have no result")
+        if status.pause_reason:
+            self.warnings.append(f"run {run.name} is paused: {status.pause_reason}")
         entries = sorted((each for each in entries if each.wedge_index not in lost_wedges), key=lambda e: e.wedge_index)
         return entries, any(entry.crystal_counts for entry in all_entries)
 

@@ -9,6 +9,7 @@ that does not show its values exactly, the `FrameMap` of a wedge file therefore 
 """
 
 import functools
+import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -196,9 +197,11 @@ def _choose_dtype(values: Sequence[Any]) -> str:
         return "u1"
     if types <= {bool, int} and min(values) >= -(2**63) and max(values) < 2**63:
         return "i8"
-    if types <= {bool, int} and min(values) >= 0:
+    if types <= {bool, int} and min(values) >= 0 and max(values) < 2**64:
         return "u8"
-    is_exact = types <= {bool, int, float} and all(type(value) is float or float(value) == value for value in values)
+    is_exact = types <= {bool, int, float} and all(
+        type(value) is float or (abs(value) <= sys.float_info.max and float(value) == value) for value in values
+    )
     return "f8" if is_exact else "O"
 
 

@@ -25,6 +25,7 @@ from wedgeline.protocol.groups import MISSING_GROUP, normalize_group_by, split_j
 from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.units import format_count
 
 if TYPE_CHECKING:
     from wedgeline.client.archived_status import ArchivedRunStatus
@@ -62,6 +63,8 @@ class _RunCursor:
         self._blocking_frame_count = 0  # The run had this many blocking frames when `_blocked_wedges` was computed.
         self._blocked_wedges = BitMap()
         self._is_frame_count_uncertain = False
+        self._late_frame_count = 0
+        self._pause_reason: str | None = None
         self._status: RunStatus | ArchivedRunStatus | None = None  # This is the status of the last `poll_run`.
 
     def get_progress(self) -> RunProgress:
@@ -72,6 +75,8 @@ class _RunCursor:
             list(self._blocked_wedges - self._read_wedges),  # An archive's results can be ahead of its manifest.
             self._is_frame_count_uncertain,
             self._grouper.chunk_count,
+            self._late_frame_count,
+            self._pause_reason,
         )
 
     def poll_run(self) -> None:
@@ -94,6 +99,7 @@ class _RunCursor:
     def _update_gaps(self, status: "RunStatus | ArchivedRunStatus") -> None:
         """`status` lists no gap. A drained run gets no new gap, so its gaps are read only if their size has changed."""
         self._is_frame_count_uncertain = status.is_frame_count_uncertain
+        self._late_frame_count, self._pause_reason = status.late_frame_count, status.pause_reason
         if not status.blocking_frame_count or status.processor is None:
             self._blocked_wedges, self._blocking_frame_count = BitMap(), 0
         elif not self._is_drained or status.blocking_frame_count != self._blocking_frame_count:
@@ -346,6 +352,13 @@ def _iter_run_warnings(name: str, progress: RunProgress) -> Iterator[str]:
         )
     if progress.is_frame_count_uncertain:
         yield f"run {name} has an uncertain frame count, so it may have had further frames"
+    if progress.late_frame_count:
+        yield (
+            f"run {name} has {format_count(progress.late_frame_count, 'late frame')}, which no result covers; "
+            "`wedgeline run reprocess` processes them"
+        )
+    if progress.pause_reason:
+        yield f"run {name} is paused: {progress.pause_reason}"
 
 
 class _Reporter:

@@ -53,6 +53,8 @@ class RunProgress(msgspec.Struct, frozen=True):
     blocked_wedges: list[int] = []  # They lack a frame that is not excluded, so they have no result.
     is_frame_count_uncertain: bool = False  # The run may have had further frames, which the figures lack.
     metadata_chunk_count: int = 0  # The groups follow from this many chunks of added metadata.
+    late_frame_count: int = 0  # These frames were saved after their wedge was processed, so no result has them.
+    pause_reason: str | None = None  # The reason says why an operator must check the run.
 
 
 class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,6 +8,8 @@ from pyroaring import BitMap
 from wedgeline.protocol.records import format_ranges, iter_ranges
 from wedgeline.protocol.status import Gap
 
+LATE_REASON = "saved after its wedge went on without it"
+
 
 def list_intervals(numbers: BitMap) -> list[tuple[int, int]]:
     return [(interval[0], interval[-1]) for interval in iter_ranges(numbers)]

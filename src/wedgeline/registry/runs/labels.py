@@ -12,9 +12,12 @@ from collections.abc import Iterator, Mapping
 
 from wedgeline.protocol import control
 from wedgeline.protocol.labels import apply_label_changes, match_labels, validate_label_changes, validate_labels
+from wedgeline.protocol.limits import validate_range
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.state import State
+
+MAX_OWN_KEY_COUNT = 1024  # A key stays hidden after its source has removed it, so hidden keys can accumulate.
 
 
 def _get_label_source(state: State, run: Run) -> Run | None:
@@ -71,7 +74,9 @@ class LabelRequests:
         state, run = self._state, self._state.get_run(request.run_id)
         changes = run.record.labels | validate_label_changes(request.changes)
         inherited_labels = get_labels(state, _get_label_source(state, run))
-        own_labels = {key: value for key, value in changes.items() if value is not None or key in inherited_labels}
+        hidden_keys = inherited_labels.keys() | {key for key, value in run.record.labels.items() if value is None}
+        own_labels = {key: value for key, value in changes.items() if value is not None or key in hidden_keys}
+        validate_range("the number of a run's own and hidden labels", len(own_labels), 0, MAX_OWN_KEY_COUNT)
         if own_labels != run.record.labels:
             self._validate_limits(run, own_labels)
             run.record.labels, run.record.label_version = own_labels, state.allocate_id()

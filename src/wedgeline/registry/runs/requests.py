@@ -58,6 +58,8 @@ class RunRequests:
             return state.get_run(request.run_id).info  # Raises the error that names the record.
         if not state.tombstones.isdisjoint([request.run_id, *(stage.run_id for stage in request.stages)]):
             raise RunNotFoundError(f"run {request.name!r:.200} was deleted")
+        if 0 < request.run_id <= state.deleted_id_bound:  # Its tombstone may have expired, with its objects deleted.
+            raise RunNotFoundError(f"the reservation of run {request.name!r:.200} has expired")
         exclusions = self._plan_exclusions(request)
         info = self.add_runs(request, state.list_active_receivers())
         for run_id, frames_by_reason in exclusions.items():  # They are stored in the transaction of the run.

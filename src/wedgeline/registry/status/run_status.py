@@ -9,6 +9,7 @@ from wedgeline.health.findings import StorageStatus
 from wedgeline.health.run_rules import assess_run, has_unreadable_data
 from wedgeline.health.stage_rules import add_stages
 from wedgeline.protocol import control
+from wedgeline.protocol.gaps import LATE_REASON
 from wedgeline.protocol.groups import sort_groups
 from wedgeline.protocol.records import Series
 from wedgeline.protocol.status import (
@@ -40,7 +41,6 @@ from wedgeline.registry.status.observer import Observer, WorkerPool
 MAX_FAILING_WEDGE_COUNT = 100
 MIN_LIST_BYTES = 4096  # The lists of one reply share `PAGE_BYTES`, but each may take this many bytes.
 GAP_BYTES = 64  # An encoded `Gap` has at most this many bytes besides its reason.
-LATE_REASON = "saved after its wedge went on without it"
 LOST_REASON = "no reachable receiver holds a copy"
 
 
