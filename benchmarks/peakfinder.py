@@ -22,11 +22,12 @@ from benchmarks.harness import get_cpu_seconds, start_cluster
 from benchmarks.peakfinder_scenes import create_scene
 from benchmarks.workers import Worker
 from wedgeline.client.lease import Frame
-from wedgeline.formats.image_format import ImageEncoder
+from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.formats.peakfinder_parameters import PeakfinderParameters
-from wedgeline.formats.stream_v2 import decode_image
+from wedgeline.formats.stream_v2 import decode_image, parse_start
 from wedgeline.peakfinder.processor import find_hits
 from wedgeline.peakfinder.search import PeakSearch
+from wedgeline.peakfinder.spot_count import SpotCounter
 from wedgeline.synthetic.diffraction import DiffractionModel
 from wedgeline.worker.wedge import Wedge
 
@@ -63,10 +64,13 @@ def count_matches(peaks, positions):
 
 def compare_peaks(image, is_valid, radii, spot_centers=None):
     """Return the peak counts of both programs. With `spot_centers`, also those without their false peaks."""
-    search = PeakSearch(image.shape, image.dtype, PARAMETERS, pixel_mask=~is_valid)
-    peaks = {"own": search.search_image(image).peaks[:, 1:]}
+    image_format = ImageFormat(image.shape, image.dtype, pixel_mask=~is_valid)
+    start = parse_start(image_format.encode_start())
+    spots = SpotCounter(start, image_format.channel, image.shape, image.dtype, PARAMETERS).count_spots(image)
+    peaks = {"own": spots.peaks[:, 1:]}
     peaks |= {mode: Peakfinder8(is_valid, radii, mode == "fast").find_peaks(image) for mode in ("fast", "default")}
     counts = {name: len(positions) for name, positions in peaks.items()}
+    counts["possible"] = len(spots.peaks) + spots.possible_spots.total()
     if spot_centers is not None:
         counts |= {f"true_{name}": count_matches(positions, spot_centers) for name, positions in peaks.items()}
     return counts | {"shared": count_matches(peaks["fast"], peaks["own"])}
@@ -97,7 +101,8 @@ def count_hits(records, *keys):
 
 
 def print_agreement(title, records):
-    print(f"{title}: {len(records)} frames, {count_hits(records, 'own')} hits")
+    unclassified_count = count_hits(records, "possible") - count_hits(records, "own")
+    print(f"{title}: {len(records)} frames, {count_hits(records, 'own')} hits, {unclassified_count} unclassified")
     for name in ("fast", "default", "true_fast", "true_default"):
         if hit_count := name in records[0] and count_hits(records, name):
             print(f"  peakfinder8, {name}: {hit_count} hits, {count_hits(records, name, 'own')} shared")

@@ -20,7 +20,7 @@ from wedgeline.peakfinder.search_kernel import compute_ray_steps
 
 F32 = np.float32
 BORDER = 48
-RAY_ROWS, RAY_COLUMNS = compute_ray_steps()
+RAY_ROWS, RAY_COLUMNS = compute_ray_steps()[:, :12]
 
 
 def add_in_order(values):
@@ -158,7 +158,7 @@ def compare_case(generator, dtype):
         if pixel_mask is not None:
             is_valid &= ~pixel_mask
             is_saturated &= ~pixel_mask
-        peaks, searched_count = peak_search.search_image(image)
+        peaks, searched_count, *_ = peak_search.search_image(image)
         result, expected_result = (
             (sorted(peaks.tolist()), searched_count),
             search_reference(image, is_valid, is_saturated, parameters),

@@ -117,7 +117,8 @@ def test_rings_streaks_shadows_and_hot_pixels_are_no_peaks(background, width):
         photons += height * noise * np.exp(-(((radii - radius) / width) ** 2) / 2)
     image = draw_counts(photons * np.where(abs(COLUMNS - 0.3 * ROWS - 100) < 20, 0.05, 1))
     image[7::61, 9::59] = 20_000
-    assert classify_image(image)["peak_count"] <= 3
+    record = classify_image(image)
+    assert record["peak_count"] <= 3 and not record["is_hit"]
 
 
 def test_each_parameter_changes_the_result():
@@ -222,8 +223,7 @@ def test_impossible_or_incomplete_geometry_costs_only_the_resolution(fields):
 
 def test_real_eiger_image_without_diffraction_is_no_hit():
     (record,) = process_payloads([read_sample("image")], read_sample("start"))[1]
-    # The sample has no mask. One of these peaks is a hot pixel beside a dead one, which could be a saturated center.
-    assert record == {"frame": 0, "is_hit": False, "peak_count": 3, "resolution": 1.53}
+    assert record == {"frame": 0, "is_hit": False, "peak_count": 2, "resolution": 1.53}
 
 
 @pytest.mark.parametrize(
@@ -287,18 +287,39 @@ def test_spots_beside_one_band_of_marker_values_stay_separate_peaks():
     assert classify_image(image)["peak_count"] == len(columns)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each side of the masked rows has a maximum")
-def test_spot_that_masked_rows_cut_is_one_peak():
-    image = draw_counts(1 + compute_spots(2000, 1.5), "i2")
+@pytest.mark.parametrize("marker", [-32768, 32767])
+@pytest.mark.parametrize(("first_step", "row_count", "sigma"), [(-1, 3, 1.5), (-2, 4, 1.5), (1, 2, 1.5), (-4, 8, 3)])
+def test_spot_that_masked_rows_cut_is_one_peak(marker, first_step, row_count, sigma):
+    image = draw_counts(2 + compute_spots(2000, sigma), "i2")
     for row in {row for row, _ in SPOTS}:
-        image[row - 1 : row + 2] = -32768
+        image[row + first_step :][:row_count] = marker
     assert classify_image(image)["peak_count"] == len(SPOTS)
 
 
-NO_RIM_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a peak needs a valid maximum")
+def test_spot_that_a_corner_of_four_chips_cuts_is_one_peak():
+    rows, columns = np.transpose(SPOTS)
+    pixel_mask = np.isin(ROWS, [rows, rows + 1]) | np.isin(COLUMNS, [columns, columns + 1])
+    image = draw_counts(2 + compute_spots(2000, 1.5))
+    assert classify_image(image, pixel_mask=pixel_mask)["peak_count"] == len(SPOTS)
 
 
-@pytest.mark.parametrize("value", [900, pytest.param(2000, marks=NO_RIM_XFAIL)])
+@pytest.mark.parametrize("marker", [-32768, 32767])
+@pytest.mark.parametrize(("photon_count", "sigma"), [(1e6, 1.5), (1e7, 1.0), (1e7, 2.0)])
+def test_spot_whose_saturated_center_touches_a_gap_or_an_edge_is_one_peak(marker, photon_count, sigma):
+    centers = [(row, column) for row in (1, 110, 180, 298) for column in (32, 130, 290)]
+    image = draw_counts(1 + compute_spots(photon_count, sigma, centers), "i4").clip(max=32767).astype("i2")
+    image[112:140] = image[179:183] = marker
+    assert classify_image(image)["peak_count"] == len(centers)
+
+
+def test_frame_whose_cut_spots_may_be_two_each_is_unclassified():
+    image = draw_counts(2 + compute_spots(2000, 1.5, SPOTS[:6]), "i2")
+    image[39:42] = image[109:112] = -32768
+    record = classify_image(image)
+    assert record["peak_count"] == 6 and record["unclassified_reason"].endswith(": 6 cut")
+
+
+@pytest.mark.parametrize("value", [900, 2000])
 def test_spot_above_saturation_value_is_no_evidence_of_a_blank_frame(value):
     """2000 is no marker of uint16, and the start message has a mask without these pixels."""
     image = np.ones(SHAPE, "u2")
@@ -318,3 +339,74 @@ def test_value_of_masked_pixels_does_not_change_the_peak_count(masked_value):
     image[mask != 0] = masked_value
     result = classify_image(image, pixel_mask=mask)
     assert (result["peak_count"], result["is_hit"]) == (12, True)
+
+
+def draw_saturated_spots(value, dtype="u2", spots=SPOTS):
+    image = draw_counts(2, dtype)
+    for row, column in spots:
+        image[row : row + 2, column : column + 2] = value
+    return image
+
+
+@pytest.mark.parametrize(("dtype", "value"), [("u1", 255), ("u2", 65534), ("i2", 32767), ("f4", math.inf)])
+def test_frame_with_only_saturated_spots_is_unclassified(dtype, value):
+    record = classify_image(draw_saturated_spots(value, dtype))
+    assert record["unclassified_reason"] == "it has too few peaks, but further possible spots: 12 saturated"
+    assert not classify_image(draw_saturated_spots(value, dtype, SPOTS[:9]))["is_hit"]
+
+
+def test_saturated_spots_and_peaks_add_up_and_each_spot_counts_once():
+    image = draw_counts(1 + compute_spots(1e6, 1.5, SPOTS[:9]), "i4").clip(max=32767).astype("i2")
+    assert not classify_image(image)["is_hit"]
+    image[280:282, 200:202] = 32767
+    assert classify_image(image)["unclassified_reason"].endswith(": 1 saturated")
+
+
+def test_single_saturated_pixels_are_possible_spots_only_if_single_pixels_are_peaks():
+    image = draw_counts(1)
+    image[7::61, 9::59] = 65535
+    assert [classify_image(image, {"min_pixel_count": count})["is_hit"] for count in (1, 2)] == [True, False]
+
+
+def test_markers_of_a_mask_that_was_applied_and_not_sent_are_those_of_every_frame():
+    blank = draw_saturated_spots(65535)
+    images = [blank, *(np.maximum(blank, np.roll(blank, step, 0)) for step in (10, 20)), blank]
+    start = change_start(encode_run(blank, saturation_value=1000)[1], pixel_mask_enabled=True)
+    wedge, _ = process_payloads([encode_run(image)[0] for image in images], start)
+    assert (wedge.hit_frames.get_marked_frames(), wedge.unclassified_frames) == (set(), {1, 2})
+    assert process_payloads([encode_run(draw_saturated_spots(1001))[0]], start)[0].unclassified_frames == {0}
+
+
+@pytest.mark.parametrize(
+    ("spacing", "width", "height"),
+    [(3, 0.5, 100), (4, 0.7, 100), (4, 0.7, 30), (4, 1, 300), (5, 0.7, 100), (5, 1, 1e4), (6, 1, 100), (8, 2, 300)],
+)
+def test_frame_of_dense_spots_is_kept(spacing, width, height):
+    centers = [(100 + spacing * row, 100 + spacing * column) for row, column in np.ndindex(12, 12)]
+    assert classify_image(draw_counts(2 + compute_spots(height, width, centers)))["is_hit"]
+
+
+@pytest.mark.parametrize("offset", [0, 5, -5])
+@pytest.mark.parametrize("background", [0.002, 2, 30])
+@pytest.mark.parametrize("scale", [1e-6, 0.01, 0.08])
+def test_spots_of_an_image_with_less_gain_than_the_parameter_are_kept(scale, background, offset):
+    blank, image = (scale * (draw_counts(background + spots, "f4") + offset) for spots in (0, compute_spots()))
+    assert not classify_image(blank)["is_hit"]
+    assert classify_image(image)["is_hit"]
+
+
+def test_gain_parameter_that_is_too_high_is_named():
+    record = classify_image(draw_counts(2 + compute_spots()), {"gain": 41})
+    assert record["unclassified_reason"].endswith(": 12 visible only with a gain of 1")
+
+
+@pytest.mark.parametrize("background", [0.3, 30, 300])
+@pytest.mark.parametrize("sigma_count", [12, 100])
+def test_many_hot_pixels_make_no_hit_and_hide_no_spot(background, sigma_count):
+    noise = math.sqrt(background + 1)
+    images = np.random.default_rng(0).poisson(background, (16, *SHAPE)).astype("u2")
+    images[:, 5::20, 5::25] = background + sigma_count * noise
+    record = classify_image(images)
+    assert record["peak_count"] <= 2 and not record["is_hit"]
+    images[0] += draw_counts(compute_spots(10 * noise))
+    assert 12 <= classify_image(images)["peak_count"] <= 14

@@ -4,14 +4,19 @@ A stage skips a non-hit, and `archive --keep hits` may discard it. So a frame is
 - Its pixels were decoded, they are not raw JUNGFRAU values, and at least `MIN_SEARCHED_FRACTION` of them were searched.
 - It has fewer peaks than `min_peak_count`, after that number is scaled by the fraction of the unmasked pixels that were
   searched, because a frame with lost rows or modules shows fewer of its peaks.
+- It has too few even with its possible spots, which spot_count.py defines. If the detector has applied a mask without
+  sending it, the markers that every frame of the wedge has are dead pixels, and the others are possible spots.
 
-Any frame that fails the first rule is *unclassified*. It is in `unclassified_frames`, and its line has the reason.
+Any frame that fails the first or the last rule is *unclassified*. It is in `unclassified_frames`, and its line has the
+reason.
 
 Importing this module compiles every kernel that a frame can need, so a slot is ready before it claims a wedge.
 """
 
 import functools
 import math
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -27,8 +32,8 @@ from wedgeline.formats.peakfinder_parameters import PeakfinderParameters, parse_
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_cached_start, parse_image
 from wedgeline.peakfinder.resolution import ResolutionModel
-from wedgeline.peakfinder.saturation import SaturationRule, merge_saturated_peaks
-from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, PeakSearch, compile_kernels
+from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, compile_kernels
+from wedgeline.peakfinder.spot_count import SATURATED_KIND, SpotCount, SpotCounter
 from wedgeline.worker.wedge import Wedge
 
 MIN_SEARCHED_FRACTION = 0.5
@@ -44,9 +49,16 @@ class FrameResult(msgspec.Struct, omit_defaults=True):
 
 
 class _Detector(NamedTuple):
-    search: PeakSearch
+    spot_counter: SpotCounter
     resolution_model: ResolutionModel
-    saturation_rule: SaturationRule
+
+
+class _Candidate(NamedTuple):
+    """A frame that is a non-hit unless its possible spots would make it a hit."""
+
+    result: FrameResult
+    spots: SpotCount
+    min_peak_count: int
 
 
 def compute_source_digest() -> str:
@@ -62,15 +74,10 @@ def _load_detector(
 ) -> _Detector:
     if shape[-1] > MAX_COLUMN_COUNT:
         raise InvalidRequestError(f"the image has {shape[-1]} columns, expected at most {MAX_COLUMN_COUNT}")
-    pixel_mask = pixel_validity.require_pixel_mask(start, channel, shape)
-    valid_range = pixel_validity.get_valid_range(start, dtype)
-    search = PeakSearch(shape, dtype, parameters, valid_range, pixel_mask)
-    is_unmasked = np.ones(shape, bool) if pixel_mask is None else pixel_mask == 0
-    saturation_rule = SaturationRule(valid_range[1], is_unmasked.reshape(-1, *shape[-2:]))
-    return _Detector(search, ResolutionModel(start, shape), saturation_rule)
+    return _Detector(SpotCounter(start, channel, shape, dtype, parameters), ResolutionModel(start, shape))
 
 
-def classify_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParameters) -> FrameResult:
+def _search_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParameters) -> FrameResult | _Candidate:
     try:
         message = parse_image(frame.payload)
         pixels = message.get_channel()
@@ -78,18 +85,33 @@ def classify_frame(frame: Frame, start: StartMessage, parameters: PeakfinderPara
         image = pixels.to_array()
     except (InvalidRequestError, ProtocolError) as error:
         return FrameResult(frame.number, True, None, None, str(error))
-    peaks, searched_count = detector.search.search_image(image)
-    if 1 < len(peaks) < peakfinder_parameters.MAX_PEAK_COUNT:  # A count at the limit shows that the search has ended.
-        peaks = merge_saturated_peaks(peaks, image.reshape(-1, *image.shape[-2:]), detector.saturation_rule)
-    resolution = detector.resolution_model.compute_resolution(peaks)
-    result = FrameResult(frame.number, True, len(peaks), resolution and round(resolution, 2))
-    if len(peaks) >= parameters.min_peak_count:
+    spots = detector.spot_counter.count_spots(image)
+    peak_count, searched_count = len(spots.peaks), spots.searched_pixel_count
+    resolution = detector.resolution_model.compute_resolution(spots.peaks)
+    result = FrameResult(frame.number, True, peak_count, resolution and round(resolution, 2))
+    if peak_count >= parameters.min_peak_count:
         return result
     if searched_count < (min_count := math.ceil(MIN_SEARCHED_FRACTION * image.size)):
         result.unclassified_reason = f"only {searched_count} pixels could be searched, expected at least {min_count}"
-    else:
-        result.is_hit = len(peaks) * detector.search.unmasked_pixel_count >= parameters.min_peak_count * searched_count
-    return result
+        return result
+    min_peak_count = -(-parameters.min_peak_count * searched_count // detector.spot_counter.unmasked_pixel_count)
+    return result if peak_count >= min_peak_count else _Candidate(result, spots, min_peak_count)
+
+
+def classify_frames(
+    frames: Iterable[Frame], start: StartMessage, parameters: PeakfinderParameters
+) -> list[FrameResult]:
+    outcomes = [_search_frame(frame, start, parameters) for frame in frames]
+    candidates = [outcome for outcome in outcomes if isinstance(outcome, _Candidate)]
+    site_counts = Counter(site for candidate in candidates for site in candidate.spots.marker_sites)
+    for result, spots, min_peak_count in candidates:
+        marker_count = sum(site_counts[site] < len(candidates) for site in spots.marker_sites)
+        possible_spots = spots.possible_spots + Counter({SATURATED_KIND: marker_count})
+        result.is_hit = len(spots.peaks) + possible_spots.total() >= min_peak_count
+        if result.is_hit:
+            kinds = ", ".join(f"{count} {kind}" for kind, count in possible_spots.most_common())
+            result.unclassified_reason = f"it has too few peaks, but further possible spots: {kinds}"
+    return [outcome.result if isinstance(outcome, _Candidate) else outcome for outcome in outcomes]
 
 
 def find_hits(wedge: Wedge) -> bytes:
@@ -101,7 +123,7 @@ def find_hits(wedge: Wedge) -> bytes:
     except (InvalidRequestError, ProtocolError) as error:
         results = [FrameResult(number, True, None, None, str(error)) for number in wedge.frame_numbers]
     else:
-        results = [classify_frame(frame, start, parameters) for frame in wedge.iter_frames()]
+        results = classify_frames(wedge.iter_frames(), start, parameters)
     wedge.processed_frames.update(result.frame for result in results)
     wedge.unclassified_frames.update(result.frame for result in results if result.unclassified_reason is not None)
     wedge.hit_frames.update({result.frame for result in results if result.is_hit} - wedge.unclassified_frames)

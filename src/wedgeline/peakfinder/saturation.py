@@ -20,6 +20,7 @@ _ONE = np.uint64(1)
 
 
 class SaturationRule(NamedTuple):
+    lowest_value: float
     highest_value: float
     is_unmasked: NDArray[np.bool_]  # It is indexed by panel, row and column.
 

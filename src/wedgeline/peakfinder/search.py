@@ -14,11 +14,16 @@ from wedgeline.formats.pixels import DTYPES
 from wedgeline.peakfinder import row_kernel, search_kernel
 
 MAX_COLUMN_COUNT = 1 << 16  # The ring buffer then has 17 MB.
+NEIGHBOR_SNR_FACTOR = 0.55  # By default, the neighbors of a maximum are significant at this fraction of `min_snr`.
 
 
 class SearchResult(NamedTuple):
     peaks: NDArray[np.int32]  # The panel, the row and the column of each peak. There are at most `MAX_PEAK_COUNT`.
     searched_pixel_count: int  # The valid pixels that were measured. It is too low if `peaks` has reached its limit.
+    isolated_count: int  # search_kernel.py defines isolated maxima, clusters and saturated sites.
+    cluster_count: int
+    site_count: int
+    sites: NDArray[np.int64]  # The first `MAX_PEAK_COUNT` saturated sites, as indexes into the flattened image.
 
 
 def _get_kernel_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -57,6 +62,7 @@ class PeakSearch:
     """Searches images of one shape and dtype, one at a time. Each image of a stack is a panel of its own.
 
     A pixel is valid if it lies within `valid_range`, which includes both limits, and `pixel_mask` is 0 there.
+    `is_mask_known` is false if the detector has replaced the pixels of its mask by markers, and has sent no mask.
     """
 
     def __init__(
@@ -66,6 +72,7 @@ class PeakSearch:
         parameters: PeakfinderParameters,
         valid_range: tuple[float, float] = (-math.inf, math.inf),
         pixel_mask: NDArray[Any] | None = None,
+        is_mask_known: bool = True,
     ) -> None:
         if len(shape) not in (2, 3) or min(shape) < 1 or shape[-1] > MAX_COLUMN_COUNT:
             raise ValueError(f"shape is {shape}, expected 2 or 3 positive sizes and at most {MAX_COLUMN_COUNT} columns")
@@ -85,17 +92,22 @@ class PeakSearch:
             _convert_limits(*valid_range, self._kernel_dtype),
             _create_ring_buffer(stride),
             np.ascontiguousarray(row_steps * stride + column_steps, np.int32),
-            np.array([parameters.min_snr, parameters.gain, parameters.min_pixel_count], np.float32),
+            np.array([parameters.min_snr, 0, 0, parameters.min_pixel_count, is_mask_known], np.float32),
         )
+        self._neighbor_snr = float(np.float32(parameters.min_snr) * np.float32(NEIGHBOR_SNR_FACTOR))
+        self._gain = parameters.gain
         self._addresses = ctypes.cast(convert_row, ctypes.c_void_p).value, *(a.ctypes.data for a in self._arrays)
 
-    def search_image(self, image: NDArray[Any]) -> SearchResult:
+    def search_image(self, image: NDArray[Any], min_neighbor_snr: float = 0, gain: float | None = None) -> SearchResult:
+        """`min_neighbor_snr` raises the threshold of a maximum's neighbors, and `gain` replaces that parameter."""
         if (image.shape, image.dtype) != (self._shape, self._dtype):
             raise ValueError(f"image is {image.dtype} {image.shape}, expected {self._dtype} {self._shape}")
         image = np.ascontiguousarray(image, self._kernel_dtype)
         height, width = self._shape[-2:]
         row_size, mask_row_size = width * image.itemsize, self._mask_row_size
-        positions, pair_count = np.empty((MAX_PEAK_COUNT, 2), np.int32), ctypes.c_int64()
+        self._arrays[-1][1:3] = max(self._neighbor_snr, min_neighbor_snr), gain or self._gain
+        positions, sites = np.empty((MAX_PEAK_COUNT, 2), np.int32), np.empty(MAX_PEAK_COUNT, np.int64)
+        counters, sites_address = (ctypes.c_int64 * 4)(), sites.ctypes.data
         image_address, mask_address, output_address = (array.ctypes.data for array in (image, self._mask, positions))
         peak_counts, peak_count = [], 0
         for first_row in range(0, image.size // width, height):
@@ -109,10 +121,15 @@ class PeakSearch:
                 *self._addresses,
                 output_address + peak_count * search_kernel.PEAK_SIZE,
                 MAX_PEAK_COUNT - peak_count,
-                ctypes.addressof(pair_count),
+                ctypes.addressof(counters),
+                sites_address,
+                MAX_PEAK_COUNT,
+                first_row * width,
             )
             peak_counts.append(panel_peak_count)
             if (peak_count := peak_count + panel_peak_count) == MAX_PEAK_COUNT:
                 break
         panels = np.repeat(np.arange(len(peak_counts), dtype=np.int32), peak_counts)
-        return SearchResult(np.column_stack([panels, positions[:peak_count]]), 2 * pair_count.value)
+        peaks = np.column_stack([panels, positions[:peak_count]])
+        pair_count, isolated_count, cluster_count, site_count = counters
+        return SearchResult(peaks, 2 * pair_count, isolated_count, cluster_count, site_count, sites[:site_count])

@@ -10,13 +10,20 @@ Rules:
 - The maximum of a peak is the largest of the 5 x 5 pixels around it, and holds at least half of the excess that makes
   two pixels significant at `min_snr`.
 - A *narrow* peak has a neighbor with which its maximum is significant at `min_snr`. That neighbor must also be
-  significant by itself, and in a *wide* peak the sum of all eight, at `NEIGHBOR_SNR_FACTOR * min_snr`. So a hot pixel
-  is no peak.
+  significant by itself, and in a *wide* peak the sum of all eight, at `neighbor_snr`. A maximum that is significant at
+  `min_snr` and lacks such neighbors is *isolated*, as a hot pixel is.
 - A maximum beside an unmasked pixel above the valid range needs no other neighbor, if it is significant at `min_snr` by
-  itself. It may be all that remains of a sharp spot whose center is saturated.
+  itself. It may be all that remains of a sharp spot whose center is saturated. Unless `is_mask_known`, it may also be
+  a hot pixel beside a dead one, and so it is a *saturated site* instead of a peak.
+- The upper left corner of each region of at least `min_pixel_count` unmasked pixels above the valid range is a
+  saturated site too.
 - A peak must pass these tests against the brightest ray that starts at its maximum, where a ray is as bright as its
   darkest segment. A powder ring, a streak or the lit side of a shadow continues along some ray, even where it ends at
   that pixel. A neighboring peak does not cover a whole ray.
+- Dense spots do cover a ray, and they raise the variance of their tile. So a maximum that is no peak is a *cluster* if
+  it passes the same tests against the brightest pixel of a circle around it, with the noise that this circle shows. A
+  ring or a streak crosses every circle. In a tile with more variance than photon counts have, lower maxima count too,
+  and need no neighbor: a hot pixel would stand out from the tile, unless many pixels around it are as bright.
 
 The kernel reads the panel once, into a ring buffer of floats that fits the second-level cache. Every invalid pixel and
 every position outside the panel is NaN there, so the search needs no bounds check. The arithmetic is in 32 bits and in
@@ -44,16 +51,23 @@ TILE_SIZE = 32  # A multiple of `row_kernel.STEP_LENGTH`.
 PAIR_DISTANCE = 2  # Rows. Adjacent pixels share charge or light, so their difference would understate the noise.
 MAX_MEASUREMENT_COUNT = 4
 MAXIMUM_RADIUS = 2
-NEIGHBOR_SNR_FACTOR = 0.55
 RAY_COUNT = 64
 SEGMENT_LENGTH = 3
 RAY_DISTANCES = range(14, 2, -1)  # A ray has one pixel at each of these distances from the maximum, in four segments.
 # The pixels of a ray miss the crest of a narrow ring, so the ray's excess over the tile's mean is multiplied by this.
 RAY_FACTOR = 1.5
+CIRCLE_RADII = (2.2, 3, 4, 5.5, 7)  # The first circle just excludes the eight neighbors.
+CIRCLE_RANGE_SIGMAS = 4  # The pixels of a circle span about this many standard deviations of their noise.
+MAX_DISPERSION = 2  # A tile is overdispersed if its variance exceeds that of photon counts by this factor.
+OVERDISPERSED_SIGMAS = (
+    1.5  # In such a tile, the maximum of a cluster exceeds the mean by this many standard deviations.
+)
 MARGIN = max(RAY_DISTANCES)  # The search of a tile reads up to this many pixels beyond it.
 BUFFER_ROW_COUNT = 2 * TILE_SIZE  # A power of two, and at least `TILE_SIZE + 2 * MARGIN`.
 PADDING = LANE_COUNT  # This many NaNs precede the buffer and follow each of its rows. It is at least `MARGIN`.
 PEAK_SIZE = 8  # A peak is its row and its column, as 32-bit integers.
+SITE_SIZE = 8  # A saturated site is its index in the flattened image, as a 64-bit integer.
+PAIR_COUNT, ISOLATED_COUNT, CLUSTER_COUNT, SITE_COUNT = range(4)  # These are the indexes of the 64-bit counters.
 _TILE_ROW, _EIGHT_FLOATS, _FOUR_FLOATS, _RAYS = (ir.VectorType(F32, count) for count in (TILE_SIZE, 8, 4, RAY_COUNT))
 _INDEXES, _INDEXES_SIZE = ir.VectorType(I32, RAY_COUNT), 4 * RAY_COUNT
 
@@ -66,8 +80,11 @@ def get_buffer_stride(width: _Integer) -> _Integer:
 
 
 def compute_ray_steps() -> NDArray[np.int32]:
-    """Return the row and the column of each pixel of each ray, indexed by axis, distance and ray."""
-    angles, distances = np.arange(RAY_COUNT) * 2 * math.pi / RAY_COUNT, np.array(RAY_DISTANCES)[:, None]
+    """Return the row and the column of each pixel of each ray, indexed by axis, distance and ray.
+
+    The distances are `RAY_DISTANCES` and then `CIRCLE_RADII`.
+    """
+    angles, distances = np.arange(RAY_COUNT) * 2 * math.pi / RAY_COUNT, np.r_[RAY_DISTANCES, CIRCLE_RADII][:, None]
     return np.asarray(np.rint([distances * np.sin(angles), distances * np.cos(angles)]), np.int32)
 
 
@@ -93,15 +110,27 @@ class _Background(NamedTuple):
         return (self.maximum > self.threshold) | (self.max_square > self.square_limit)
 
 
+class _Significance(NamedTuple):
+    """The tests of the 3 x 3 pixels around a maximum. Every value is a boolean."""
+
+    is_center_significant: Value
+    has_enough_pixels: Value  # Its valid pixels make it a peak.
+    has_saturated_neighbor: Value
+
+    def is_peak(self) -> Value:
+        return self.has_enough_pixels | self.is_center_significant & self.has_saturated_neighbor
+
+
 class _Search:
     """Generates the steps of the search. `row` and `column` are always positions in the panel."""
 
     def __init__(self, code: FunctionBuilder, buffer: Value, stride: Value, ray_offsets: Value, parameters: Value):
         self._code, self._ray_offsets = code, ray_offsets
         self._rows, self._stride = buffer + PADDING * FLOAT_SIZE, stride
-        self._min_snr, self._gain, self._min_pixel_count = (
-            code.load(parameters + index * FLOAT_SIZE, F32) for index in range(3)
+        self._min_snr, self._neighbor_snr, self._gain, self._min_pixel_count, is_mask_known = (
+            code.load(parameters + index * FLOAT_SIZE, F32) for index in range(5)
         )
+        self.is_mask_known = is_mask_known > 0
 
     def _create_vector(self, value: float, vector_type: ir.VectorType = FLOATS) -> Variable:
         return self._code.create_variable(self._code.create_constant(value, vector_type))
@@ -162,16 +191,49 @@ class _Search:
             break_if(is_final | (measurement_count == MAX_MEASUREMENT_COUNT))
         return background
 
+    def is_overdispersed(self, background: _Background) -> Value:
+        photon_variance = self._gain * self._code.select_maximum(background.mean, self._gain * 0.5)
+        return background.variance > photon_variance * MAX_DISPERSION
+
+    def compute_cluster_threshold(self, background: _Background) -> Value:
+        """Return the value that the maximum of a cluster exceeds. It is at most the threshold of a peak."""
+        code = self._code
+        threshold = background.mean + code.compute_square_root(background.variance) * OVERDISPERSED_SIGMAS
+        threshold = code.select_minimum(threshold, background.threshold)
+        return code.select(self.is_overdispersed(background), threshold, background.threshold)
+
+    @contextlib.contextmanager
+    def _loop_columns(self, column: Value, column_bits: Value) -> Iterator[Value]:
+        """Yield `column` plus the index of each set bit."""
+        bits = self._code.create_variable(column_bits)
+        with self._code.loop_while(lambda: bits != 0):
+            pixel_column = column + bits.count_trailing_zeros()
+            bits.assign(bits & bits - 1)
+            yield pixel_column
+
     @contextlib.contextmanager
     def loop_pixels_above(self, row: Value, column: Value, threshold: Value) -> Iterator[tuple[Value, Value]]:
         """Yield the row and the column of each pixel of the tile that exceeds `threshold`."""
         code, thresholds = self._code, threshold.broadcast(_TILE_ROW)
         with code.loop_range(row, row + TILE_SIZE, 1) as pixel_row:
             is_above = code.load(self.get_address(pixel_row, column), _TILE_ROW) > thresholds
-            bits = code.create_variable(is_above.pack_bits())
-            with code.loop_while(lambda: bits != 0):
-                pixel_column = column + bits.count_trailing_zeros()
-                bits.assign(bits & bits - 1)
+            with self._loop_columns(column, is_above.pack_bits()) as pixel_column:
+                yield pixel_row, pixel_column
+
+    @contextlib.contextmanager
+    def loop_saturated_corners(self, row: Value, column: Value) -> Iterator[tuple[Value, Value]]:
+        """Yield each saturated pixel of the tile that has no earlier saturated neighbor, and enough later ones."""
+        code = self._code
+
+        def load_bits(*steps: tuple[int, int]) -> Value:
+            addresses = (self.get_address(pixel_row + step[0], column + step[1]) for step in steps)
+            rows = (code.load(address, ir.VectorType(I32, TILE_SIZE)) for address in addresses)
+            return functools.reduce(operator.or_, ((values == SATURATED_BITS).pack_bits() for values in rows))
+
+        with code.loop_range(row, row + TILE_SIZE, 1) as pixel_row, code.branch_if((bits := load_bits((0, 0))) != 0):
+            bits &= load_bits((-1, -1), (-1, 0), (-1, 1), (0, -1)) ^ -1
+            bits &= code.select(self._min_pixel_count < 2, bits, load_bits((0, 1), (1, -1), (1, 0), (1, 1)))
+            with self._loop_columns(column, bits) as pixel_column:
                 yield pixel_row, pixel_column
 
     def is_local_maximum(self, row: Value, column: Value) -> Value:
@@ -184,9 +246,9 @@ class _Search:
             bits |= (values > center).pack_bits() | (values == center).pack_bits() & (1 << earlier_count) - 1
         return bits & (1 << size) - 1 == 0
 
-    def is_significant(self, row: Value, column: Value, level: Value, variance: Value) -> Value:
-        """Return whether the 3 x 3 pixels around a maximum are a peak on a background of `level` and `variance`."""
-        code, neighbor_snr = self._code, self._min_snr * NEIGHBOR_SNR_FACTOR
+    def measure_significance(self, row: Value, column: Value, level: Value, variance: Value) -> _Significance:
+        """Test the 3 x 3 pixels around a maximum against a background of `level` and `variance`."""
+        code, neighbor_snr = self._code, self._neighbor_snr
         upper, middle, lower = (
             code.load(self.get_address(row + step, column - 1), _FOUR_FLOATS) for step in (-1, 0, 1)
         )
@@ -197,25 +259,30 @@ class _Search:
         pair_margin = self._compute_margin(self._min_snr, variance * 2)
         sum_margin = self._compute_margin(neighbor_snr, variance * is_valid.pack_bits().count_set_bits().convert(F32))
         has_saturated_neighbor = (neighbors.reinterpret(ir.VectorType(I32, 8)) == SATURATED_BITS).pack_bits() != 0
-        may_be_single = (self._min_pixel_count < 2) | has_saturated_neighbor
-        is_single = may_be_single & (center > self._compute_margin(self._min_snr, variance))
+        is_center_significant = center > self._compute_margin(self._min_snr, variance)
+        is_single = is_center_significant & (self._min_pixel_count < 2)
         is_narrow = (center + second > pair_margin) & (second > self._compute_margin(neighbor_snr, variance))
         is_wide = (center * 2 > pair_margin) & (_reduce_vector(excesses, operator.add) > sum_margin)
-        return is_single | is_narrow | is_wide
+        return _Significance(is_center_significant, is_single | is_narrow | is_wide, has_saturated_neighbor)
 
-    def _measure_segments(self, row: Value, column: Value, offsets: Value) -> Value:
-        """Return the mean of one segment of each ray, or minus infinity for one without a valid pixel."""
+    def _gather_pixels(self, row: Value, column: Value, offsets: Value) -> Value:
+        """Return the pixel of each ray at one distance."""
         code = self._code
         center_index, buffer_size = (
             value.broadcast(_INDEXES) for value in (self._get_index(row, column), self._stride * BUFFER_ROW_COUNT)
         )
+        indexes = center_index + code.load(offsets, _INDEXES)
+        indexes = code.select(indexes < 0, indexes + buffer_size, indexes)
+        indexes = code.select(indexes >= buffer_size, indexes - buffer_size, indexes)
+        return code.gather(self._rows, indexes, F32)
+
+    def _measure_segments(self, row: Value, column: Value, offsets: Value) -> Value:
+        """Return the mean of one segment of each ray, or minus infinity for one without a valid pixel."""
+        code = self._code
         center = code.load(self.get_address(row, column), F32).broadcast(_RAYS)
         sums, counts = self._create_vector(0, _RAYS), self._create_vector(0, _RAYS)
         with code.loop_range(offsets, offsets + SEGMENT_LENGTH * _INDEXES_SIZE, _INDEXES_SIZE) as address:
-            indexes = center_index + code.load(address, _INDEXES)
-            indexes = code.select(indexes < 0, indexes + buffer_size, indexes)
-            indexes = code.select(indexes >= buffer_size, indexes - buffer_size, indexes)
-            values = code.gather(self._rows, indexes, F32)
+            values = self._gather_pixels(row, column, address)
             is_valid = values == values
             # A brighter peak or a hot pixel on the ray counts only as much as the maximum.
             sums.assign(code.select(is_valid, sums + code.select_minimum(values, center), sums))
@@ -234,10 +301,28 @@ class _Search:
             rays.assign(code.select_minimum(self._measure_segments(row, column, offsets), rays))
             excess = code.select_maximum(_reduce_vector(rays, code.select_maximum) - background.mean, 0) * RAY_FACTOR
             variance = background.variance + self._gain * excess
-            is_peak.assign(self.is_significant(row, column, background.mean + excess, variance))
+            is_peak.assign(self.measure_significance(row, column, background.mean + excess, variance).is_peak())
             offsets.increment(SEGMENT_LENGTH * _INDEXES_SIZE)
             break_if(is_peak | (offsets == self._ray_offsets + len(RAY_DISTANCES) * _INDEXES_SIZE))
         return is_peak
+
+    def exceeds_circle(self, row: Value, column: Value, may_be_single: Value) -> Value:
+        """Return whether a maximum is a peak on one of the circles, up to the first that is no darker than the last."""
+        code, start = self._code, self._ray_offsets + len(RAY_DISTANCES) * _INDEXES_SIZE
+        offsets, is_cluster = code.create_variable(start), code.create_variable(code.create_constant(0) != 0)
+        previous_level = code.create_variable(code.load(self.get_address(row, column), F32))
+        with code.loop_forever() as break_if:
+            values = self._gather_pixels(row, column, offsets)
+            level = _reduce_vector(code.select_maximum(values, -math.inf), code.select_maximum)
+            span = level - _reduce_vector(code.select_minimum(values, math.inf), code.select_minimum)
+            break_if(((level < previous_level) & (span >= 0)) ^ 1)  # The span is negative without a valid pixel.
+            variance = span * (span * CIRCLE_RANGE_SIGMAS**-2 + self._gain)
+            significance = self.measure_significance(row, column, level, variance)
+            is_cluster.assign(significance.has_enough_pixels | may_be_single & significance.is_center_significant)
+            previous_level.assign(level)
+            offsets.increment(_INDEXES_SIZE)
+            break_if(is_cluster | (offsets == start + len(CIRCLE_RADII) * _INDEXES_SIZE))
+        return is_cluster
 
 
 def search_panel(
@@ -255,7 +340,10 @@ def search_panel(
     parameters: Value,
     peaks: Value,
     max_peak_count: Value,
-    pair_count_address: Value,
+    counters: Value,
+    sites: Value,
+    max_site_count: Value,
+    first_index: Value,
 ) -> Value:
     """Write up to `max_peak_count` peaks, which is positive, to `peaks`, and return their number.
 
@@ -263,9 +351,37 @@ def search_panel(
     - `buffer` has `PADDING + BUFFER_ROW_COUNT * get_buffer_stride(width)` floats, fewer than 2^30. They are NaN before
       the first call, and only calls with the same `width` write them.
     - `ray_offsets` has `row * stride + column` for each step of `compute_ray_steps`, as 32-bit integers.
-    - `parameters` has `min_snr`, `gain` and `min_pixel_count` as 32-bit floats.
-    - The number of valid pairs in the searched tiles is added to the 64-bit integer at `pair_count_address`.
+    - `parameters` has `min_snr`, `neighbor_snr`, `gain`, `min_pixel_count` and `is_mask_known` as 32-bit floats.
+    - The valid pairs, isolated maxima, clusters and saturated sites of the searched tiles are added to `counters`.
+    - `sites` gets the saturated sites while their counter is below `max_site_count`. The first pixel of the panel has
+      the index `first_index`.
     """
+
+    def increment_counter(index: int, amount: Value | int = 1) -> Value:
+        code.store(counters + 8 * index, (count := code.load(counters + 8 * index, I64)) + amount)
+        return count
+
+    def add_site(row: Value, column: Value) -> None:
+        with code.branch_if((site_index := increment_counter(SITE_COUNT)) < max_site_count):
+            code.store(sites + site_index * SITE_SIZE, first_index + row * width + column)
+
+    def classify_maximum(row: Value, column: Value, background: _Background, significance: _Significance) -> None:
+        is_above = code.load(search.get_address(row, column), F32) > background.threshold
+        is_peak = code.create_variable(is_above & significance.is_peak())
+        with code.branch_if(is_peak):  # No ray lowers the background, so the test against the tile only saves time.
+            is_peak.assign(search.exceeds_rays(row, column, background))
+        with code.branch_if(is_peak & (significance.has_enough_pixels | search.is_mask_known)):
+            code.store(peaks + peak_count * PEAK_SIZE, row | column << 32)
+            peak_count.increment(1)
+            code.return_if(peak_count == max_peak_count, peak_count)
+        with code.branch_if(is_peak & ((significance.has_enough_pixels | search.is_mask_known) ^ 1)):
+            add_site(row, column)
+        is_isolated = significance.is_center_significant & (significance.is_peak() ^ 1)
+        increment_counter(ISOLATED_COUNT, is_isolated.extend())
+        may_be_cluster = significance.has_enough_pixels | search.is_overdispersed(background)
+        with code.branch_if(may_be_cluster & (is_peak ^ 1)):
+            increment_counter(CLUSTER_COUNT, search.exceeds_circle(row, column, is_above ^ 1).extend())
+
     search = _Search(code, buffer, get_buffer_stride(width), ray_offsets, parameters)
     peak_count, next_row = code.create_variable(0), code.create_variable(-MARGIN)
     with code.loop_range(0, height, TILE_SIZE) as tile_row:
@@ -280,17 +396,19 @@ def search_panel(
         next_row.assign(tile_row + (TILE_SIZE + MARGIN))
         with code.loop_range(0, width, TILE_SIZE) as tile_column:
             background = search.measure_tile(tile_row, tile_column)
-            code.store(pair_count_address, code.load(pair_count_address, I64) + background.pair_count.convert(I64))
-            with code.branch_if(background.has_outlier()):
+            increment_counter(PAIR_COUNT, background.pair_count.convert(I64))
+            with (
+                code.branch_if(background.pair_count < TILE_SIZE**2 // 2),
+                search.loop_saturated_corners(tile_row, tile_column) as (row, column),
+            ):
+                add_site(row, column)
+            with code.branch_if(background.has_outlier() | search.is_overdispersed(background)):
                 background = search.clip_background(tile_row, tile_column, background)
+                threshold = search.compute_cluster_threshold(background)
                 with (
-                    search.loop_pixels_above(tile_row, tile_column, background.threshold) as (row, column),
-                    # No ray lowers the background, so this test only saves time.
-                    code.branch_if(search.is_significant(row, column, background.mean, background.variance)),
+                    search.loop_pixels_above(tile_row, tile_column, threshold) as (row, column),
                     code.branch_if(search.is_local_maximum(row, column)),
-                    code.branch_if(search.exceeds_rays(row, column, background)),
                 ):
-                    code.store(peaks + peak_count * PEAK_SIZE, row | column << 32)
-                    peak_count.increment(1)
-                    code.return_if(peak_count == max_peak_count, peak_count)
+                    significance = search.measure_significance(row, column, background.mean, background.variance)
+                    classify_maximum(row, column, background, significance)
     return peak_count
