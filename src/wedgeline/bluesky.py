@@ -85,6 +85,7 @@ class Pipeline(StandardReadable):
         self._restart_names()
         with self.add_children_as_readables():
             self.run_name, self._set_run_name = soft_signal_r_and_setter(str)
+            self.expected_frame_count, self._set_expected_frame_count = soft_signal_r_and_setter(int)
             self.frame_count, self._set_frame_count = soft_signal_r_and_setter(int)
             self.missing_frame_count, self._set_missing_frame_count = soft_signal_r_and_setter(int)
             self.processed_frame_count, self._set_processed_frame_count = soft_signal_r_and_setter(int)
@@ -166,6 +167,7 @@ class Pipeline(StandardReadable):
             return
         self._prepared_name, self._held_names, statuses = None, [], [status, *status["stage_statuses"]]
         self._set_run_name(status["name"])
+        self._set_expected_frame_count(status["expected_frame_count"] or 0)
         self._set_frame_count(status["saved_frame_count"])
         self._set_missing_frame_count(status["missing_frame_count"])
         self._set_processed_frame_count(status["completed_frame_count"])

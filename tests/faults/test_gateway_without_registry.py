@@ -257,6 +257,16 @@ def test_series_that_began_before_the_outage_gets_its_finish(cluster, start_gate
         assert_images(run, series, range(7))
 
 
+def test_late_end_message_does_not_delay_the_stop(cluster, start_gateway, detector):
+    kill_registry(cluster, gateway := start_gateway())
+    detector.send_messages((series := create_series(3)).encode_start(), *map(series.encode_image, range(3)))
+    gateway.wait_for_events("saved_without_registry")
+    detector.send_messages(series.encode_end(), b"this message shows that the previous one has arrived")
+    gateway.wait_for_events("rejected_message")
+    gateway.stop()
+    assert not gateway.list_events("unsaved")
+
+
 # This gateway sends itself SIGSTOP at the first call of one method of `SeriesRuns`.
 PAUSING_GATEWAY_PROGRAM = """
 import signal
@@ -305,6 +315,21 @@ def test_series_that_is_closing_when_the_outage_begins_gets_no_false_gap(
     with wedgeline.connect(cluster.config_path) as client:
         run = client.get_run(f"{gateway.prefix}-1")
         assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
+
+
+def test_finish_that_the_registry_applies_first_is_logged(cluster, start_gateway, detector, monkeypatch):
+    with monkeypatch.context() as patch:
+        command = [sys.executable, "-c", PAUSING_GATEWAY_PROGRAM.format(method_name="find_unanswered_run")]
+        patch.setattr("tests.support.gateway.WEDGELINE_COMMAND", command)
+        gateway = start_gateway()
+    detector.send_series(create_series(20), range(7))
+    wait_until(lambda: os.waitid(os.P_PID, gateway.process.pid, os.WSTOPPED | os.WNOHANG))
+    with wedgeline.connect(cluster.config_path) as client:
+        run = wait_until(client.list_runs)[0]
+        run.finish(7, force=True, until_next_sender=True)  # This is what the registry does with the stored finish.
+        gateway.process.send_signal(signal.SIGCONT)
+        assert gateway.wait_for_events("run_finished")[0]["saved_frame_count"] == 7
+        assert run.get_status().is_short_of_armed_count
 
 
 def test_series_that_stops_early_is_finished_while_the_receivers_are_down(cluster, start_gateway, detector):

@@ -71,6 +71,7 @@ def test_scan_takes_one_labelled_run_at_each_point(session, client):
     expected_hit_counts = [sum(map(series.is_hit, range(FRAME_COUNT))) for series in detector.sent_series]
     assert [event["pipeline-hit_count"] for event in events] == expected_hit_counts != [0] * 4
     assert {(event["pipeline-frame_count"], event["pipeline-processed_frame_count"]) for event in events} == {(12, 12)}
+    assert {event["pipeline-expected_frame_count"] for event in events} == {12}
 
 
 def test_count_waits_through_a_restart_of_the_api(session, beamline, shared_cluster, tmp_path):

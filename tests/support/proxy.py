@@ -19,11 +19,17 @@ class PartitionProxy:
         self.passes_requests.set()
         self.passes_replies.set()
 
-    def close(self):
-        """Close every connection, and refuse new ones."""
-        for tcp_socket in self._sockets:
+    def end_connections(self):
+        """New connections are still accepted. The target's side of each connection ends first."""
+        for tcp_socket in reversed(self._sockets[1:]):
             with contextlib.suppress(OSError), tcp_socket:
                 tcp_socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        """Close every connection, and refuse new ones."""
+        with contextlib.suppress(OSError), self._sockets[0] as listener:
+            listener.shutdown(socket.SHUT_RDWR)
+        self.end_connections()
         self.heal_partition()
 
     def _accept_connections(self):

@@ -8,8 +8,10 @@ from typing import Literal, TypeVar
 import msgspec
 
 from wedgeline.client.client import Client
+from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import PreconditionError, RunNotFoundError, UnavailableError, WedgelineError
+from wedgeline.formats.continuation import GATEWAY_SOURCES
 from wedgeline.protocol import control, next_run
 from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.protocol.status import Health, RunRow, RunStatus
@@ -56,6 +58,28 @@ def has_final_result(status: RunStatus) -> bool:
     return all(each.is_drained and each.are_copies_counted and not each.are_groups_lagging for each in statuses)
 
 
+def find_run_problem(run: Run, status: RunStatus) -> str | None:
+    """Return why a gateway's run is not processed as it was asked for, however long a client waits.
+
+    The run itself has these facts, so they outlast the gateway.
+    """
+    if run.metadata.get("source") not in GATEWAY_SOURCES:
+        return None
+    if problem := status.settings_error or status.geometry_error or status.attachment_error:
+        return problem
+    if run.processor is None and run.metadata.get("is_ambiguous"):
+        return "it has no processor, because it may hold images of two series with the same ids"
+    if run.processor is None and run.metadata.get("start_message") == "missing":
+        return "it has no processor, because its start message is missing"
+    return f"it is paused: {status.pause_reason}" if status.pause_reason and status.is_finished else None
+
+
+def _get_gateway_delay(request: next_run.GatewayRequest) -> float:
+    """Return for how long the gateway may wait for others before it answers `request`."""
+    is_change = isinstance(request, next_run.SetNextRun | next_run.WithdrawNextRun)
+    return next_run.NAME_CHECK_TIMEOUT + (next_run.CONFIRMATION_TIMEOUT if is_change else 0.0)
+
+
 class Backend:
     def __init__(self, config: ClusterConfig, gateway_address: Endpoint | None, timeout: float) -> None:
         self._config, self._gateway_address, self.timeout = config, gateway_address, timeout
@@ -83,7 +107,7 @@ class Backend:
             )
         try:
             with contextlib.closing(Connection.open(address, self._credential, self.timeout)) as connection:
-                connection.set_timeouts(self.timeout + next_run.NAME_CHECK_TIMEOUT, self.timeout)
+                connection.set_timeouts(self.timeout + _get_gateway_delay(request), self.timeout)
                 connection.send_message(request)
                 reply = connection.receive_message(REPLY_DECODER)
         except CONNECTION_ERRORS as error:
@@ -139,11 +163,11 @@ class Backend:
         if settings_status and settings_status.state != "created":
             return None
         try:
-            status = self.get_run_status(name)
+            run = self.get_client().get_run(name, self.timeout)
         except RunNotFoundError:
             self._wait_for_earlier_runs()
             try:
-                status = self.get_run_status(name)
+                run = self.get_client().get_run(name, self.timeout)
             except RunNotFoundError:
                 if settings_status or self._gateway_address is None:
                     raise
@@ -151,10 +175,13 @@ class Backend:
                     f"no run is named {name}, and the gateway has no settings with that name; a restart of the gateway "
                     "loses the settings of the next run, whose series then gets the gateway's options"
                 ) from None
+        status = run.get_status(GAP_LIMIT, self.timeout)
         if settings_status is None and self._gateway_address is not None:
             if has_final_result(status):
                 self._wait_for_earlier_runs()
             self._check_name_collision(name)
+        if problem := find_run_problem(run, status):
+            raise PreconditionError(f"run {name} is not processed as asked: {problem}")
         return status
 
     def _wait_for_earlier_runs(self) -> None:

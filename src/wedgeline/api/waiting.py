@@ -3,8 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-
-from fastapi.concurrency import run_in_threadpool
+from concurrent.futures import ThreadPoolExecutor
 
 from wedgeline.api.backend import Backend, has_final_result
 from wedgeline.errors import UnavailableError, WedgelineError
@@ -13,6 +12,8 @@ from wedgeline.protocol.status import RunStatus
 
 MIN_POLL_INTERVAL, MAX_POLL_INTERVAL = 0.02, 0.25
 POLL_INTERVAL_SHARE = 0.02  # Within those limits, the interval is this share of the time that has passed.
+# In an outage, each poll blocks a thread. The other calls have their own threads, so no `PUT` queues behind the polls.
+_POLL_EXECUTOR = ThreadPoolExecutor(40, "wedgeline-wait")
 
 
 class WaitTimeoutError(WedgelineError):
@@ -27,8 +28,10 @@ async def wait_for_result(
     start_time = time.monotonic()
     while True:
         try:
-            status = await run_in_threadpool(backend.find_run_status, name)
+            status = await asyncio.get_running_loop().run_in_executor(_POLL_EXECUTOR, backend.find_run_status, name)
             if status and has_final_result(status):
+                # An exclusion lets a run complete, but the scan asks whether every frame was saved and processed.
+                status.is_complete &= not status.missing_frame_count and not status.late_frame_count
                 return status
             cause = status.summary if status else "its series has not started, or the registry has yet to create it"
         except UnavailableError as error:

@@ -76,8 +76,8 @@ def _load_start(payload: Payload | None) -> tuple[memoryview, StartMessage]:
 def _replace_fields(payload: memoryview, start: StartMessage, fields: dict[str, Any], stored_geometry: object) -> bytes:
     if start.incident_energy and (wavelength := fields.get("incident_wavelength")):
         fields["incident_energy"] = ENERGY_WAVELENGTH_PRODUCT / wavelength
-    if isinstance(stored_format := start.fields.get("image_format"), dict):
-        fields["image_format"] = convert_to_builtins(stored_format) | {"geometry": stored_geometry}
+    if ImageFormat.from_start(start) is not None:
+        fields["image_format"] = convert_to_builtins(start.fields["image_format"]) | {"geometry": stored_geometry}
     new_payload = replace_map_entries(payload, fields)
     new_start = parse_start(new_payload)
     for name in fields.keys() & new_start.unusable_fields.keys():

@@ -41,6 +41,7 @@ MAX_HEADER_SIZE = MAX_METADATA_SIZE + 1024
 MAX_IMAGE_SIZE = 250 << 20  # An incompressible image grows by 0.5%, and its message must still be a valid frame.
 MAX_METADATA_DEPTH = 32
 ENCODER_FIELD = "image_encoder_version"
+STORED_FORMAT_KEYS = frozenset({"shape", "dtype", "compression", "geometry"})
 OPTIONAL_FIELDS = ("saturation_value", "underload_value", "frame_time", "instrument_name", "source_name")
 _BYTES_HEAD = b"\x5a"  # A byte string whose size follows in `_SIZE_LENGTH` bytes.
 _SIZE_LENGTH = 4
@@ -93,8 +94,8 @@ class ImageFormat:
     def from_start(cls, start: StartMessage) -> "ImageFormat | None":
         """Return None unless `encode_start` wrote the message."""
         stored_format = start.fields.get("image_format")
-        if not isinstance(stored_format, dict):
-            return None
+        if not isinstance(stored_format, dict) or not {"shape", "dtype"} <= stored_format.keys() <= STORED_FORMAT_KEYS:
+            return None  # A detector may have a field of that name too.
         channel = next(iter(start.channels), CHANNEL_NAME)
         mask = start.pixel_mask.get(channel)
         optional_values = {name: getattr(start, name) for name in OPTIONAL_FIELDS}

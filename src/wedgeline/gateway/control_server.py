@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 import warnings
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -20,7 +21,7 @@ from wedgeline.errors import (
     WedgelineError,
 )
 from wedgeline.formats import geometry_correction
-from wedgeline.gateway.hand_over import HandOver
+from wedgeline.gateway.hand_over import HandOver, NextRunSlot
 from wedgeline.gateway.next_run_settings import create_hand_over
 from wedgeline.gateway.processes import LeaderAddress, start_listener
 from wedgeline.gateway.service import GatewayService
@@ -33,6 +34,11 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 logger = logging.getLogger(__name__)
 
 TRANSFER_TIMEOUT = 60.0
+POLL_INTERVAL = 0.005
+TRANSIT_WARNING = (
+    "the detector does not answer, and may have queued the series of earlier settings; "
+    "these settings are discarded if a series arrives before that answer"
+)
 REQUEST_DECODER = msgspec.msgpack.Decoder[next_run.GatewayRequest](next_run.GatewayRequest)
 
 
@@ -67,8 +73,8 @@ class ControlServer:
                 with self._change_lock:
                     return next_run.NextRunReply(self._set_next_run(request.next_run_json))
             case next_run.WithdrawNextRun():
-                with self._change_lock, gateway.lock_next_run() as (slot, _):
-                    return next_run.NextRunReply(slot.withdraw_settings(request.name, "they were withdrawn"))
+                with self._change_lock:
+                    return next_run.NextRunReply(self._withdraw_next_run(request.name))
             case next_run.GetNextRun():
                 with gateway.lock_next_run() as (slot, _):
                     return next_run.NextRunReply(slot.get_status(request.name))
@@ -89,13 +95,34 @@ class ControlServer:
         if self._gateway.is_stopping:
             raise UnavailableError("the gateway is stopping; repeat the request when its successor has started")
 
+    def _wait_for_slot(self, condition: Callable[[NextRunSlot], bool], deadline: float) -> bool:
+        while True:
+            with self._gateway.lock_next_run() as (slot, _):
+                if (is_met := condition(slot)) or time.monotonic() >= deadline or self._gateway.is_stopping:
+                    return is_met
+            time.sleep(POLL_INTERVAL)
+
+    def _withdraw_next_run(self, name: str | None) -> next_run.NextRunStatus | None:
+        """A series that is in transit gets the time to arrive, and to take its settings."""
+        with self._gateway.lock_next_run() as (slot, _):
+            held_name = slot.get_held_name()
+            probe_number = slot.request_probe() if held_name and name in (None, held_name) else 0
+        self._wait_for_slot(
+            lambda slot: slot.confirmed_probe_number >= probe_number or slot.get_held_name() is None,
+            time.monotonic() + next_run.NAME_CHECK_TIMEOUT,
+        )
+        with self._gateway.lock_next_run() as (slot, _):
+            return slot.cancel_settings(name)
+
     def _set_next_run(self, next_run_json: bytes) -> next_run.NextRunStatus:
         request, gateway = decode_json_body(next_run_json, next_run.NextRun), self._gateway
         hand_over = create_hand_over(request, gateway.settings, self._has_geometry_file)
         with gateway.lock_next_run() as (slot, _):
             slot.validate_name(request.name)  # If a series has taken the name, the registry then has its run.
             earlier_status = slot.get_status(request.name)
-        status = hand_over.record.status = self._check_names(hand_over, earlier_status)
+        status = hand_over.record.status
+        if name_warning := self._check_names(hand_over, earlier_status):
+            status = hand_over.record.status = replace(status, warnings=[*status.warnings, name_warning])
         with gateway.lock_next_run() as (slot, now):
             self._refuse_if_stopping()
             if slot.get_status(request.name) != earlier_status:  # A series has arrived during the check.
@@ -107,13 +134,18 @@ class ControlServer:
                 )
             slot.hold_settings(hand_over, now)
         logger.info("the next series gets these settings", extra={"event": "next_run_set", "run": request.name})
+        deadline = time.monotonic() + next_run.CONFIRMATION_TIMEOUT
+        if (
+            not name_warning
+        ):  # The record lets a successor mark their series. No acquisition waits out an outage for it.
+            gateway.backlog_keeper.wait_for_record(next_run.NAME_CHECK_TIMEOUT)
+        if not self._wait_for_slot(lambda slot: not slot.awaits_probe, deadline):
+            status = replace(status, warnings=[*status.warnings, TRANSIT_WARNING])
         return status
 
-    def _check_names(
-        self, hand_over: HandOver, earlier_status: next_run.NextRunStatus | None
-    ) -> next_run.NextRunStatus:
-        """Raise `RunExistsError` for a name that is taken. Return the status, with a warning if that is unknown."""
-        name, status = hand_over.next_run.name, hand_over.record.status
+    def _check_names(self, hand_over: HandOver, earlier_status: next_run.NextRunStatus | None) -> str | None:
+        """Raise `RunExistsError` for a name that is taken. Return a warning if that is unknown."""
+        name = hand_over.next_run.name
         deadline = time.monotonic() + next_run.NAME_CHECK_TIMEOUT
         try:
             for run_name in [name, *(format_stage_run_name(name, stage.name) for stage in hand_over.settings.stages)]:
@@ -123,6 +155,5 @@ class ControlServer:
         except (UnavailableError, RegistryResetError) as error:
             if earlier_status and earlier_status.state == "created":
                 raise RunExistsError(f"a series has already taken the name {name}; choose another name") from None
-            warning = f"the name {name} is not known to be unused: {error}"
-            return replace(status, warnings=[*status.warnings, warning])
-        return status
+            return f"the name {name} is not known to be unused: {error}"
+        return None

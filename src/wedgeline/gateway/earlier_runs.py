@@ -14,10 +14,12 @@ from wedgeline.formats.continuation import GATEWAY_SOURCES, IMPORTED_KEY, get_fi
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.grant_pool import GrantPool
+from wedgeline.gateway.ledger import SeriesLedger
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.records import compute_checksum
 from wedgeline.protocol.status import RunStatus
+from wedgeline.rpc.registry_waits import record_registry_wait
 
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
 FIRST_RECEIVED_ID_KEY = "first_received_image_id"  # A JUNGFRAU's run has it if the gateway started during its series.
@@ -79,6 +81,9 @@ class RunIndex:
         self.client, self._settings = client, settings
         self._own_clients: list[Client] = []  # These clients have replaced the caller's client after a reset.
         self.grants = GrantPool(client, settings)
+        self.ledger = SeriesLedger()
+        self.is_backlog_loaded = threading.Event()  # It is clear while a `BacklogKeeper` has yet to load the ledger.
+        self.is_backlog_loaded.set()
         self._lock = threading.Lock()  # No call to the registry holds this lock.
         self._load_lock = threading.Lock()
         self._used_keys: set[str] | None = None  # The keys are text, because metadata can hold unhashable values.
@@ -101,6 +106,8 @@ class RunIndex:
         if self._used_keys is None:
             with self._load_lock:
                 if self._used_keys is None:
+                    with record_registry_wait():
+                        self.is_backlog_loaded.wait()
                     self.load_runs(client)
 
     def load_runs(self, client: Client) -> None:

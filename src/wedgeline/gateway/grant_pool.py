@@ -16,7 +16,7 @@ from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import describe_reset, unwrap_reply
 from wedgeline.protocol.placement import list_primaries
-from wedgeline.protocol.records import Payload, compute_checksum
+from wedgeline.protocol.records import Payload
 from wedgeline.rpc.registry_waits import record_registry_wait
 
 logger = logging.getLogger(__name__)
@@ -115,6 +115,4 @@ class GrantPool:
         return run
 
     def _create_stock(self) -> GrantStock:
-        settings = self._settings
-        key = f"{compute_checksum(' '.join(sorted(set(settings.endpoints))).encode()):016x}"
-        return GrantStock(key, settings.max_stage_count)
+        return GrantStock(self._settings.gateway_key, self._settings.max_stage_count)

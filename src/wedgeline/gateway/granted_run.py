@@ -39,6 +39,10 @@ class GrantedRun(Run):
         """Whether the registry has yet to answer the binding, or the call of `probe_registry`."""
         return self.is_binding or (self._probe is not None and not self._probe.done())
 
+    @property
+    def has_stored_finish(self) -> bool:
+        return self._finish_id is None
+
     def probe_registry(self, timeout: float) -> None:
         """Send one call, and wait up to `timeout` for its answer. A repeat does nothing."""
         if self._probe is None:

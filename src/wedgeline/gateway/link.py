@@ -74,6 +74,17 @@ class ReaderStatus(Message, frozen=True):
     is_drained: bool = False  # No further offer follows.
 
 
+class ProbeQueue(Message, frozen=True):
+    """Requests `Source.probe_queue`. The reader sends a `ProbeStatus` whenever that changes."""
+
+    number: int
+
+
+class ProbeStatus(Message, frozen=True):
+    confirmed_number: int = 0
+    is_connected: bool = True
+
+
 class OfferAnswered(Message, frozen=True):
     is_accepted: bool
 
@@ -97,8 +108,8 @@ class StopReading(Message, frozen=True):
     pass
 
 
-ReaderMessage = Join | Offer | Outcomes | ReaderStatus
-LeaderMessage = OfferAnswered | SetMembership | SendImages | ReleaseImages | StopReading | Failure
+ReaderMessage = Join | Offer | Outcomes | ReaderStatus | ProbeStatus
+LeaderMessage = OfferAnswered | SetMembership | SendImages | ReleaseImages | StopReading | ProbeQueue | Failure
 DECODER: "msgspec.msgpack.Decoder[ReaderMessage | LeaderMessage]" = msgspec.msgpack.Decoder(
     ReaderMessage | LeaderMessage
 )

@@ -6,7 +6,7 @@ import functools
 import msgspec
 
 from wedgeline.client.stage import Stage
-from wedgeline.errors import InvalidRequestError, WedgelineError
+from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.geometry import Geometry
 from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.geometry_correction import adjust_geometry
@@ -80,8 +80,10 @@ def apply_geometry(start: SeriesStart, change: GeometryChange | None) -> SeriesS
         return start
     try:
         payload = adjust_geometry(start.payload, change.distance, change.beam_center, change.wavelength)
-    except WedgelineError as error:
-        problem = f"the requested {' and '.join(values)} could not be applied, so the run has no processor: {error}"
+    except Exception as error:  # Whatever the detector has put into its start message, its images must be saved.
+        problem = (
+            f"the requested {' and '.join(values)} could not be applied, so the run has no processor: {error!s:.1000}"
+        )
         raise InvalidRequestError(problem) from None
     message = start.message
     detector_values = {

@@ -28,6 +28,7 @@ class Reader:
         # The queue holds the latest answer until the next offer.
         self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._is_stopping = False
+        self._probe_number, self._probe_status = 0, link.ProbeStatus()
 
     def stop(self, *_: object) -> None:
         self._is_stopping = True
@@ -54,6 +55,11 @@ class Reader:
         self._source.check_link()
         source, can_send = self._source, self._holder.can_send
         self._leader.send_message(link.ReaderStatus(source.is_reachable, can_send, is_drained))
+        source.probe_queue(self._probe_number)
+        probe_status = link.ProbeStatus(source.confirmed_probe_number, source.is_connected)
+        if probe_status != self._probe_status:
+            self._probe_status = probe_status
+            self._leader.send_message(probe_status)
         time.sleep(STATUS_INTERVAL)
 
     def _handle_message(self, message: link.ReaderMessage | link.LeaderMessage) -> None:
@@ -62,6 +68,8 @@ class Reader:
                 self._answers.put(is_accepted)
             case link.SendImages() | link.ReleaseImages() | link.SetMembership():
                 self._holder.handle_message(message)
+            case link.ProbeQueue(number):
+                self._probe_number = number
             case link.StopReading():
                 self.stop()
 

@@ -18,6 +18,7 @@ from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachmen
 from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, RunIndex
 from wedgeline.gateway.granted_run import GrantedRun
+from wedgeline.gateway.ledger import merge_ranges
 from wedgeline.gateway.next_run_settings import apply_geometry
 from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
@@ -63,8 +64,15 @@ class RunCreator:
         name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
         if start and UNCONVERTED_PART_KEY in start.metadata:
             name += "-unconverted"
+        extra: dict[str, Any] = dict(flags)
+        problems = [each.status.problem for each in series.earlier_settings if each.is_discarded]
+        if problems and not series.hand_over:
+            extra["settings_error"] = problems[0]
+        series.lost_series_ids = merge_ranges([*series.lost_series_ids, *self._index.ledger.take_lost_ids()])
+        if series.lost_series_ids:
+            extra["lost_series_ids"] = series.lost_series_ids
         with contextlib.closing(series.creation_turn):
-            return self._create_run(client, name, start, flags, is_unordered)
+            return self._create_run(client, name, start, extra, is_unordered)
 
     def create_refusal_run(self, client: Client, run: Run) -> GrantedRun:
         """Create the run for the images that `run` refuses. Nothing shows that they belong to its start message."""
@@ -95,10 +103,13 @@ class RunCreator:
         return f"{self._settings.truncate_run_name(run.name, MAX_BASE_NAME_LENGTH)}-{suffix}"
 
     def _select_processor(self, metadata: dict[str, Any]) -> str | None:
-        """Without the start message, the geometry, the mask and `store_only` are unknown, so nothing is processed."""
+        """Without the start message, the geometry, the mask and `store_only` are unknown, so nothing is processed.
+
+        A processor could give wrong results without an attachment too, such as by a default in place of a mask.
+        """
         is_described = metadata["start_message"] == START_ATTACHMENT and not metadata.get("is_ambiguous")
         is_processed = is_described and not is_store_only(metadata) and UNCONVERTED_PART_KEY not in metadata
-        return self._settings.processor if is_processed else None
+        return self._settings.processor if is_processed and "attachment_error" not in metadata else None
 
     def _create_run(
         self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any], is_unordered: bool = False
@@ -120,12 +131,15 @@ class RunCreator:
         earlier_endpoints = self._index.earlier_joined_endpoints if series.lacks_earlier_endpoints else None
         if joined_endpoints := series.joined_endpoints.union(earlier_endpoints or ()):
             metadata[JOINED_ENDPOINTS_KEY] = sorted(joined_endpoints)
-        processor = None if geometry_error else self._select_processor(metadata)
         attachments = self._wait_for_attachment_files()
         if hand_over:
             attachments |= {key: text.encode() for key, text in hand_over.next_run.attachments.items()}
         if start:
             attachments |= {**start.attachments, START_ATTACHMENT: start.payload}
+        if missing_paths := [path for key, path in settings.attachment_paths.items() if key not in attachments]:
+            paths = ", ".join(map(ascii, map(str, missing_paths)))
+            metadata["attachment_error"] = f"the gateway could not read {paths:.1000}"
+        processor = None if geometry_error else self._select_processor(metadata)
         expected_count = series.armed_count if start else None
         request = build_run_request(
             name,
@@ -138,9 +152,10 @@ class RunCreator:
             settings.labels,
         )
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
-        run = self._index.grants.start_run(client, request, attachments, stages, is_unordered, series.creation_turn)
-        fields = {"processor": processor, "number_of_images": expected_count, **series.key._asdict()}
         problems = list_geometry_problems(start.message) if start else []
+        run = self._index.grants.start_run(client, request, attachments, stages, is_unordered, series.creation_turn)
+        self._index.ledger.record_run(run.info.run_id)
+        fields = {"processor": processor, "number_of_images": expected_count, **series.key._asdict()}
 
         def log_creation() -> None:
             if hand_over and REQUESTED_NAME_KEY in metadata:

@@ -419,9 +419,13 @@ class SeriesRuns:
         if destination is None:
             return
         _close_sender(destination)
-        if destination.stop_image_id == MAX_FRAME_COUNT and (run := self._find_existing_run(destination.run)):
-            with contextlib.suppress(RunNotFoundError):
-                finish_run(run, finish, self._series.armed_count if destination is self._main else None)
+        armed_count = self._series.armed_count if destination is self._main else None
+        with contextlib.suppress(RunNotFoundError):
+            if destination.stop_image_id == MAX_FRAME_COUNT:
+                if run := self._find_existing_run(destination.run):
+                    finish_run(run, finish, armed_count)
+            elif isinstance(run := destination.run, GrantedRun) and run.has_stored_finish:
+                _log_finish(run, finish.reason, armed_count)  # The registry has applied that finish by itself.
 
     def _find_existing_run(self, run: Run) -> Run | None:
         """Return `run` or, if it is deleted, the oldest stage or reprocessed run over its frames."""
@@ -480,14 +484,18 @@ def finish_run(run: Run, finish: Finish, armed_count: int | None = None) -> None
     request_finish = partial(run.finish, reason=reason, timeout=None, stopped_early=True, until_next_sender=True)
     try:
         if is_declared(status):  # An earlier, undeclared finish has come to cover the expected frames.
-            run.finish(reason=reason, timeout=None)
+            run.finish(reason=reason, timeout=None, until_next_sender=True)
         else:
             request_finish(frame_count, may_lack_last_frames=frame_count is None)
     except InvalidRequestError:  # Another sender has a higher frame, or a user has declared another count.
         request_finish(may_lack_last_frames=True)
+    _log_finish(run, reason, expected_count)
+
+
+def _log_finish(run: Run, reason: str, expected_count: int | None) -> None:
     status = run.get_status(0, NO_TIMEOUT)
     logger.log(
-        logging.WARNING if status.missing_frame_count or saved_count != expected_count else logging.INFO,
+        logging.WARNING if status.missing_frame_count or status.saved_frame_count != expected_count else logging.INFO,
         "finished a run",
         extra={
             "event": "run_finished",

@@ -18,7 +18,7 @@ from wedgeline.protocol.records import Payload
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-    from wedgeline.gateway.hand_over import HandOver
+    from wedgeline.gateway.hand_over import HandOver, StatusRecord
 
 # The reason of a finish after silence begins with this text, if no end message has arrived.
 SILENCE_REASON_PREFIX = "no message"
@@ -124,6 +124,9 @@ class DetectorSeries:
     start_fingerprint: str | None = None
     armed_count: int | None = None
     hand_over: "HandOver | None" = None  # These settings of `PUT /next-run` replace the gateway's options.
+    # The series has no `hand_over`, but these settings may have been meant for it. It is marked if one is discarded.
+    earlier_settings: "list[StatusRecord]" = field(default_factory=list)
+    lost_series_ids: list[tuple[int, int]] = field(default_factory=list)  # The writer takes these from the ledger.
     creation_turn: CreationTurn = field(default_factory=CreationTurn)  # By default, the run awaits no other.
     holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.
     received_ids: BitMap = field(default_factory=BitMap)
@@ -137,6 +140,7 @@ class DetectorSeries:
     joined_endpoints: frozenset[str] = frozenset()  # Only other hosts read these endpoints. The run records them.
     # An earlier gateway may have received messages of this series from some endpoints.
     may_precede_gateway: bool = False
+    follows_declaration: bool = False  # This gateway has recently declared the count of a series with the same key.
     # The series was opened before the endpoints of the previous leader were known.
     lacks_earlier_endpoints: bool = False
     started_endpoints: set[str] = field(default_factory=set)
@@ -165,6 +169,11 @@ class DetectorSeries:
     @property
     def extent(self) -> int:
         return self.received_ids.max() + 1 if self.received_ids else 0
+
+    @property
+    def has_only_end(self) -> bool:
+        """Return whether end messages are all that has arrived, as after a disarm that follows the armed images."""
+        return bool(self.ended_connections) and not self.received_ids and self.start_fingerprint is None
 
     @property
     def has_stopped_early(self) -> bool:

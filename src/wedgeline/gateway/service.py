@@ -17,6 +17,7 @@ from wedgeline.client.run import Run
 from wedgeline.errors import UnavailableError
 from wedgeline.gateway.abandoned import AbandonedRunFinisher
 from wedgeline.gateway.attachments import AttachmentReader
+from wedgeline.gateway.backlog_keeper import BacklogKeeper
 from wedgeline.gateway.buffer import ImageBuffer
 from wedgeline.gateway.clock import RunningClock
 from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
@@ -37,6 +38,7 @@ REPORT_INTERVAL = 1.0  # A warning that repeats is logged at most this often.
 STALL_REPORT_INTERVAL = 2.0
 # A stop waits this long for the runs of series that are saved on the receivers. The registry can create them by itself.
 BINDING_TIMEOUT = 5.0
+BACKLOG_TIMEOUT = 1.0
 # This many writers can be active, and one for each connection. A series is open for a second after its end.
 SPARE_WRITER_THREAD_COUNT = 23
 
@@ -65,11 +67,18 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self._index, self._settings = RunIndex(client, settings), settings
         self._lock = threading.RLock()  # The lock protects the tracker, the writer pool, the slot and the clock.
-        self._next_run_slot = NextRunSlot()
+        self._next_run_slot = slot = NextRunSlot(can_probe=settings.protocol == "stream-v2")
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
         load_kernels()  # Otherwise the first series would wait for their compilation.
         self._pool = WriterPool(len(settings.endpoints) + SPARE_WRITER_THREAD_COUNT)
+        self.backlog_keeper = BacklogKeeper(
+            self._index,
+            settings,
+            slot.earlier_settings,
+            slot.get_unclaimed_name,
+            lambda: [writer.series for writer in self._pool.list_writers() if writer.lacks_run],
+        )
         self._finisher = AbandonedRunFinisher(
             client, settings, self._index.grants, self._is_run_in_use, self._has_passed_earlier_series
         )
@@ -104,6 +113,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
     def serve(self) -> None:
         """Return after `stop`, when everything is saved. Raise `UnavailableError` after `shutdown_timeout`."""
         logger.info("the gateway started", extra={"event": "started", "endpoints": list(self._settings.endpoints)})
+        self.backlog_keeper.start()
         GrantKeeper(self._index).start()
         self._finisher.start()
         self._start_sources()
@@ -124,6 +134,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
                 self._wait_for_writers(deadline)
             finally:
                 self._close_links()
+                self.backlog_keeper.wait_for_record(BACKLOG_TIMEOUT)
                 self._index.close()
 
     def stop(self) -> None:
@@ -264,7 +275,13 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             logger.warning("the series is buffered and not yet saved", extra=fields | writer.get_log_fields())
 
     def _list_unsaved_writers(self) -> list[SeriesWriter]:
-        return [writer for writer in self._pool.list_writers() if not writer.awaits_only_registry]
+        """An end message that follows the declared count of its series has nothing to save."""
+        return [
+            writer
+            for writer in self._pool.list_writers()
+            if not writer.awaits_only_registry
+            and not (writer.series.has_only_end and writer.series.follows_declaration)
+        ]
 
     def _wait_for_writers(self, deadline: float) -> None:
         self._handle_tick()

@@ -19,6 +19,7 @@ from wedgeline.protocol.control import GapPolicy
 from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.limits import validate_name, validate_range
+from wedgeline.protocol.records import compute_checksum
 from wedgeline.sender.api import DEFAULT_FRAME_TIMEOUT
 from wedgeline.transport.memory import read_memory_limit
 
@@ -41,7 +42,7 @@ RESERVED_METADATA_KEYS = {
     *("are_ids_repeated", "is_ambiguous", "is_imported", "refused_by", "detector_geometry"),
     *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
     *("skipped_frame_numbers", "first_received_image_id", "geometry_error", "unconverted_part_of", "requested_name"),
-    *("acquisition_index", "acquisition_time"),
+    *("acquisition_index", "acquisition_time", "attachment_error", "settings_error", "lost_series_ids"),
 }
 
 
@@ -93,6 +94,11 @@ class GatewaySettings:
     def max_stage_count(self) -> int:
         """Each grant needs the ids of this many stages, because a series may get its settings during an outage."""
         return limits.MAX_STAGE_COUNT if self.is_controlled else len(self.stages)
+
+    @property
+    def gateway_key(self) -> str:
+        """The registry knows a gateway's successors by this key."""
+        return f"{compute_checksum(' '.join(sorted(set(self.endpoints))).encode()):016x}"
 
     def truncate_run_name(self, name: str, max_length: int) -> str:
         """Return a prefix of `name` with which the run name of each stage has at most `max_length` bytes."""

@@ -6,6 +6,10 @@ messages share one system call. libzmq allows neither; see journal/decisions/gat
 A PUSH socket discards the messages that it has queued for a connection when that connection ends. So once the peer has
 sent a ZeroMQ greeting, no timeout closes the connection. Keepalive probes go on through any outage: a detector that
 has restarted answers one with a reset, and the gateway then reconnects. See journal/decisions/gateway-connections.md.
+
+A *probe* shows that the detector has nothing queued for a connection. A PONG follows all that is in the TCP buffers,
+and the detector's socket holds further messages only while those are full. So a PONG is proof if no message has arrived
+since its PING. A refused connection is proof too, because there is then no socket that could hold a message.
 """
 
 import contextlib
@@ -79,6 +83,10 @@ class Source(threading.Thread):
         self._catch_up_deadline = 0.0
         self.is_idle = True  # The source waits for the first byte of a message.
         self.read_count = 0
+        self.confirmed_probe_number = self._probe_number = 0
+        self._ping: tuple[socket.socket, int] | None = None  # This connection owes a PONG for this probe.
+        self._is_quiet = False  # No message has arrived since the latest PING.
+        self._supports_ping = False
         self._address = parse_endpoint(endpoint)
         self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
         self._on_disconnect, self._pattern = on_disconnect, pattern
@@ -124,15 +132,28 @@ class Source(threading.Thread):
         elif was_link_down and not self.is_link_down and self.is_connected:
             self._log_event(logging.INFO, "link_up", "the detector answers again")
 
+    def probe_queue(self, number: int) -> None:
+        """Repeat the call until `confirmed_probe_number` is `number`. A peer that knows no PING is trusted."""
+        self._probe_number, connection, ping = number, self._socket, self._ping
+        if number <= self.confirmed_probe_number or not self.is_connected or connection is None:
+            return
+        if not self._supports_ping:
+            self.confirmed_probe_number = number
+        elif self.is_idle and (ping is None or ping[0] is not connection):
+            self._is_quiet, self._ping = True, (connection, number)
+            with contextlib.suppress(OSError):  # The connection has just ended.
+                connection.send(zmtp.PING, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+
     def run(self) -> None:
         delay, logged_cause, peer_type = 0.0, None, self._pattern.peer_types[0]
         while not self._is_closed.wait(delay):
             delay, cause = RECONNECT_DELAY, "the detector closed the connection"
+            probe_number = self._probe_number
             try:
                 with self._connect() as self._socket:
                     logged_cause = None
                     if not self._is_closed.is_set():
-                        _perform_handshake(self._socket, self._pattern)
+                        self._supports_ping = _perform_handshake(self._socket, self._pattern)
                         self.is_connected = True
                         self._log_event(logging.INFO, "connected", "connected to the detector")
                         self._receive_messages(self._socket)
@@ -143,6 +164,8 @@ class Source(threading.Thread):
                     self._log_event(logging.ERROR, "protocol_error", message, error=cause)
             except OSError as error:
                 cause = str(error)
+                if isinstance(error, ConnectionRefusedError | FileNotFoundError):
+                    self.confirmed_probe_number = probe_number
                 if not self.is_connected and cause != logged_cause:
                     logged_cause = cause
                     message = "cannot connect to the detector, and keeps trying; check the endpoint"
@@ -183,6 +206,12 @@ class Source(threading.Thread):
             if reply := b"".join(map(zmtp.create_reply, commands)):
                 with contextlib.suppress(OSError):  # Messages that have arrived can still be read.
                     connection.sendall(reply)
+            if messages or large_size:
+                self._is_quiet = False
+            if commands and self._ping and any(command.startswith(zmtp.PONG_PREFIX) for command in commands):
+                if self._is_quiet:
+                    self.confirmed_probe_number = self._ping[1]
+                self._ping = None
             if messages:
                 self._on_messages(messages)
             if offset + large_size > end:
@@ -283,13 +312,16 @@ def _receive_bytes(connection: socket.socket, size: int) -> bytes:
     return bytes(buffer)
 
 
-def _perform_handshake(connection: socket.socket, pattern: zmtp.Pattern) -> None:
+def _perform_handshake(connection: socket.socket, pattern: zmtp.Pattern) -> bool:
+    """Return whether the peer answers a PING."""
     connection.settimeout(GREETING_TIMEOUT)
     try:
         connection.sendall(zmtp.GREETING)
         zmtp.validate_version(greeting := _receive_bytes(connection, zmtp.VERSION_END))
         connection.settimeout(None)
-        zmtp.validate_mechanism(greeting + _receive_bytes(connection, len(zmtp.GREETING) - zmtp.VERSION_END))
+        zmtp.validate_mechanism(
+            greeting := greeting + _receive_bytes(connection, len(zmtp.GREETING) - zmtp.VERSION_END)
+        )
         connection.sendall(pattern.opening)
         data = b""  # Read byte by byte, so that the first message stays in the socket.
         while not (frames := zmtp.parse_frames(data, 0, len(data), 1)).offset:
@@ -297,3 +329,4 @@ def _perform_handshake(connection: socket.socket, pattern: zmtp.Pattern) -> None
         zmtp.validate_ready(frames, pattern)
     except OSError as error:
         raise ProtocolError(f"the handshake failed: {error}") from None
+    return zmtp.supports_ping(greeting)

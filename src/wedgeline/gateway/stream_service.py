@@ -10,12 +10,13 @@ from wedgeline.client.client import Client
 from wedgeline.errors import ProtocolError, UnavailableError
 from wedgeline.formats.stream_v2 import EndMessage
 from wedgeline.gateway.buffer import ImagePayload
+from wedgeline.gateway.ledger import select_series_ids
 from wedgeline.gateway.messages import ConnectionEnded, Event, ImagesReceived, MessageRejected
 from wedgeline.gateway.remote_source import RemoteSource
-from wedgeline.gateway.series import SeriesStart
+from wedgeline.gateway.series import DetectorSeries, SeriesStart
 from wedgeline.gateway.service import GatewayService
 from wedgeline.gateway.settings import GatewaySettings
-from wedgeline.gateway.source import create_source, drain_sources
+from wedgeline.gateway.source import Source, create_source, drain_sources
 from wedgeline.gateway.tracker import SeriesTracker
 from wedgeline.sender.pool import FramePool
 
@@ -50,7 +51,7 @@ class Gateway(GatewayService[SeriesTracker]):
     def remove_source(self, connection: int) -> None:
         with self._lock:
             if not self._remote_sources.pop(connection).is_drained:
-                self._tracker.record_interruption(connection)
+                self._record_interruption(connection, self._advance_clock(), "a reader ended")
             self._tracker.close_connection(connection, self._advance_clock())
 
     def offer_events(self, connection: int, events: list[Event], may_wait: bool) -> bool:
@@ -64,6 +65,7 @@ class Gateway(GatewayService[SeriesTracker]):
                     self._handle_event(connection, event, now)
                 except ProtocolError as error:
                     self._record_rejection(self._tracker.endpoints[connection], MessageRejected(None, str(error)))
+                    self._record_lost_messages(now, "a message exceeded a limit")
             self._wake_writers()
             return True
 
@@ -86,6 +88,35 @@ class Gateway(GatewayService[SeriesTracker]):
         if not self._tracker.are_endpoints_known and self._index.earlier_joined_endpoints is not None:
             self._tracker.add_absent_endpoints(self._index.earlier_joined_endpoints, now)
         self._tracker.expire_timers(now)
+        if number := self._next_run_slot.get_pending_probe_number():
+            self._probe_queues(number, now)
+
+    def _probe_queues(self, number: int, now: float) -> None:
+        """Nothing is in transit on a connection that has ended. But without any connection, the detector may wait."""
+        sources: list[Source | RemoteSource] = [*self._sources, *self._remote_sources.values()]
+        for source in sources:
+            source.probe_queue(number)
+        pending_sources = [source for source in sources if source.confirmed_probe_number < number]
+        if len(pending_sources) < len(sources) and not any(source.is_connected for source in pending_sources):
+            self._next_run_slot.confirm_probe(number, now)
+
+    def _start_writer(self, series: DetectorSeries) -> None:
+        if not series.has_only_end and (series_ids := select_series_ids([series.key.series_id])):
+            open_series = (each for each in self._tracker.list_open_series() if not each.has_only_end)
+            open_ids = series_ids + select_series_ids(each.key.series_id for each in open_series)
+            self._index.ledger.record_series(series_ids[0], series.start_fingerprint is not None, open_ids)
+        super()._start_writer(series)
+
+    def _record_interruption(self, connection: int, now: float, cause: str) -> None:
+        self._tracker.record_interruption(connection)
+        self._record_lost_messages(now, cause)
+
+    def _record_lost_messages(self, now: float, cause: str) -> None:
+        self._index.ledger.record_interruption()
+        has_pending_series = any(
+            not each.is_ready and not each.has_only_end for each in self._tracker.list_open_series()
+        )
+        self._next_run_slot.record_disconnection(now, has_pending_series, f"{cause}, so their series may be lost")
 
     def _drain_sources(self, deadline: float) -> None:
         for remote_source in self._list_remote_sources():
@@ -117,5 +148,8 @@ class Gateway(GatewayService[SeriesTracker]):
             case MessageRejected():
                 self._record_rejection(self._tracker.endpoints[connection], event)
                 self._tracker.record_interruption(connection)
+                self._index.ledger.record_interruption()
+                if not self._tracker.list_open_series():  # Otherwise it may be one bad message of the open series.
+                    self._record_lost_messages(now, "a message was rejected")
             case ConnectionEnded():
-                self._tracker.record_interruption(connection)
+                self._record_interruption(connection, now, "a connection to the detector ended")

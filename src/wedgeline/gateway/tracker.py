@@ -26,6 +26,7 @@ endpoint, so only one of them gets the start message, and one the end message. S
 """
 
 import itertools
+from collections import deque
 from collections.abc import Callable, Iterable
 
 from pyroaring import BitMap
@@ -74,6 +75,7 @@ class SeriesTracker:
         # These connections have delivered a series whose start message has arrived.
         self._started_connections: set[int] = set()
         self._open: dict[SeriesKey, list[DetectorSeries]] = {}  # Each list has the oldest series first.
+        self._declared_keys: deque[SeriesKey] = deque(maxlen=MAX_UNDECLARED_SERIES_COUNT)
         self._series_numbers = itertools.count()
         self.series_count = 0  # The caller decrements it when a series is saved.
         self.received_frame_count = self.received_bytes = self.orphan_frame_count = 0
@@ -374,6 +376,7 @@ class SeriesTracker:
             are_ids_repeated=is_repeat,
             joined_endpoints=self._list_joined_endpoints(now),
             may_precede_gateway=not self._has_shared_series,
+            follows_declaration=key in self._declared_keys,
             lacks_earlier_endpoints=not self.are_endpoints_known,
         )
         # The connection that opens the series can lag behind one that has already lost its share of the images.
@@ -395,6 +398,7 @@ class SeriesTracker:
 
     def _close_series(self, series: DetectorSeries, finish: Finish | None) -> None:
         if finish and finish.frame_count is not FrameCount.UNDECLARED:
+            self._declared_keys.append(series.key)
             is_truncated = finish.frame_count is FrameCount.ARMED
             _skip_missing_ids(series, max(series.extent, series.armed_count or 0) if is_truncated else series.extent)
         self._open[series.key].remove(series)

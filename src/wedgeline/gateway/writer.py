@@ -92,6 +92,11 @@ class SeriesWriter:
         """Whether the series is saved on the receivers, and the registry has not answered. Thread-safe."""
         return (run := self._stored_run) is not None and run.awaits_answer
 
+    @property
+    def lacks_run(self) -> bool:
+        """Whether the series has a start message, and would leave no record if the gateway ended now. Thread-safe."""
+        return not self._has_selected_run and self.series.start_fingerprint is not None
+
     def wake_if_needed(self) -> None:
         series = self.series
         if not self._has_work.is_set() and (

@@ -5,6 +5,7 @@ Rules:
 - The peer must be a socket of the `Pattern`, with the NULL security mechanism, and version 3.0 or later.
 - A PING command is answered with a PONG. Its time-to-live is ignored, because closing a connection discards the images
   that the detector has queued for it. Other commands are ignored.
+- A peer of version 3.1 or later answers a PING with a PONG, which follows all that it has written to the connection.
 - Each part of a multipart message counts as a message.
 
 Every function raises `ProtocolError` if the peer breaks these rules.
@@ -32,6 +33,9 @@ def _encode_command(name: bytes, data: bytes) -> bytes:
 
 GREETING = (b"\xff" + bytes(8) + b"\x7f\x03\x01NULL").ljust(64, b"\0")
 READY = _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x04PULL")
+
+PING = _encode_command(b"PING", bytes(2))  # A time-to-live of 0 starts no timer in the peer.
+PONG_PREFIX = b"\x04PONG"
 
 
 class Pattern(NamedTuple):
@@ -91,6 +95,10 @@ def validate_version(greeting: bytes) -> None:
         raise ProtocolError(f"the peer sent {greeting!r}, expected a ZeroMQ greeting")
     if greeting[10] < 3:
         raise ProtocolError("the peer uses ZMTP 2, expected ZMTP 3 (libzmq 4) or later")
+
+
+def supports_ping(greeting: bytes) -> bool:
+    return (greeting[10], greeting[11]) >= (3, 1)
 
 
 def validate_mechanism(greeting: bytes) -> None:

@@ -15,6 +15,7 @@ from wedgeline.health.findings import (
     shorten_reason,
     sort_findings,
 )
+from wedgeline.health.gateway_rules import check_series
 from wedgeline.health.result_rules import check_classification, check_groups, check_indexing, check_integration
 from wedgeline.health.retention_rules import check_archive_access, check_hits
 from wedgeline.health.space import (
@@ -478,6 +479,7 @@ RULES = (
     check_classification,
     check_groups,
     check_hits,
+    check_series,
 )
 
 

@@ -25,6 +25,7 @@ from wedgeline.protocol.limits import (
     ARCHIVE_LEASE_DURATION,
     MAX_ATTACHMENT_COUNT,
     MAX_FRAME_COUNT,
+    MAX_SERIES_RANGE_COUNT,
     MAX_SPARE_GRANT_COUNT,
     MAX_STAGE_COUNT,
     MAX_TEXT_LENGTH,
@@ -328,6 +329,40 @@ class BindGrant(Message, frozen=True):
 
 class AwaitEarlierRuns(Message, frozen=True):
     """Reply: `Done`, once each grant that another client has used so far has its run, or after 10 s."""
+
+
+SeriesIdRanges = Annotated[
+    list[tuple[int, int]], msgspec.Meta(max_length=MAX_SERIES_RANGE_COUNT)
+]  # First and last ids.
+
+
+class GatewayBacklog(msgspec.Struct, frozen=True, array_like=True):
+    """What only the memory of one gateway process holds, and what its successor must report if that process ends."""
+
+    next_run_name: Key | None = None  # No series has taken the settings of `PUT /next-run` with this name.
+    unsaved_series_ids: SeriesIdRanges = []  # These series have arrived, and have no descriptor yet.
+    earlier_run_id: Identifier = 0  # Any run of those series has a higher id.
+    lost_series_ids: SeriesIdRanges = []  # These series have no run, and no run's metadata lists them yet.
+
+
+class RecordGatewayBacklog(Message, frozen=True):
+    """Reply: `EarlierBacklogs`. Replaces the client's backlog, and deletes those that this one now covers."""
+
+    gateway_key: Key
+    backlog: GatewayBacklog
+    adopted_ids: list[Identifier] = []
+
+
+class EarlierBacklog(msgspec.Struct, frozen=True, array_like=True):
+    record_id: int
+    backlog: GatewayBacklog
+    is_connected: bool  # Its gateway may still save its series.
+
+
+class EarlierBacklogs(Message, frozen=True):
+    backlogs: list[
+        EarlierBacklog
+    ]  # Other clients with the same `gateway_key` have recorded these. The oldest is first.
 
 
 class GetRun(Message, frozen=True):
@@ -1457,6 +1492,7 @@ AdminRequest = (
     | CreateRun
     | RenewGrants
     | BindGrant
+    | RecordGatewayBacklog
     | AwaitEarlierRuns
     | FinishRun
     | ExcludeFrames
@@ -1495,6 +1531,7 @@ Reply = (
     | RunInfo
     | RunReservation
     | GrantList
+    | EarlierBacklogs
     | RunList
     | RunLabels
     | RunSearchResult

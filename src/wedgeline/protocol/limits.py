@@ -19,6 +19,7 @@ MAX_METADATA_DEPTH = 200  # This depth is well below the recursion limit of a re
 MAX_ATTACHMENT_COUNT = 64
 MAX_STAGE_COUNT = 8  # One run has at most this many stages.
 MAX_SPARE_GRANT_COUNT = 64  # A gateway can start this many series without the registry.
+MAX_SERIES_RANGE_COUNT = 256  # A list of series ids has at most this many ranges.
 MAX_FAULT_PAGE_SIZE = 1000
 MAX_COUNTER_COUNT = 32
 MAX_CODE_DIGESTS_SIZE = 256 << 10  # The limit applies to the names and digests of the code that one run has pinned.

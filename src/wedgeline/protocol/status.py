@@ -196,6 +196,12 @@ class RunStatus(msgspec.Struct, kw_only=True):
     # The first and the last `frameNumber` that a JUNGFRAU's stream lacked directly before this acquisition.
     skipped_frame_numbers: tuple[int, int] | None = None
     geometry_error: str | None = None  # This says why a gateway has created the run without its `--geometry`.
+    attachment_error: str | None = None  # This names the `--attach` files that a gateway could not read for the run.
+    settings_error: str | None = None  # This says which settings of `PUT /next-run` may have been meant for the run.
+    # These ranges have the first and the last `series_id` of series that precede this one, and have no run.
+    lost_series_ids: list[tuple[int, int]] = []
+    # A gateway has ended the run before its armed count, and nobody has confirmed that the detector stopped there.
+    is_short_of_armed_count: bool = False
 
     # --- Copies and losses ---
     are_copies_counted: bool = True  # This is False after a takeover or a loss, until the copies are counted again.

@@ -24,6 +24,7 @@ INDEPENDENT_TYPES = (
     schema.SkipRecord,
     schema.TombstoneRecord,
     schema.OrphanRecord,
+    schema.GatewayRecord,
     schema.ResultFilesRecord,
 )
 REMEDY = "between runs, use `wedgeline registry reset --force` and then `wedgeline export cluster`"

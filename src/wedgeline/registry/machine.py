@@ -206,6 +206,7 @@ class StateMachine:
             control.CreateRun: retention.create_run,
             control.RenewGrants: grant_issuer.renew_grants,
             control.BindGrant: grant_issuer.bind_grant,
+            control.RecordGatewayBacklog: grant_issuer.record_backlog,
             control.AwaitEarlierRuns: grant_recovery.await_earlier_runs,
             control.GetRun: run_requests.get_run,
             control.ListRuns: run_requests.list_runs,
@@ -326,6 +327,8 @@ class StateMachine:
                 self.sessions.add_session(record)
             case schema.GrantRecord():
                 state.grants.restore_record(record)
+            case schema.GatewayRecord():
+                state.gateways.restore_record(record)
             case schema.RunRecord():
                 state.damaged_records.add_run(record)
                 state.add_run(record)

@@ -14,7 +14,7 @@ from pyroaring import BitMap
 
 from wedgeline.errors import RegistryMismatchError
 from wedgeline.migration.registry import LAST_CONVERTED_VERSION, convert_value
-from wedgeline.protocol.control import ChunkEntry, FailedFrames, FrameSetGrant, HostPath, RunInfo
+from wedgeline.protocol.control import ChunkEntry, FailedFrames, FrameSetGrant, GatewayBacklog, HostPath, RunInfo
 from wedgeline.protocol.groups import GroupStatus
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
@@ -415,6 +415,16 @@ class GrantRecord(Record):
     disk_loss_domains: list[str] = []  # These failure domains may have lost records since the grant was issued.
 
 
+class GatewayRecord(Record):
+    """The backlog of one gateway process. It exists only while that backlog is not empty."""
+
+    KIND = "gateway"
+    record_id: int
+    client_id: str
+    gateway_key: str
+    backlog: GatewayBacklog
+
+
 class RunRecord(Record):
     KIND = "run"
     run_id: int
@@ -582,6 +592,7 @@ LOAD_ORDER: tuple[type[Record], ...] = (
     FrameLogRecord,
     SessionRecord,
     GrantRecord,
+    GatewayRecord,
     RunRecord,
     ExclusionRecord,
     OptionalGapsRecord,

@@ -26,6 +26,7 @@ from wedgeline.registry.model.frame_set import (
     select_rows,
     sort_unique_rows,
 )
+from wedgeline.registry.model.gateways import GatewayTable
 from wedgeline.registry.model.grants import GrantTable
 from wedgeline.registry.model.inventory import Locations
 from wedgeline.registry.model.lost_results import LostResults
@@ -93,6 +94,7 @@ class State:
         self.undescribed_run_ids: set[int] = set()  # The coordinator has yet to store the descriptors of these runs.
         self.frame_sets: dict[int, FrameSet] = {}
         self.grants = GrantTable(batches)
+        self.gateways = GatewayTable(batches)
         self.changes = ChangeFeed(batches.written_ids, self.runs, self.frame_sets)
         self.run_index = RunIndex(self.changes, self.runs)
         self.tombstones: set[int] = set()

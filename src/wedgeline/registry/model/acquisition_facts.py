@@ -6,7 +6,10 @@ import msgspec
 class AcquisitionFacts(msgspec.Struct, frozen=True):
     source: str = ""
     skipped_frame_numbers: tuple[int, int] | None = None
+    lost_series_ids: list[tuple[int, int]] = []
     geometry_error: str | None = None
+    attachment_error: str | None = None
+    settings_error: str | None = None
     calibration_run: str | None = None  # The run with this name holds the calibration, in place of an attachment.
 
 

@@ -30,7 +30,7 @@ from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.requests import RunRequests
-from wedgeline.registry.schema import Finish, FrameSetRecord, GrantRecord, SessionRecord
+from wedgeline.registry.schema import Finish, FrameSetRecord, GatewayRecord, GrantRecord, SessionRecord
 from wedgeline.registry.state import State
 
 HOLDER_TIMEOUT = 600.0  # A gateway that reaches the receivers, but not the registry, keeps its grants for this long.
@@ -82,6 +82,23 @@ class GrantIssuer:
         obsolete_ids = [frame_set_id for frame_set_id in request.spare_ids if self._is_obsolete(frame_set_id)]
         new_grants = self._issue_grants(call, request, request.spare_count - len(request.spare_ids) + len(obsolete_ids))
         return control.GrantList(new_grants, obsolete_ids, has_predecessor)
+
+    def record_backlog(self, call: PendingCall, request: control.RecordGatewayBacklog) -> control.Reply:
+        state, gateways = self._state, self._state.gateways
+        own_id = next((each.record_id for each in gateways.records.values() if each.client_id == call.client_id), 0)
+        if request.backlog == control.GatewayBacklog():
+            gateways.delete_record(own_id)
+        else:
+            record_id = own_id or state.allocate_id()
+            gateways.put_record(GatewayRecord(record_id, call.client_id, request.gateway_key, request.backlog))
+        for record_id in request.adopted_ids:
+            gateways.delete_record(record_id)
+        backlogs = [
+            control.EarlierBacklog(each.record_id, each.backlog, bool(state.connection_counts[each.client_id]))
+            for each in gateways.records.values()
+            if each.gateway_key == request.gateway_key and each.client_id != call.client_id
+        ]
+        return control.EarlierBacklogs(backlogs)
 
     def _is_obsolete(self, frame_set_id: int) -> bool:
         record = self._grants.records.get(frame_set_id)

@@ -239,6 +239,10 @@ class RunReporter:
             skipped_frame_numbers=run.acquisition_facts.skipped_frame_numbers,
             # A reprocessed run inherits the metadata, but may have a corrected geometry.
             geometry_error=None if info.original_run else run.acquisition_facts.geometry_error,
+            attachment_error=None if info.original_run else run.acquisition_facts.attachment_error,
+            settings_error=None if info.original_run else run.acquisition_facts.settings_error,
+            lost_series_ids=[] if info.original_run else run.acquisition_facts.lost_series_ids,
+            is_short_of_armed_count=_is_short_of_armed_count(run),
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_first_gaps(RunListName.EXCLUDED_FRAMES, exclusions),
@@ -277,6 +281,14 @@ class RunReporter:
         status.findings += defects
         assess_run(status, storage)
         return status
+
+
+def _is_short_of_armed_count(run: Run) -> bool:
+    """Only a gateway finishes a run `until_next_sender`, and the finish of any other client clears that flag."""
+    record = run.frame_set.record
+    if not run.acquisition_facts.source or record.frame_count is None or record.finish is None:
+        return False
+    return record.finish.until_next_sender and record.frame_count < (run.info.expected_frame_count or 0)
 
 
 def has_processor_error(wedge: WedgeRecord) -> bool:

@@ -1,0 +1,31 @@
+# A gateway accounts for lost series and lost settings
+
+## The problem
+
+Nothing in a detector's stream links a series to its settings, or says that a series is missing. Three ordinary events broke the link without a trace: a lost connection,
+a restart of the gateway, and a withdrawal of settings whose series was in transit. The options below were compared by reasoning, and only the chosen ones were built.
+
+## Is a series in transit?
+
+| Option | Verdict |
+|---|---|
+| Mark the first run after every withdrawal | Each aborted scan would fail the first point of the next one |
+| Compare `series_id` | The next series has the next id, whether or not the withdrawn one was armed |
+| Compare `arm_date` with the time of the `PUT` | It needs two clocks to agree |
+| Mark earlier runs when a series arrives without settings | Behind a lagging link, every label can stay shifted by one, so that no series is left over |
+| Ask the detector's socket | Chosen. ZMTP 3.1 has PING, and a PONG follows everything in the TCP buffers |
+
+A PONG can overtake the messages in libzmq's own queue, so it counts only if no message has arrived since its PING. A PING is sent only for a withdrawal or after a discard, because a byte that
+reaches a closed socket resets the connection, and with it any data that the detector's kernel still had to send. A refused connection counts as an answer, so that a simulator that listens only while it sends keeps working.
+It was tested against libzmq through pyzmq, and not against a physical detector. The readers of a JUNGFRAU do not probe.
+
+## Where a successor finds the facts
+
+| Option | Verdict |
+|---|---|
+| The runs alone | They show a skip in `series_id` only once a later series arrives, and know nothing of settings |
+| A file on the gateway's host | It works in an outage of the registry, but not for a successor on another host or in a new container |
+| A fact of the latest run | There is none before the first series |
+| One record in the registry for each gateway process | Chosen, together with the first option. A gateway that still saves its buffer keeps its own record, so its series are not reported as lost |
+
+The record is late by up to 0.1 s, and by the whole of an outage. So the successor subtracts the series that have a run, and the skip in `series_id` covers those that the record lacks.

@@ -1,0 +1,131 @@
+"""Records the gateway's backlog in the registry, and adopts those of its predecessors. ledger.py has the rules."""
+
+import logging
+import threading
+from collections.abc import Callable
+
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.errors import RegistryResetError, WedgelineError
+from wedgeline.gateway.earlier_runs import RunIndex, list_gateway_runs, shares_endpoint, wait_for_earlier_runs
+from wedgeline.gateway.hand_over import StatusRecord
+from wedgeline.gateway.ledger import merge_ranges, select_series_ids
+from wedgeline.gateway.series import DetectorSeries
+from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
+from wedgeline.protocol import control
+from wedgeline.protocol.next_run import REQUESTED_NAME_KEY, NextRunStatus
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL = 0.1
+RETRY_DELAY = 1.0
+
+
+class BacklogKeeper(threading.Thread):
+    """The thread ends after `index.close`. It sets `index.is_backlog_loaded` once it knows the predecessors.
+
+    If one of them has held settings that have no run, `earlier_settings` is discarded with their name.
+    """
+
+    def __init__(
+        self,
+        index: RunIndex,
+        settings: GatewaySettings,
+        earlier_settings: StatusRecord,
+        get_next_run_name: Callable[[], str | None],
+        list_unsaved_series: Callable[[], list[DetectorSeries]],
+    ) -> None:
+        super().__init__(name="wedgeline-backlog", daemon=True)
+        self._index, self._ledger, self._settings = index, index.ledger, settings
+        self._earlier_settings = earlier_settings
+        self._get_next_run_name, self._list_unsaved_series = get_next_run_name, list_unsaved_series
+        self._changed = threading.Condition()
+        self._recorded: tuple[Client, control.GatewayBacklog] | None = None
+        self._earlier_run_id = 0
+        self._adopted_ids: list[int] = []
+        self._awaits_predecessor = False  # An earlier gateway is still connected, and has a backlog.
+
+    def wait_for_record(self, timeout: float) -> bool:
+        """Return whether the registry has recorded the present name of the next run and lost ids within `timeout`."""
+
+        def is_recorded() -> bool:
+            if self._recorded is None or not self._index.is_backlog_loaded.is_set():
+                return False
+            backlog = self._recorded[1]
+            has_lost_ids = not self._ledger.lost_ids or bool(backlog.lost_series_ids)
+            return backlog.next_run_name == self._get_next_run_name() and has_lost_ids
+
+        with self._changed:
+            self._changed.notify_all()
+            return self._changed.wait_for(is_recorded, timeout)
+
+    def start(self) -> None:
+        self._index.is_backlog_loaded.clear()
+        super().start()
+
+    def run(self) -> None:
+        while not self._index.grants.is_closed:
+            delay = POLL_INTERVAL
+            try:
+                self._update_record(self._index.client)
+            except Exception as error:  # No run is created before this thread has loaded the earlier backlogs.
+                delay = RETRY_DELAY
+                if not self._index.grants.is_closed and not isinstance(error, RegistryResetError):
+                    fields = {"event": "retry", "error": str(error)}
+                    has_traceback = not isinstance(error, WedgelineError)
+                    logger.warning("recording the backlog failed and is retried", extra=fields, exc_info=has_traceback)
+            with self._changed:
+                self._changed.notify_all()
+                self._changed.wait(delay)
+
+    def _describe_backlog(self) -> control.GatewayBacklog:
+        highest_run_id = self._ledger.highest_run_id  # It is read first, so the runs of later series exceed it.
+        unsaved_series = self._list_unsaved_series()
+        if not unsaved_series:
+            self._earlier_run_id = highest_run_id
+        unsaved_ids = select_series_ids(series.key.series_id for series in unsaved_series)
+        return control.GatewayBacklog(
+            self._get_next_run_name(),
+            merge_ranges((series_id, series_id) for series_id in unsaved_ids),
+            self._earlier_run_id if unsaved_ids else 0,
+            merge_ranges([*self._ledger.lost_ids, *(ids for each in unsaved_series for ids in each.lost_series_ids)]),
+        )
+
+    def _update_record(self, client: Client) -> None:
+        backlog, is_loaded = self._describe_backlog(), self._index.is_backlog_loaded.is_set()
+        if is_loaded and self._recorded == (client, backlog) and not self._adopted_ids and not self._awaits_predecessor:
+            return
+        request = control.RecordGatewayBacklog(self._settings.gateway_key, backlog, self._adopted_ids)
+        entries = client.registry.call(request, control.EarlierBacklogs, NO_TIMEOUT).backlogs
+        self._recorded, self._adopted_ids = (client, backlog), []
+        self._awaits_predecessor = any(entry.is_connected for entry in entries)
+        if not is_loaded or not all(entry.is_connected for entry in entries):
+            wait_for_earlier_runs(client)
+            runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, self._settings)]
+            if not is_loaded:
+                self._load_predecessor([entry.backlog for entry in entries], runs)
+            for entry in entries:
+                if not entry.is_connected:
+                    self._adopt_backlog(entry, runs)
+            self._index.is_backlog_loaded.set()
+
+    def _load_predecessor(self, backlogs: list[control.GatewayBacklog], runs: list[Run]) -> None:
+        self._earlier_run_id = max((run.info.run_id for run in runs), default=0)
+        self._ledger.record_run(self._earlier_run_id)
+        series_ids = _list_series_ids([run for run in runs if "refused_by" not in run.metadata][-1:])
+        series_ids += [last_id for backlog in backlogs for _, last_id in backlog.unsaved_series_ids[-1:]]
+        if series_ids and self._settings.protocol == "stream-v2":
+            self._ledger.record_predecessor(max(series_ids))
+        name = next((backlog.next_run_name for backlog in reversed(backlogs) if backlog.next_run_name), None)
+        if name and all(run.metadata.get(REQUESTED_NAME_KEY) != name for run in runs):
+            self._earlier_settings.status = NextRunStatus(name)
+            self._earlier_settings.discard_settings("the gateway that held them has ended")
+
+    def _adopt_backlog(self, entry: control.EarlierBacklog, runs: list[Run]) -> None:
+        saved_ids = _list_series_ids([run for run in runs if run.info.run_id > entry.backlog.earlier_run_id])
+        self._ledger.adopt_backlog(entry.backlog, saved_ids)
+        self._adopted_ids.append(entry.record_id)
+
+
+def _list_series_ids(runs: list[Run]) -> list[int]:
+    return select_series_ids(run.metadata.get("series_id") for run in runs)

@@ -1,0 +1,107 @@
+"""Accounts for the series that get no run, and for the settings that a gateway's end has lost. No I/O but the log.
+
+Rules:
+- A gateway records its *backlog* in the registry: the series that have no descriptor yet, and the name of the settings
+  that await their series. Its successor adopts that record. Whatever has no run by then is lost.
+- The record can be late, and a series can be lost before it reaches the gateway. So after a start and after an
+  interruption, the `series_id` values between the previous series and the next one are lost too. A detector counts
+  them up. A JUNGFRAU has no such count, and a skip without an interruption is a series that was not streamed.
+- The next run lists the lost ids in its metadata. Until then they stay in the backlog, for which status warns.
+"""
+
+import logging
+import threading
+from collections.abc import Iterable, Sequence
+
+from wedgeline.protocol.control import GatewayBacklog
+from wedgeline.protocol.limits import MAX_SERIES_RANGE_COUNT
+
+logger = logging.getLogger(__name__)
+
+IdRanges = list[tuple[int, int]]  # Each range has its first and its last id.
+SERIES_IDS = range(1 << 63)  # The registry cannot store other ids.
+
+
+def merge_ranges(ranges: Iterable[tuple[int, int]]) -> IdRanges:
+    """Return the sorted union. Past `MAX_SERIES_RANGE_COUNT`, the last range covers all further ones."""
+    merged: IdRanges = []
+    for first_id, last_id in sorted(ranges):
+        if merged and (first_id <= merged[-1][1] + 1 or len(merged) == MAX_SERIES_RANGE_COUNT):
+            merged[-1] = merged[-1][0], max(merged[-1][1], last_id)
+        else:
+            merged.append((first_id, last_id))
+    return merged
+
+
+def select_series_ids(values: Iterable[object]) -> list[int]:
+    return [value for value in values if isinstance(value, int) and value in SERIES_IDS]
+
+
+def _remove_ids(ranges: IdRanges, series_ids: Sequence[int]) -> IdRanges:
+    remainder = []
+    for first_id, last_id in ranges:
+        for series_id in sorted({each for each in series_ids if first_id <= each <= last_id}):
+            remainder.append((first_id, series_id - 1))
+            first_id = series_id + 1
+        remainder.append((first_id, last_id))
+    return [(first_id, last_id) for first_id, last_id in remainder if first_id <= last_id]
+
+
+class SeriesLedger:
+    """Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self.lost_ids: IdRanges = []  # No run lists these yet.
+        self.highest_run_id = 0
+        self._previous_id: int | None = None
+        self._first_ids: Sequence[int] | None = None  # These series were open when this gateway's first was ready.
+        self._predecessor_id: int | None = None  # This is the last series that an earlier gateway has seen.
+        self._is_interrupted = False
+
+    def record_interruption(self) -> None:
+        self._is_interrupted = True
+
+    def record_series(self, series_id: int, has_start: bool, open_ids: Sequence[int]) -> None:
+        """Call when a series is ready. `open_ids` include its id, and those that await their start message."""
+        with self._lock:
+            if self._first_ids is None:
+                self._first_ids = open_ids
+                self._record_skip(self._predecessor_id, open_ids)
+            previous_id = self._previous_id
+            if has_start or previous_id is None or series_id > previous_id:  # Any other series has late images.
+                if self._is_interrupted:
+                    self._record_skip(previous_id, open_ids)
+                self._previous_id, self._is_interrupted = series_id, False
+
+    def record_predecessor(self, series_id: int) -> None:
+        with self._lock:
+            self._predecessor_id = series_id
+            self._record_skip(series_id, self._first_ids or ())
+
+    def adopt_backlog(self, backlog: GatewayBacklog, saved_ids: Sequence[int]) -> None:
+        """`saved_ids` are the series of the runs after `backlog.earlier_run_id`."""
+        lost_ids = _remove_ids(backlog.unsaved_series_ids, saved_ids)
+        with self._lock:
+            self._add_lost_ids([*backlog.lost_series_ids, *lost_ids])
+
+    def take_lost_ids(self) -> IdRanges:
+        """Return the ids that the caller's run must list."""
+        with self._lock:
+            lost_ids, self.lost_ids = self.lost_ids, []
+        return lost_ids
+
+    def record_run(self, run_id: int) -> None:
+        with self._lock:
+            self.highest_run_id = max(self.highest_run_id, run_id)
+
+    def _record_skip(self, previous_id: int | None, open_ids: Sequence[int]) -> None:
+        if previous_id is not None:
+            next_id = min((each for each in open_ids if each > previous_id), default=0)
+            if next_id > previous_id + 1:
+                self._add_lost_ids([(previous_id + 1, next_id - 1)])
+
+    def _add_lost_ids(self, ranges: IdRanges) -> None:
+        if ranges:
+            self.lost_ids = merge_ranges([*self.lost_ids, *ranges])
+            logger.error("these series have no run", extra={"event": "lost_series", "series_ids": ranges})

@@ -1,0 +1,188 @@
+"""A series has its own settings or is marked, a lost one is reported, and `wait` says if a run is not as asked."""
+
+import contextlib
+import fcntl
+import signal
+
+import pytest
+
+from tests.support import allocate_port, wait_until
+from tests.support.api import ApiProcess, allocate_control_address, create_name, run_beamline, run_peakfinder
+from tests.support.gateway import Detector, assert_images, create_series, manage_gateways
+from tests.support.proxy import PartitionProxy
+from wedgeline.gateway.settings import GatewaySettings
+from wedgeline.protocol import control
+
+
+def wait_for_run(client, name):
+    return wait_until(lambda: next((run for run in client.list_runs() if run.name == name), None))
+
+
+def get_warnings(status):
+    return {finding.title: finding.detail for finding in status.findings if finding.health != "ok"}
+
+
+@pytest.fixture(scope="module")
+def beamline(shared_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("beamline")
+    (mask_path := directory / "mask").write_text("beam stop")
+    options = "--exclude-gaps", "--attach", f"mask={mask_path}", "--reorder-timeout", "0.05s"
+    with run_peakfinder(shared_cluster, directory), run_beamline(shared_cluster, directory, *options) as beamline:
+        yield *beamline, mask_path
+
+
+@pytest.fixture(params=["own_connection"])
+def proxied_beamline(request, shared_cluster, tmp_path):
+    """Yield a detector, a proxy through which the gateway reads it, the gateway and the API."""
+    with Detector() as detector, Detector() as unused_endpoint, manage_gateways(tmp_path) as start_gateway:
+        proxy, address = PartitionProxy(int(detector.endpoint.rpartition(":")[2])), allocate_control_address()
+        endpoint = f"tcp://127.0.0.1:{proxy.port}"
+        if request.param == "reader":
+            link_address = f"127.0.0.1:{allocate_port()}"
+            options = "--control", address, "--listen", link_address
+            gateway = start_gateway(shared_cluster, unused_endpoint.endpoint, *options)
+            start_gateway(shared_cluster, endpoint, "--join", link_address)
+        else:
+            gateway = start_gateway(shared_cluster, endpoint, "--control", address)
+        with contextlib.closing(proxy), ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            yield detector, proxy, gateway, api
+
+
+def test_lost_connection_discards_the_settings_and_marks_the_next_series(proxied_beamline, client):
+    (detector, proxy, gateway, api), name = proxied_beamline, create_name()
+    detector.send_series(create_series(2, series_id=1))
+    wait_for_run(client, f"{gateway.prefix}-1")
+    api.set_next_run(name, labels={"sample": "lysozyme"})
+    proxy.end_connections()
+    assert "a connection to the detector ended" in api.wait_for_result(name, 409)
+    gateway.wait_for_events("connected", 2)
+    for series_id in (4, 5):
+        detector.send_series(create_series(2, series_id=series_id))
+    run = wait_for_run(client, f"{gateway.prefix}-4")
+    assert (run.get_labels(), run.metadata["lost_series_ids"]) == ({}, [[2, 3]])
+    warnings = get_warnings(run.get_status())
+    assert name in warnings["Settings lost"] and "series_id 2-3" in warnings["Earlier series lost"]
+    assert name in api.wait_for_result(run.name, 409)
+
+
+@pytest.mark.parametrize("proxied_beamline", ["own_connection", "reader"], indirect=True)
+def test_series_whose_settings_are_withdrawn_in_transit_takes_no_others(proxied_beamline, client):
+    (detector, proxy, gateway, api), names = proxied_beamline, [create_name() for _ in range(4)]
+    api.set_next_run(names[0])
+    proxy.passes_replies.clear()
+    detector.send_series(create_series(2, series_id=1))
+    assert api.call("DELETE", "/next-run") == {"withdrawn": names[0]}
+    assert "may have queued" in api.set_next_run(names[1], labels={"sample": "second"})["warnings"][-1]
+    detector.send_series(create_series(2, series_id=2))
+    proxy.heal_partition()
+    assert f"may have been armed for run {names[0]}" in api.wait_for_result(names[1], 409)
+    for series_id in (1, 2):
+        run = wait_for_run(client, f"{gateway.prefix}-{series_id}")
+        assert run.get_labels() == {} and "Settings lost" in get_warnings(run.get_status())
+    # With nothing in transit, a withdrawal costs the next point nothing.
+    api.set_next_run(names[2])
+    api.call("DELETE", "/next-run")
+    wait_until(lambda: not api.set_next_run(names[3])["warnings"])
+    detector.send_series(create_series(2, series_id=3))
+    assert wait_for_run(client, names[3]).get_status().settings_error is None
+
+
+@pytest.mark.parametrize("history", ["killed", "stopped", "withdrawn"])
+def test_series_after_a_restart_is_marked_if_settings_were_lost(shared_cluster, client, tmp_path, history):
+    address, name = allocate_control_address(), create_name()
+    with Detector() as detector, manage_gateways(tmp_path) as start_gateway:
+        gateway = start_gateway(shared_cluster, detector.endpoint, "--control", address)
+        with ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            wait_until(lambda: not api.set_next_run(name)["warnings"])
+            if history == "withdrawn":
+                api.call("DELETE", "/next-run")
+                wait_until(lambda: not api.set_next_run(name)["warnings"])
+                detector.send_series(create_series(2, series_id=0))
+                wait_for_run(client, name)
+            gateway.stop() if history == "stopped" else gateway.kill()
+            start_gateway(shared_cluster, detector.endpoint, "--control", address, prefix=gateway.prefix)
+            detector.send_series(create_series(2, series_id=1))
+            error = wait_for_run(client, f"{gateway.prefix}-1").get_status().settings_error
+    assert error is None if history == "withdrawn" else f"the settings of run {name} were discarded" in error
+
+
+def test_successor_reports_the_series_that_a_killed_gateway_had_not_saved(shared_cluster, client, tmp_path):
+    """A lease on the attachment blocks each series before its descriptor."""
+    (path := tmp_path / "mask").write_text("beam stop")
+    with Detector() as detector, manage_gateways(tmp_path) as start_gateway, contextlib.ExitStack() as stack:
+        gateway = start_gateway(shared_cluster, detector.endpoint, "--attach", f"mask={path}")
+        detector.send_series(create_series(2, series_id=7001))
+        gateway.wait_for_events("run_finished")
+        stack.callback(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        fcntl.fcntl(stack.enter_context(path.open("r+b")), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        for series_id in (7002, 7003):
+            detector.send_series(create_series(2, series_id=series_id))
+        key = GatewaySettings(endpoints=[detector.endpoint], processor="any").gateway_key
+        request = control.RecordGatewayBacklog(key, control.GatewayBacklog())
+
+        def list_recorded_ids():
+            entries = client.registry.call(request, control.EarlierBacklogs).backlogs
+            return [entry.backlog.unsaved_series_ids for entry in entries]
+
+        wait_until(lambda: list_recorded_ids() == [[(7002, 7003)]])
+        gateway.kill()
+        start_gateway(shared_cluster, detector.endpoint, prefix=gateway.prefix)
+        wait_until(lambda: any("series_id 7002-7003" in each.detail for each in client.get_status().findings))
+        detector.send_series(create_series(2, series_id=7006))
+        assert wait_for_run(client, f"{gateway.prefix}-7006").get_status().lost_series_ids == [(7002, 7005)]
+        wait_until(lambda: not list_recorded_ids())
+
+
+def test_short_series_warns_until_its_count_is_confirmed(beamline, client):
+    (detector, _, api, _), name = beamline, create_name()
+    api.set_next_run(name, processor="peakfinder")
+    detector.send_series(create_series(9, series_id=1), range(4))
+    status = api.wait_for_result(name)
+    assert (status["frame_count"], status["expected_frame_count"], status["missing_frame_count"]) == (4, 9, 0)
+    assert status["health"] == "warning" and f"run finish {name} --frame-count 4" in status["summary"]
+    client.get_run(name).finish(4)
+    assert not get_warnings(client.get_run(name).get_status())
+
+
+def test_wait_does_not_call_a_run_with_excluded_gaps_complete(beamline):
+    (detector, _, api, _), name = beamline, create_name()
+    api.set_next_run(name, processor="peakfinder")
+    detector.send_series(create_series(9, series_id=2), [0, 8])
+    status = api.wait_for_result(name)
+    assert (status["is_complete"], status["missing_frame_count"]) == (False, 7)
+
+
+def test_run_without_its_attachment_is_not_processed(beamline, client):
+    (detector, _, api, mask_path), name = beamline, create_name()
+    api.set_next_run(name, processor="peakfinder")
+    hidden_path = mask_path.rename(mask_path.with_suffix(".old"))
+    detector.send_series(series := create_series(2, series_id=3))
+    run = wait_for_run(client, name)
+    hidden_path.rename(mask_path)
+    assert str(mask_path) in api.wait_for_result(name, 409)
+    assert run.processor is None and str(mask_path) in get_warnings(run.get_status())["Attachment missing"]
+    wait_until(lambda: run.get_status().is_finished)
+    assert_images(run, series, range(2))
+
+
+def test_foreign_image_format_does_not_block_a_geometry_setting(beamline, client):
+    (detector, _, api, _), name = beamline, create_name()
+    api.set_next_run(name, processor="peakfinder", geometry={"distance": 0.15})
+    series = create_series(1, series_id=4)
+    detector.send_messages(series.encode_start(image_format={"encoding": "bslz4"}), series.encode_image(0))
+    assert api.wait_for_result(name)["completed_frame_count"] == 1
+    assert client.get_run(name).image_format.geometry.distance == 0.15
+
+
+@pytest.mark.parametrize(
+    ("metadata", "expected"),
+    [
+        ({"is_ambiguous": True}, "two series with the same ids"),
+        ({"geometry_error": "it is rotated"}, "it is rotated"),
+        ({"start_message": "missing"}, "its start message is missing"),
+    ],
+)
+def test_wait_fails_for_a_run_that_an_earlier_gateway_left_unprocessed(beamline, client, metadata, expected):
+    (_, _, api, _), name = beamline, create_name()
+    client.create_run(name, None, metadata={"source": "stream-v2", **metadata}).finish(0)
+    assert expected in api.wait_for_result(name, 409)
