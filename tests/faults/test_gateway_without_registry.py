@@ -345,11 +345,6 @@ def test_series_that_stops_early_is_finished_while_the_receivers_are_down(cluste
         assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
 
 
-class WrongFrameCountError(AssertionError):
-    """Only this error is the expected failure, so a timeout of an earlier step still fails the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=WrongFrameCountError, reason="The finish of such a series awaits the registry")
 @pytest.mark.parametrize("history", ["silence_finish", "resumed"])
 def test_early_stop_of_an_interrupted_series_keeps_its_count(cluster, start_gateway, detector, history):
     gateway = start_gateway(*(["--silence-timeout", "2s"] if history == "silence_finish" else []))
@@ -367,18 +362,15 @@ def test_early_stop_of_an_interrupted_series_keeps_its_count(cluster, start_gate
         if history == "silence_finish":
             wait_until(lambda: (status := run.get_status()).is_finished and not status.sender_count)
     kill_registry(cluster, gateway)
-    stall_count = len(gateway.list_events("stalled"))
     detector.send_messages(series.encode_end())
-    wait_until(lambda: gateway.list_events("saved_without_registry") or gateway.list_events("stalled")[stall_count:])
+    gateway.wait_for_events("finish_stored")
     gateway.kill()
     cluster.start_registry_nodes()
     start_gateway(prefix=gateway.prefix).wait_for_events("granted")
     detector.send_series(create_series(1, series_id=2))
     with wedgeline.connect(cluster.config_path) as client:
         run = client.get_run(f"{gateway.prefix}-1")
-        frame_count, gaps = wait_for_declared_count(run).frame_count, list_gaps(run)
-    if (frame_count, gaps) != (7, []):
-        raise WrongFrameCountError(f"the series stopped after 7 images, but {frame_count=} and {gaps=}")
+        assert (wait_for_declared_count(run).frame_count, list_gaps(run)) == (7, [])
 
 
 def test_saved_series_gets_no_empty_run_after_a_reset(cluster, start_gateway, detector):

@@ -186,3 +186,26 @@ def test_wait_fails_for_a_run_that_an_earlier_gateway_left_unprocessed(beamline,
     (_, _, api, _), name = beamline, create_name()
     client.create_run(name, None, metadata={"source": "stream-v2", **metadata}).finish(0)
     assert expected in api.wait_for_result(name, 409)
+
+
+@pytest.mark.parametrize("fault", ["rejected_start", "restart"])
+@pytest.mark.parametrize("has_date", [False, True])
+def test_run_without_a_unique_id_is_paused_if_a_start_may_be_lost(shared_cluster, client, tmp_path, fault, has_date):
+    series = create_series(4, series_unique_id=None)
+    images = [series.encode_image(index, **({} if has_date else {"series_date": None})) for index in range(4)]
+    with Detector() as detector, manage_gateways(tmp_path) as start_gateway:
+        gateway = start_gateway(shared_cluster, detector.endpoint)
+        detector.send_messages(series.encode_start(), *images[:2])
+        run = client.get_run(gateway.wait_for_events("run_created")[0]["run"])
+        wait_until(
+            lambda: (status := run.get_status()).saved_frame_count == 2 and len(status.series_dates) >= 2 * has_date
+        )
+        if fault == "restart":
+            gateway.stop()
+            gateway = start_gateway(shared_cluster, detector.endpoint)
+        else:
+            detector.send_messages(series.encode_start()[:20])
+        detector.send_messages(*images[2:], series.encode_end())
+        gateway.wait_for_events("run_finished")
+    status = run.get_status()
+    assert (status.saved_frame_count, "later series" in (status.pause_reason or "")) == (4, not has_date)

@@ -7,7 +7,7 @@ from concurrent.futures import Future
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.formats.series_finish import SeriesFinish, encode_finish
+from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.rpc.registry_waits import record_registry_wait
@@ -23,8 +23,7 @@ class GrantedRun(Run):
         info = request.creation.describe_runs(grant.frame_set_id, request.primaries, None)[0]
         super().__init__(client.registry, client.records, info)
         self._unused_session = control.SessionOpened(grant.session_id, None, control.EMPTY_BITMAP)
-        self._finish_id: int | None = grant.finish_id  # It is None once the finish is stored.
-        self._finish_payload = b""
+        self.finish_object = FinishObject(client, info, grant.finish_id)
         self._is_answered = threading.Event()
         self._probe: Future[control.Reply] | None = None
         self.binding = client.registry.start_call(request)
@@ -38,10 +37,6 @@ class GrantedRun(Run):
     def awaits_answer(self) -> bool:
         """Whether the registry has yet to answer the binding, or the call of `probe_registry`."""
         return self.is_binding or (self._probe is not None and not self._probe.done())
-
-    @property
-    def has_stored_finish(self) -> bool:
-        return self._finish_id is None
 
     def probe_registry(self, timeout: float) -> None:
         """Send one call, and wait up to `timeout` for its answer. A repeat does nothing."""
@@ -59,13 +54,6 @@ class GrantedRun(Run):
     def call_when_bound(self, callback: Callable[[], None]) -> None:
         """`callback` must not block."""
         self.binding.add_done_callback(lambda call: callback() if isinstance(call.result(), control.RunInfo) else None)
-
-    def store_finish(self, finish: SeriesFinish, timeout: float) -> None:
-        """Sync `finish` on two receivers. A repeat sends the first finish, because an address has one content."""
-        if self._finish_id is not None:
-            payload = self._finish_payload = self._finish_payload or encode_finish(finish)
-            self._records.write_object(self.info.run_id, self._finish_id, payload, self.info.primaries, timeout)
-            self._finish_id = None
 
     def _apply_answer(self, call: "Future[control.Reply]") -> None:
         if isinstance(info := call.result(), control.RunInfo):

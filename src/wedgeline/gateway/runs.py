@@ -10,6 +10,8 @@ Rules:
   is resumed by images with a `series_date` and its own is neither recorded nor readable. It is paused with a reason,
   which status shows, before it gets a further image. A run that is ambiguous at its creation has no processor. A series
   that only repeats saved images of a resumed run does not make that run ambiguous.
+- A series without `series_unique_id` is ambiguous too if it gains images after a point at which a start message may
+  have been lost, unless a constant `series_date` shows that they are its own. Every detector repeats its `series_id`.
 - The registry records the `series_date` of a run, so a successor needs none of its images. No image waits for that.
 - The registry records that a run is unordered before the run gets a further image. So the gateway that gets the first
   proof of repeated ids flags that run, whichever gateway has written it. No image of a binding run waits for
@@ -49,6 +51,7 @@ from wedgeline.gateway.earlier_runs import (
     has_other_image,
     list_gateway_runs,
 )
+from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
@@ -71,6 +74,10 @@ UNREADABLE_DATE_REASON = (
     "the saved images could not be read when the gateway resumed this run, so it may hold images of two series with "
     "the same ids; compare the series_date of its images"
 )
+LOST_START_REASON = (
+    "the series has neither a series_unique_id nor a constant series_date, and messages were lost before some of its "
+    "images, so those may be of a later series with the same series_id; compare their start_time and the scan's record"
+)
 REPEAT_FINISH = Finish(FrameCount.UNDECLARED, "another series has the same ids")
 DELETION_FINISH = Finish(FrameCount.UNDECLARED, "the original run was deleted during the series")
 
@@ -90,6 +97,7 @@ class _Destination:
     recorded_incomplete_count: int = 0  # This writer has reported this many more.
     overload_call: "Future[control.Reply] | None" = None  # This is the latest report of overloaded readers.
     is_resumed: bool = False
+    finish_object: FinishObject | None = None  # A resumed run has one once it has had a sender.
     is_marked_unordered: bool = False  # The registry has recorded `has_unordered_frames`.
     is_mark_requested: bool = False  # The client repeats that request until the registry answers.
 
@@ -136,19 +144,20 @@ class SeriesRuns:
 
     def find_unanswered_run(self, timeout: float) -> GrantedRun | None:
         """Return the main run if a stored finish can complete it, and the registry does not answer within `timeout`."""
-        if run := self.find_finishable_run():
+        if self._main and isinstance(run := self._main.run, GrantedRun) and self.can_store_finish():
             if not run.is_binding:
                 run.probe_registry(timeout)
             if run.awaits_answer:
                 return run
         return None
 
-    def find_finishable_run(self) -> GrantedRun | None:
-        """Return the main run if a stored finish can complete it."""
-        if (main := self._main) is None or not isinstance(run := main.run, GrantedRun):
-            return None
-        is_order_recorded = main.is_marked_unordered or not self._is_unordered()
-        return run if run.awaits_answer or (main.stop_image_id == MAX_FRAME_COUNT and is_order_recorded) else None
+    def can_store_finish(self) -> bool:
+        """Return whether a stored finish can complete the main run."""
+        if (main := self._main) is None or main.finish_object is None:
+            return False
+        if isinstance(main.run, GrantedRun) and main.run.awaits_answer:
+            return True
+        return main.stop_image_id == MAX_FRAME_COUNT and (main.is_marked_unordered or not self._is_unordered())
 
     def has_pending_update(self) -> bool:
         """Return whether there is a run to flag or a late start message to store. Thread-safe."""
@@ -213,7 +222,9 @@ class SeriesRuns:
             self.leave_conflicting_run(keeps_start=True)
             self.open_sender(0)
         elif destinations := self._list_runs_to_flag():
-            reason = AMBIGUITY_REASON if self._has_evidence_of_two_series() else UNREADABLE_DATE_REASON
+            reason = LOST_START_REASON if self._may_lack_start_of_other_series() else UNREADABLE_DATE_REASON
+            if self._has_evidence_of_two_series():
+                reason = AMBIGUITY_REASON
             for destination in destinations:
                 self._flag_run(destination.run, reason)
                 destination.is_flagged = True
@@ -281,6 +292,7 @@ class SeriesRuns:
             is_unordered, fingerprint = self._is_unordered(), start.fingerprint if start else None
             run = self._creator.create_series_run(self.client, start, self._get_flags(), is_unordered)
             self._main = _Destination(run, start_fingerprint=fingerprint, is_marked_unordered=is_unordered)
+            self._main.finish_object = run.finish_object
             self.check_ambiguity()
         destination, image_ids = self._main, range(self._main.stop_image_id)
         if image_id not in image_ids:
@@ -291,10 +303,19 @@ class SeriesRuns:
                 logger.warning(message, extra={"event": "refused_images", "run": self._refusal.run.name})
             destination, image_ids = self._refusal, range(image_ids.stop, self._refusal.stop_image_id)
         if destination.sender is None:
+            self._reserve_finish_object(destination)
             destination.sender = destination.run.open_sender(self._settings.buffer_bytes, "refuse", timeout=NO_TIMEOUT)
             destination.sender.attach_buffer(self._buffer.get_occupancy, self._forward_outcome)
             self._series.queue.wedge_size = destination.run.wedge_size
         return destination.sender, image_ids
+
+    def _reserve_finish_object(self, destination: _Destination) -> None:
+        """The predecessor may have written its own object. Only a further image proves that finish to be void."""
+        has_new_images = not self._series.received_ids.issubset(self._series.stored_ids)
+        if destination.is_resumed and destination.finish_object is None and has_new_images:
+            request = control.ReserveFinish(destination.run.info.run_id)
+            object_id = self.client.registry.call(request, control.FinishReservation, NO_TIMEOUT).object_id
+            destination.finish_object = FinishObject(self.client, destination.run.info, object_id)
 
     def report_drops(self, image_ids: AbstractBitMap, reason: str) -> None:
         while image_ids:
@@ -328,19 +349,23 @@ class SeriesRuns:
         for destination in self._list_destinations():
             self._finish_destination(destination, finish)
 
-    def store_finish(self, run: GrantedRun, finish: Finish, saved_count: int, timeout: float) -> None:
-        """Store on the receivers what `finish_runs` would send for the main `run`, whose images all have an outcome."""
-        series = self._series
-        extent = max(series.extent, series.skipped_ids.max() + 1 if series.skipped_ids else 0)
-        description = _describe_finish(run, finish, saved_count, extent, series.armed_count)
-        run.store_finish(
+    def store_finish(self, finish: Finish, saved_ids: AbstractBitMap, timeout: float) -> None:
+        """Store on the receivers what `finish_runs` would send for the main run, whose images all have an outcome."""
+        series, main = self._series, self._main
+        if main is None or main.finish_object is None or main.finish_object.is_stored:
+            return
+        known_ids = series.received_ids | series.skipped_ids | series.stored_ids
+        extent, saved_count = known_ids.max() + 1 if known_ids else 0, len(series.stored_ids | saved_ids)
+        description = _describe_finish(main.run, finish, saved_count, extent, series.armed_count)
+        main.finish_object.store_finish(
             replace(
                 description,
                 has_unordered_frames=self._is_unordered(),
-                incomplete_frame_count=series.incomplete_frame_count,
+                incomplete_frame_count=main.stored_incomplete_count + series.incomplete_frame_count,
             ),
             timeout,
         )
+        logger.info("the receivers have the finish of a run", extra={"event": "finish_stored", "run": main.run.name})
 
     def bypass_held_run(self) -> None:
         """Send all further images to a refusal run. The sender that holds the run is left to finish it."""
@@ -384,7 +409,17 @@ class SeriesRuns:
 
     def _is_ambiguous(self) -> bool:
         is_date_unchecked = (main := self._main) is not None and main.stored_dates is None and self._series.dates.values
-        return self._has_evidence_of_two_series() or (bool(is_date_unchecked) and self._is_unordered())
+        is_unverified = (bool(is_date_unchecked) and self._is_unordered()) or self._may_lack_start_of_other_series()
+        return self._has_evidence_of_two_series() or is_unverified
+
+    def _may_lack_start_of_other_series(self) -> bool:
+        series, main = self._series, self._main
+        if series.key.series_unique_id:
+            return False
+        if main and main.is_resumed and series.start_fingerprint is None:
+            has_equal_dates = main.stored_dates and {*main.stored_dates} == {*series.dates.values}
+            return not has_equal_dates and not series.received_ids.issubset(series.stored_ids)
+        return series.has_images_after_break and len(series.dates.values) != 1
 
     def _has_evidence_of_two_series(self) -> bool:
         series = self._series
@@ -424,8 +459,8 @@ class SeriesRuns:
             if destination.stop_image_id == MAX_FRAME_COUNT:
                 if run := self._find_existing_run(destination.run):
                     finish_run(run, finish, armed_count)
-            elif isinstance(run := destination.run, GrantedRun) and run.has_stored_finish:
-                _log_finish(run, finish.reason, armed_count)  # The registry has applied that finish by itself.
+            elif destination.finish_object and destination.finish_object.is_stored:  # The registry has applied it.
+                _log_finish(destination.run, finish.reason, armed_count)
 
     def _find_existing_run(self, run: Run) -> Run | None:
         """Return `run` or, if it is deleted, the oldest stage or reprocessed run over its frames."""

@@ -149,6 +149,8 @@ class DetectorSeries:
     departed_connections: set[int] = field(default_factory=set)  # These connections have delivered a later series.
     # These connections have been interrupted since their latest image or start message of this series.
     interrupted_connections: set[int] = field(default_factory=set)
+    broken_connections: set[int] = field(default_factory=set)  # These were interrupted while the series was open.
+    has_images_after_break: bool = False  # A new image has followed such an interruption, or the series' end.
     # A message of this series has followed these interruptions.
     earlier_interruptions: set[Interruption] = field(default_factory=set)
     # These are the numbers of the open series that the detector has sent before this one.

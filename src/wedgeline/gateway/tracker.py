@@ -119,6 +119,7 @@ class SeriesTracker:
         for series in self.list_open_series():
             if connection in self._list_carriers(series):
                 series.interrupted_connections.add(connection)
+                series.broken_connections.add(connection)
 
     def list_open_series(self) -> list[DetectorSeries]:
         return [series for candidates in self._open.values() for series in candidates]
@@ -337,6 +338,8 @@ class SeriesTracker:
         is_late = is_past_end and not image_ids.issubset(series.received_ids)  # A duplicate adds nothing to the run.
         if series.start_fingerprint is None or is_late or connection in series.interrupted_connections:
             series.is_ordered = False
+        if is_late or (connection in series.broken_connections and not image_ids.issubset(series.received_ids)):
+            series.has_images_after_break = True
         series.interrupted_connections.discard(connection)
         if series_date is not None:
             series.dates.add_date(series_date, image_ids)

@@ -187,6 +187,7 @@ class SeriesWriter:
         series, runs = self.series, self._runs
         if self._needs_lookup:
             self._resume_earlier_run()
+        self._store_early_stop()  # A series that was parked may have ended since.
         runs.refresh_frame_counts()
         self._create_missing_run()
         self._has_selected_run = True
@@ -207,9 +208,8 @@ class SeriesWriter:
                     self._raise_failure()
                     return
                 runs.close_senders(only_declared_runs=True)  # An open sender keeps a finished run from draining.
-        if is_closed and series.has_stopped_early and (run := runs.find_finishable_run()):
-            with contextlib.suppress(UnavailableError):  # The receivers are down, but the registry may take the finish.
-                self._store_finish(run, PROBE_TIMEOUT)
+        if is_closed:
+            self._store_early_stop()
         if run := runs.find_unanswered_run(PROBE_TIMEOUT) if is_closed else runs.get_binding_run():
             self._save_without_registry(run)
             return
@@ -234,16 +234,27 @@ class SeriesWriter:
         with record_registry_wait() if self._runs.get_binding_run() else contextlib.nullcontext():
             return self._has_work.wait(IDLE_INTERVAL)
 
-    def _store_finish(self, run: GrantedRun, timeout: float) -> None:
+    def _store_early_stop(self) -> None:
+        series = self.series
+        if (
+            series.is_closed
+            and series.has_stopped_early
+            and not series.queue.frame_count
+            and self._runs.can_store_finish()
+        ):
+            with contextlib.suppress(UnavailableError):  # The receivers are down, but the registry may take the finish.
+                self._store_finish(PROBE_TIMEOUT)
+
+    def _store_finish(self, timeout: float) -> None:
         for sender in self._runs.list_senders():
             sender.wait_for_outcomes()
         self._raise_failure()
         if self.series.finish is not None:
-            self._runs.store_finish(run, self.series.finish, len(self.saved_ids), timeout)
+            self._runs.store_finish(self.series.finish, self.saved_ids, timeout)
 
     def _save_without_registry(self, run: GrantedRun) -> None:
         """Leave nothing of the closed series only in this process, except the reasons of its gaps."""
-        self._store_finish(run, NO_TIMEOUT)
+        self._store_finish(NO_TIMEOUT)
         if self.saved_ids:  # An acknowledgment proves that the registry has not ended the grant.
             self._release_start()
         self._stored_run = run

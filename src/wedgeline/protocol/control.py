@@ -327,6 +327,16 @@ class BindGrant(Message, frozen=True):
     has_unordered_frames: bool = False  # See `RecordSeriesFacts`.
 
 
+class ReserveFinish(Message, frozen=True):
+    """Reply: `FinishReservation`. A gateway that resumes a run gets its own id for a `SeriesFinish` of that run."""
+
+    run_id: Identifier
+
+
+class FinishReservation(Message, frozen=True):
+    object_id: int  # The registry no longer looks for the finish of an earlier gateway.
+
+
 class AwaitEarlierRuns(Message, frozen=True):
     """Reply: `Done`, once each grant that another client has used so far has its run, or after 10 s."""
 
@@ -1492,6 +1502,7 @@ AdminRequest = (
     | CreateRun
     | RenewGrants
     | BindGrant
+    | ReserveFinish
     | RecordGatewayBacklog
     | AwaitEarlierRuns
     | FinishRun
@@ -1531,6 +1542,7 @@ Reply = (
     | RunInfo
     | RunReservation
     | GrantList
+    | FinishReservation
     | EarlierBacklogs
     | RunList
     | RunLabels

@@ -206,6 +206,7 @@ class StateMachine:
             control.CreateRun: retention.create_run,
             control.RenewGrants: grant_issuer.renew_grants,
             control.BindGrant: grant_issuer.bind_grant,
+            control.ReserveFinish: grant_issuer.reserve_finish,
             control.RecordGatewayBacklog: grant_issuer.record_backlog,
             control.AwaitEarlierRuns: grant_recovery.await_earlier_runs,
             control.GetRun: run_requests.get_run,

@@ -216,7 +216,12 @@ class FrameSetRecord(Record):
 
     @property
     def awaited_finish_id(self) -> int | None:
-        return self.finish_id if self.finish is None else None
+        """A stored finish replaces only one that a gateway has requested without a count, as after a silence."""
+        finish = self.finish
+        is_open = finish is None or (
+            finish.until_next_sender and not finish.is_count_given and self.frame_count is None
+        )
+        return self.finish_id if is_open else None
 
 
 class ArchiveRecord(Record):

@@ -54,6 +54,9 @@ class FakeSender:
     def get_status(self):
         return SimpleNamespace(problem=None)
 
+    def wait_for_outcomes(self):
+        pass
+
     def close(self):
         pass
 
@@ -63,7 +66,7 @@ class FakeRun:
         self.name, self.processor, self.metadata, self.attachments = name, processor, metadata, attachments
         self.info, self.frame_set = info, frame_set
         self.wedge_size = 100
-        self.pause_reason = None
+        self.pause_reason = self.finish_object = None
 
     def call_when_bound(self, callback):
         callback()
@@ -110,15 +113,20 @@ class FakeClient:
 
     def __init__(self):
         self.runs = []
-        self.registry, self.records = self, None
+        self.registry = self.records = self
         self.reset_event = threading.Event()
         self._run_ids = itertools.count(1)
+
+    def write_object(self, *_):
+        """A stored finish has no effect, because the registry is never down."""
 
     def describe_problems(self):
         return "an outage"
 
     def call(self, request, *_):
-        """Answer `RecordSeriesFacts` and `SetPaused`, which are the only requests that the gateway sends itself."""
+        """Answer the only three requests that a writer sends itself."""
+        if isinstance(request, control.ReserveFinish):
+            return control.FinishReservation(1)
         run = next(run for run in self.runs if run.info.run_id == request.run_id)
         if isinstance(request, control.RecordSeriesFacts):
             run.frame_set.has_unordered_frames |= request.has_unordered_frames
@@ -127,6 +135,7 @@ class FakeClient:
             )
         else:
             run.pause_reason = request.reason
+        return control.Done()
 
     start_call = call
 
@@ -144,6 +153,7 @@ class FakeClient:
             run_id=run_id,
             frame_set_id=source.info.frame_set_id if source else run_id,
             parent_run_id=None,
+            primaries=[],
             expected_frame_count=expected_frame_count,
         )
         frame_set = source.frame_set if source else FrameSet()

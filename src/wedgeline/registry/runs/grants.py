@@ -83,6 +83,12 @@ class GrantIssuer:
         new_grants = self._issue_grants(call, request, request.spare_count - len(request.spare_ids) + len(obsolete_ids))
         return control.GrantList(new_grants, obsolete_ids, has_predecessor)
 
+    def reserve_finish(self, _: PendingCall, request: control.ReserveFinish) -> control.Reply:
+        record = self._state.get_run(request.run_id).frame_set.record
+        record.finish_id = self._state.allocate_id()
+        self._state.batches.put_record(record)
+        return control.FinishReservation(record.finish_id)
+
     def record_backlog(self, call: PendingCall, request: control.RecordGatewayBacklog) -> control.Reply:
         state, gateways = self._state, self._state.gateways
         own_id = next((each.record_id for each in gateways.records.values() if each.client_id == call.client_id), 0)
