@@ -263,7 +263,7 @@ class Pipeline(StandardReadable):
 
 def _convert_to_json(path: str, value: object) -> Any:
     """Return `value` with its NumPy values as JSON data. `path` names it in the error for any other type, or NaN."""
-    if isinstance(value, np.ndarray | np.generic):
+    if isinstance(value, np.ndarray | np.generic) and value.dtype.kind not in "mM":  # A time would lose its unit.
         value = value.tolist()
     if isinstance(value, Mapping):
         return {str(key): _convert_to_json(f"{path}.{key}", entry) for key, entry in value.items()}

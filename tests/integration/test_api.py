@@ -11,6 +11,7 @@ import pytest
 from tests.support import run_cli
 from tests.support.api import ApiProcess, create_name
 from wedgeline import Stage
+from wedgeline.cli import api as api_command
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +123,17 @@ def test_successor_keeps_the_token_and_stops_in_order(api, shared_cluster, tmp_p
         assert successor.token == api.token and "runs" in successor.call("GET", "/runs")
         successor.process.send_signal(signal.SIGTERM)
         assert successor.process.wait(120) == 0
+
+
+def test_api_keeps_the_token_that_another_creates_at_the_same_time(tmp_path, monkeypatch):
+    path, write_file = tmp_path / "token", api_command.write_file
+
+    def write_after_other_api(*arguments):
+        path.write_text("a" * 32)
+        write_file(*arguments)
+
+    monkeypatch.setattr(api_command, "write_file", write_after_other_api)
+    assert api_command._load_or_create_token(path) == "a" * 32 and list(tmp_path.iterdir()) == [path]
 
 
 def test_short_token_is_refused(shared_cluster, tmp_path):

@@ -148,7 +148,7 @@ def test_settings_take_numpy_values_and_none(session, client):
     engine(plans.count([detector, pipeline], per_shot=step))
     run = client.get_run(events[0]["pipeline-run_name"])
     assert (run.metadata["index"], run.image_format.geometry.beam_center) == (3, (10, 11))
-    for value in (object(), np.float32("nan")):
+    for value in (object(), np.float32("nan"), np.timedelta64(5, "ns")):
         with pytest.raises(FailedStatus) as failure:
             engine(plan_stubs.prepare(pipeline, {"metadata": {"index": value}}, wait=True))
         assert isinstance(cause := failure.value.__cause__, InvalidRequestError) and "metadata.index is" in str(cause)

@@ -94,6 +94,11 @@ def test_name_that_is_taken_after_the_request_fails_the_wait(beamline, client):
     detector.send_series(create_series(2, series_id=4))
     assert f"the series is stored as run {name}.2" in api.wait_for_result(name, 409)
     wait_for_frames(client, f"{name}.2", 2)
+    body = {"first_frame": 0, "columns": {"laser_on": [True]}}
+    assert f"{name}.2" in api.call("POST", f"/runs/{name}/frame-metadata", 409, json=body)
+    assert f"{name}.2" in api.call("PATCH", f"/runs/{name}/labels", 409, json={"sample": "a"})
+    assert f"{name}.2" in api.call("POST", f"/runs/{name}/finish", 409)
+    assert api.call("PATCH", f"/runs/{name}.2/labels", json={"sample": "a"})["labels"]["sample"] == "a"
 
 
 def test_geometry_that_does_not_fit_the_series_costs_no_frame_and_fails_the_wait(beamline, client):

@@ -143,6 +143,15 @@ class Backend:
         summaries = [RunSummary(*msgspec.structs.astuple(row)) for row in rows[:limit]]
         return RunPage(summaries, str(rows[limit - 1].run_id) if len(rows) > limit else None)
 
+    def get_run_to_change(self, name: str) -> Run:
+        """Raise `PreconditionError` if a scan has asked for `name`, but another run has it.
+
+        The scan's labels, finish or frame metadata would otherwise go to that other run.
+        """
+        run = self.get_client().get_run(name, self.timeout)
+        self._check_name_collision(name)
+        return run
+
     def get_run_status(self, name: str) -> RunStatus:
         return self.get_client().get_run(name, self.timeout).get_status(GAP_LIMIT, self.timeout)
 

@@ -138,7 +138,7 @@ async def set_labels(name: str, request: Request, backend: AppBackend) -> Respon
     changes = decode_json_body(await _read_body(request), dict[str, Any])  # `set_labels` names a wrong value's key.
 
     def apply_changes() -> Labels:
-        return Labels(backend.get_client().get_run(name, backend.timeout).set_labels(changes, backend.timeout))
+        return Labels(backend.get_run_to_change(name).set_labels(changes, backend.timeout))
 
     return _encode_response(await run_in_threadpool(apply_changes))
 
@@ -149,7 +149,7 @@ async def finish_run(name: str, request: Request, backend: AppBackend) -> Respon
     finish = decode_json_body(await _read_body(request) or b"{}", Finish)
 
     def apply_finish() -> RunStatus:
-        run = backend.get_client().get_run(name, backend.timeout)
+        run = backend.get_run_to_change(name)
         timeout = max(backend.timeout, SLOW_REQUEST_TIMEOUT)  # The registry may have to seal a session.
         run.finish(finish.frame_count, finish.reason, timeout, finish.stopped_early, force=finish.force)
         return run.get_status(GAP_LIMIT, backend.timeout)
@@ -164,7 +164,7 @@ async def add_frame_metadata(name: str, request: Request, backend: AppBackend) -
 
     def store_columns() -> StoredFrameMetadata:
         metadata = decode_json_body(body, FrameMetadata)
-        run = backend.get_client().get_run(name, backend.timeout)
+        run = backend.get_run_to_change(name)
         run.add_frame_metadata(metadata.first_frame, metadata.columns, max(backend.timeout, SLOW_REQUEST_TIMEOUT))
         return StoredFrameMetadata(metadata.first_frame, max(map(len, metadata.columns.values())))
 

@@ -101,8 +101,12 @@ def serve_api(
 
 def _load_or_create_token(path: Path) -> str:
     if not path.exists():
+        draft_path = path.resolve().with_name(f".{path.name}.{secrets.token_hex(4)}")
         try:
-            write_file(path, secrets.token_hex(32) + "\n", 0o600)
+            write_file(draft_path, secrets.token_hex(32) + "\n", 0o600)
+            with contextlib.ExitStack() as stack, contextlib.suppress(FileExistsError):
+                stack.callback(draft_path.unlink)
+                path.resolve().hardlink_to(draft_path)  # Unlike a rename, this keeps the token of another new API.
         except OSError as error:
             raise ConfigurationError(f"cannot create {path}: {error.strerror}; name another --token-file") from None
     return read_token(path)
