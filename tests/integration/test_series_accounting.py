@@ -10,6 +10,7 @@ from tests.support import allocate_port, wait_until
 from tests.support.api import ApiProcess, allocate_control_address, create_name, run_beamline, run_peakfinder
 from tests.support.gateway import Detector, assert_images, create_series, manage_gateways
 from tests.support.proxy import PartitionProxy
+from tests.support.sls import ScriptedPorts
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol import control
 
@@ -209,3 +210,16 @@ def test_run_without_a_unique_id_is_paused_if_a_start_may_be_lost(shared_cluster
         gateway.wait_for_events("run_finished")
     status = run.get_status()
     assert (status.saved_frame_count, "later series" in (status.pause_reason or "")) == (4, not has_date)
+
+
+def test_frame_numbers_that_pass_between_two_gateways_are_reported(shared_cluster, client, tmp_path):
+    skipped_numbers = []
+    with ScriptedPorts((1, 1), 512) as ports, manage_gateways(tmp_path) as start_gateway:
+        for first_number in (101, 103, 110):
+            gateway = start_gateway(shared_cluster, "--protocol", "sls", *ports.endpoints)
+            ports.wait_for_subscriptions(ports.endpoints)
+            ports.send_acquisition(range(first_number, first_number + 2), armed_count=2)
+            (run,) = gateway.wait_for_finished_runs(client, 1).values()
+            skipped_numbers.append(run.get_status().skipped_frame_numbers)
+            gateway.stop()
+    assert skipped_numbers == [None, None, (105, 109)]

@@ -7,9 +7,10 @@ from collections.abc import Callable
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RegistryResetError, WedgelineError
-from wedgeline.gateway.earlier_runs import RunIndex, list_gateway_runs, shares_endpoint, wait_for_earlier_runs
+from wedgeline.gateway.earlier_runs import RunIndex
 from wedgeline.gateway.hand_over import StatusRecord
 from wedgeline.gateway.ledger import merge_ranges, select_series_ids
+from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
@@ -68,9 +69,10 @@ class BacklogKeeper(threading.Thread):
             delay = POLL_INTERVAL
             try:
                 self._update_record(self._index.client)
-            except Exception as error:  # No run is created before this thread has loaded the earlier backlogs.
+            except Exception as error:
                 delay = RETRY_DELAY
                 if not self._index.grants.is_closed and not isinstance(error, RegistryResetError):
+                    self._index.is_backlog_loaded.set()  # The series that wait for this must be saved nevertheless.
                     fields = {"event": "retry", "error": str(error)}
                     has_traceback = not isinstance(error, WedgelineError)
                     logger.warning("recording the backlog failed and is retried", extra=fields, exc_info=has_traceback)
@@ -100,8 +102,7 @@ class BacklogKeeper(threading.Thread):
         self._recorded, self._adopted_ids = (client, backlog), []
         self._awaits_predecessor = any(entry.is_connected for entry in entries)
         if not is_loaded or not all(entry.is_connected for entry in entries):
-            wait_for_earlier_runs(client)
-            runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, self._settings)]
+            runs = self._index.load_runs(client)
             if not is_loaded:
                 self._load_predecessor([entry.backlog for entry in entries], runs)
             for entry in entries:
@@ -116,6 +117,10 @@ class BacklogKeeper(threading.Thread):
         series_ids += [last_id for backlog in backlogs for _, last_id in backlog.unsaved_series_ids[-1:]]
         if series_ids and self._settings.protocol == "stream-v2":
             self._ledger.record_predecessor(max(series_ids))
+        sls_runs = [run for run in runs if run.metadata["source"] == "sls" and "refused_by" not in run.metadata]
+        is_still_saving = self._awaits_predecessor and any(backlog.unsaved_series_ids for backlog in backlogs)
+        if sls_runs and self._settings.protocol == "sls" and not is_still_saving:
+            self._ledger.next_frame_number = _find_next_frame_number(sls_runs[-1])
         name = next((backlog.next_run_name for backlog in reversed(backlogs) if backlog.next_run_name), None)
         if name and all(run.metadata.get(REQUESTED_NAME_KEY) != name for run in runs):
             self._earlier_settings.status = NextRunStatus(name)
@@ -125,6 +130,15 @@ class BacklogKeeper(threading.Thread):
         saved_ids = _list_series_ids([run for run in runs if run.info.run_id > entry.backlog.earlier_run_id])
         self._ledger.adopt_backlog(entry.backlog, saved_ids)
         self._adopted_ids.append(entry.record_id)
+
+
+def _find_next_frame_number(run: Run) -> int | None:
+    """The rest of the armed count of an undeclared run becomes its own gap."""
+    status, first_numbers = run.get_status(0, NO_TIMEOUT), _list_series_ids([run])
+    frame_count = status.saved_frame_count + status.missing_frame_count
+    if not is_declared(status):
+        frame_count = max(frame_count, status.expected_frame_count or 0)
+    return first_numbers[0] + frame_count if first_numbers else None
 
 
 def _list_series_ids(runs: list[Run]) -> list[int]:

@@ -103,15 +103,16 @@ class RunIndex:
                 self._used_keys = None
 
     def ensure_loaded(self, client: Client) -> None:
+        if not self.is_backlog_loaded.is_set():
+            with record_registry_wait():
+                self.is_backlog_loaded.wait()
         if self._used_keys is None:
             with self._load_lock:
                 if self._used_keys is None:
-                    with record_registry_wait():
-                        self.is_backlog_loaded.wait()
                     self.load_runs(client)
 
-    def load_runs(self, client: Client) -> None:
-        """Add the ids of the runs that `find_runs` can return to the index."""
+    def load_runs(self, client: Client) -> list[Run]:
+        """Add the ids of the runs that `find_runs` can return to the index. Return the runs of these endpoints."""
         wait_for_earlier_runs(client)
         runs = list_gateway_runs(client)
         own_runs = [run for run in runs if shares_endpoint(run, self._settings)]
@@ -121,6 +122,7 @@ class RunIndex:
                 if self._used_keys is None:
                     self.earlier_joined_endpoints = _list_joined_endpoints(own_runs[-1]) if own_runs else []
                 self._used_keys = set(map(str, keys)).union(self._used_keys or ())
+        return own_runs
 
     def close(self) -> None:
         self.grants.close()

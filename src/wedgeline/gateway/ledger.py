@@ -5,7 +5,8 @@ Rules:
   that await their series. Its successor adopts that record. Whatever has no run by then is lost.
 - The record can be late, and a series can be lost before it reaches the gateway. So after a start and after an
   interruption, the `series_id` values between the previous series and the next one are lost too. A detector counts
-  them up. A JUNGFRAU has no such count, and a skip without an interruption is a series that was not streamed.
+  them up. A skip without an interruption is a series that was not streamed.
+- A JUNGFRAU counts frames instead. The numbers between its latest run and a gateway's first acquisition are lost.
 - The next run lists the lost ids in its metadata. Until then they stay in the backlog, for which status warns.
 """
 
@@ -58,6 +59,8 @@ class SeriesLedger:
         self._first_ids: Sequence[int] | None = None  # These series were open when this gateway's first was ready.
         self._predecessor_id: int | None = None  # This is the last series that an earlier gateway has seen.
         self._is_interrupted = False
+        self.next_frame_number: int | None = None  # This `frameNumber` follows the latest run of an earlier gateway.
+        self.first_series_id: int | None = None  # For a JUNGFRAU, this is the first `frameNumber` of an acquisition.
 
     def record_interruption(self) -> None:
         self._is_interrupted = True
@@ -84,6 +87,12 @@ class SeriesLedger:
         lost_ids = _remove_ids(backlog.unsaved_series_ids, saved_ids)
         with self._lock:
             self._add_lost_ids([*backlog.lost_series_ids, *lost_ids])
+
+    def find_skipped_frame_numbers(self, first_number: int | None) -> tuple[int, int] | None:
+        """Return the first and the last number that no gateway has saved before the acquisition at `first_number`."""
+        if first_number is None or first_number != self.first_series_id or self.next_frame_number is None:
+            return None
+        return (self.next_frame_number, first_number - 1) if first_number > self.next_frame_number else None
 
     def take_lost_ids(self) -> IdRanges:
         """Return the ids that the caller's run must list."""

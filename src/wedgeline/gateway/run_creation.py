@@ -71,6 +71,9 @@ class RunCreator:
         series.lost_series_ids = merge_ranges([*series.lost_series_ids, *self._index.ledger.take_lost_ids()])
         if series.lost_series_ids:
             extra["lost_series_ids"] = series.lost_series_ids
+        numbers = self._index.ledger.find_skipped_frame_numbers(series.key.series_id)
+        if numbers and start and UNCONVERTED_PART_KEY not in start.metadata:
+            extra["skipped_frame_numbers"] = numbers
         with contextlib.closing(series.creation_turn):
             return self._create_run(client, name, start, extra, is_unordered)
 

@@ -229,6 +229,8 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             self._handle_tick()
 
     def _start_writer(self, series: DetectorSeries) -> None:
+        if self._index.ledger.first_series_id is None:
+            self._index.ledger.first_series_id = series.key.series_id
         series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]
         attachments, endpoints = self._attachment_reader.start_read(), list(self._tracker.endpoints)

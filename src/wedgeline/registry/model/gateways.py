@@ -1,5 +1,7 @@
 """The backlogs that gateways record for their successors. gateway/ledger.py has the rules."""
 
+from collections.abc import Mapping
+
 from wedgeline.health.gateway_rules import describe_lost_series
 from wedgeline.protocol.status import Finding
 from wedgeline.registry.batches import BatchQueue
@@ -22,6 +24,7 @@ class GatewayTable:
         if record := self.records.pop(record_id, None):
             self._batches.delete_key(record.key)
 
-    def list_findings(self) -> list[Finding]:
-        backlogs = (record.backlog for record in self.records.values())
+    def list_findings(self, connection_counts: Mapping[str, int]) -> list[Finding]:
+        """Only a running gateway can end its warning, by its next run. A retired one would leave it for good."""
+        backlogs = (record.backlog for record in self.records.values() if connection_counts.get(record.client_id))
         return [describe_lost_series(backlog.lost_series_ids) for backlog in backlogs if backlog.lost_series_ids]

@@ -89,7 +89,7 @@ class Overview:
         is_repair_delayed = any(other.counts_as_replica and not other.is_up for other in locations.receivers.values())
         repair_rate = 0.0 if is_repair_delayed else self._reconciler.copier.byte_rate.get_rate(now)
         status = ClusterStatus(
-            findings=defects + state.gateways.list_findings(),
+            findings=defects + state.gateways.list_findings(state.connection_counts),
             registry_id=state.head.registry_id,
             coordinator=state.head.node_name or "",
             epoch=state.head.position.epoch,
