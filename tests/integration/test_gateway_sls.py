@@ -22,6 +22,7 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
+from wedgeline.gateway.sls.doubts import REPEAT_REASON
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
 from wedgeline.jungfrau.detector import ReadoutMode
@@ -287,8 +288,14 @@ def test_header_with_an_outlying_number_costs_only_its_piece(start_gateway, clie
             ports.send_image(0, number, origin=1)
             ports.send_image(1, 9000 if number == 4 else number, origin=1)
         ports.send_ends()
-        (run,) = gateway.wait_for_finished_runs(client, 1).values()
+        runs = gateway.wait_for_finished_runs(client, 1)
         gateway.stop()
+    run, side_run = runs["1"], client.get_run(f"{gateway.prefix}-9000-side")
+    assert (side_run.processor, side_run.metadata["source"], side_run.get_status().frame_count) == (None, "sls-side", 1)
+    pixels, metadata = read_images(side_run)[0]
+    assert np.array_equal(pixels[0, 256:], create_pixels(1, 9000, 256)) and (pixels[0, :256] == 0xFFFF).all()
+    assert (metadata["detector_frame_number"], metadata["port_index"]) == (9000, 1)
+    assert "does not fit" in metadata["side_reason"] and metadata["rx_jsonpara"] == {"sample": "lyso"}
     images = read_images(run)
     assert [metadata["missing_row_count"] for _, metadata in images.values()] == [0, 0, 0, 256, 0, 0, 0, 0]
     assert run.get_status().frame_count == 8 and np.array_equal(images[4][0], create_image(ports, 5))
@@ -577,3 +584,56 @@ def test_sigterm_to_every_process_saves_the_acquisitions_that_wait_for_a_port(st
             os.kill(pid, signal.SIGTERM)
         gateway.stop()
     assert [run.get_status().saved_frame_count for run in gateway.list_runs(client)] == [2, 2, 2]
+
+
+def test_missed_trigger_pauses_the_run_and_keeps_every_piece(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100, module_count=2)
+    with ScriptedPorts((1, 2), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number in range(11, 19):
+            for index in range(2):
+                timestamp = 1000 * (number + (index == 1 and number >= 15))
+                ports.send_image(index, number, origin=11, timestamp=timestamp)
+            wait_until(
+                lambda n=number: any(r.get_status().saved_frame_count > n - 11 for r in gateway.list_runs(client))
+            )
+        ports.send_ends()
+        gateway.stop()
+    run, side_run = gateway.list_runs(client)
+    assert "the timestamps of the ports 1 disagree" in run.get_status().pause_reason
+    entries = [metadata for _, metadata in read_images(run).values()]
+    assert [each.get("incomplete_ports") for each in entries] == [None] * 4 + [[1]] + [None] * 3
+    assert [each.get("other_exposure_ports") for each in entries] == [None] * 5 + [[1]] * 3
+    ((pixels, metadata),) = read_images(side_run).values()
+    assert np.array_equal(pixels[1], create_pixels(1, 15, 512).astype(int) - 100 - np.arange(512)[:, None])
+    assert metadata["detector_frame_number"] == 15 and side_run.attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()
+
+
+def test_scan_with_equal_headers_pauses_its_runs_including_the_finished_first_one(start_gateway, client):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        ports.send_acquisition([1, 2])
+        assert not gateway.wait_for_finished_runs(client, 1)["1"].get_status().is_paused
+        ports.send_acquisition([1, 2])
+        ports.send_acquisition([1, 2], addJsonHeader={"point": "3"})
+        runs = gateway.wait_for_finished_runs(client, 3)
+        gateway.stop()
+    assert [run.get_status().pause_reason for run in runs.values()] == [REPEAT_REASON, REPEAT_REASON, None]
+    assert runs["1.2"].metadata["initial_pause_reason"] == REPEAT_REASON and runs["1.2"].processor == gateway.prefix
+
+
+@pytest.mark.parametrize("is_paused_by_user", [False, True])
+def test_lost_first_frame_of_a_module_pauses_the_run_until_its_end(start_gateway, client, is_paused_by_user):
+    with ScriptedPorts((1, 2), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        for index, origin in enumerate((11, 12)):
+            ports.send_frames(range(origin, 15), [index], origin=origin, armed_count=4, timestamp=0)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 4)
+        assert "the ports 1 have started at another frameNumber" in run.get_status().pause_reason
+        if is_paused_by_user:
+            run.resume()
+            run.pause()
+        ports.send_ends()
+        gateway.wait_for_events("run_finished")
+    assert (run.get_status().is_paused, run.get_status().pause_reason) == (is_paused_by_user, None)

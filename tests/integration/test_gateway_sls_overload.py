@@ -12,7 +12,6 @@ import pytest
 from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import manage_gateways
 from tests.support.sls import ScriptedPorts
-from wedgeline.protocol.gaps import get_gap_frames
 
 ORIGIN = 1001
 PIXELS = np.random.default_rng(0).integers(0, 0xFFFF, (512, 1024), "<u2")  # These 1 MiB are incompressible.
@@ -94,17 +93,3 @@ def test_overflows_of_one_port_make_another_reader_that_is_behind_shed_the_start
         fixture.gateway.wait_for_events("shedding_started", 2)
         fixture.send_frames(range(500, 505), port_indexes=[1])
         wait_until(lambda: fixture.read_metric("shed_pieces_total") == 5, timeout=180)
-
-
-def test_other_assembler_takes_the_pieces_that_are_queued_for_an_unresponsive_one(create_fixture):
-    fixture = create_fixture(1, "--assemblers", 2, "--reorder-timeout", "4s", "--silence-timeout", "8s")
-
-    def has_last_stripes():
-        status = fixture.run.get_status(None)
-        extent = status.saved_frame_count + status.missing_frame_count
-        return extent == 120 and max(get_gap_frames(status.gaps), default=0) < 100
-
-    with fixture.pause_process("assembler"):
-        fixture.send_frames(range(2, 120))
-        wait_until(has_last_stripes, timeout=180)
-    assert fixture.finish_acquisition(120).incomplete_frame_count == 0

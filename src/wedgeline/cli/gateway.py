@@ -32,6 +32,7 @@ from wedgeline.protocol.labels import parse_labels
 logger = logging.getLogger(__name__)
 
 STARTUP_TIMEOUT = 2.0
+LOSS_METRICS = ("dropped_frames", "skipped_frame_numbers", "discarded_pieces", "shed_pieces")
 MIN_INTERRUPT_INTERVAL = 1.0  # A wrapper that forwards signals delivers one Ctrl-C twice.
 
 
@@ -207,5 +208,4 @@ def run_gateway(
         _install_signal_handlers(gateway.stop, gateway.abort)
         gateway.serve()
     metrics = gateway.get_metrics()
-    has_lost_frames = metrics["gateway_dropped_frames_total"] or metrics.get("gateway_skipped_frame_numbers_total")
-    return EXIT_GAPS if has_lost_frames else None
+    return EXIT_GAPS if any(metrics.get(f"gateway_{name}_total") for name in LOSS_METRICS) else None

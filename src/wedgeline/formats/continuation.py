@@ -10,7 +10,8 @@ import msgspec
 from wedgeline.formats.stream_v2 import GoniometerAxis, StartMessage
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 
-GATEWAY_SOURCES = ("stream-v2", "sls")  # A gateway records its protocol as the metadata `source`.
+SIDE_SOURCE = "sls-side"  # A run with this `source` holds the pieces of a JUNGFRAU that have joined no frame.
+GATEWAY_SOURCES = ("stream-v2", "sls", SIDE_SOURCE)  # A gateway records its protocol as the metadata `source`.
 IMPORTED_KEY = "is_imported"  # No gateway continues or finishes a run that has it in its metadata.
 
 

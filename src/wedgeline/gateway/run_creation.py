@@ -12,6 +12,7 @@ from wedgeline.client.client import Client
 from wedgeline.client.creation import build_run_request, build_stage_requests, register_run
 from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, RunExistsError
+from wedgeline.formats.continuation import SIDE_SOURCE
 from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
@@ -20,6 +21,7 @@ from wedgeline.gateway.earlier_runs import JOINED_ENDPOINTS_KEY, RunIndex
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.ledger import merge_ranges
 from wedgeline.gateway.next_run_settings import apply_geometry
+from wedgeline.gateway.run_pause import PAUSE_REASON_KEY
 from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries, SeriesStart
 from wedgeline.gateway.settings import MAX_BASE_NAME_LENGTH, NO_TIMEOUT, GatewaySettings, format_run_name
 from wedgeline.gateway.user_data import describe_user_data, is_store_only
@@ -64,6 +66,8 @@ class RunCreator:
         name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
         if start and UNCONVERTED_PART_KEY in start.metadata:
             name += "-unconverted"
+        if start and start.metadata.get("source") == SIDE_SOURCE:
+            name += "-side"
         extra: dict[str, Any] = dict(flags)
         problems = [each.status.problem for each in series.earlier_settings if each.is_discarded]
         if problems and not series.hand_over:
@@ -143,6 +147,8 @@ class RunCreator:
             paths = ", ".join(map(ascii, map(str, missing_paths)))
             metadata["attachment_error"] = f"the gateway could not read {paths:.1000}"
         processor = None if geometry_error else self._select_processor(metadata)
+        if pause_reason := series.pause.reason:
+            metadata[PAUSE_REASON_KEY] = pause_reason
         expected_count = series.armed_count if start else None
         request = build_run_request(
             name,
@@ -157,6 +163,7 @@ class RunCreator:
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
         problems = list_geometry_problems(start.message) if start else []
         run = self._index.grants.start_run(client, request, attachments, stages, is_unordered, series.creation_turn)
+        series.pause.add_run(run, pause_reason)
         self._index.ledger.record_run(run.info.run_id)
         fields = {"processor": processor, "number_of_images": expected_count, **series.key._asdict()}
 

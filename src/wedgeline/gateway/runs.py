@@ -60,6 +60,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import RunStatus
+from wedgeline.rpc.registry_waits import record_registry_wait
 from wedgeline.sender.api import Sender
 from wedgeline.sender.remote import RemotePayload
 
@@ -200,6 +201,7 @@ class SeriesRuns:
                     is_resumed=True,
                 )
                 series.stored_ids = saved_ids
+                series.pause.add_run(latest, None)
                 if hand_over := series.hand_over:
                     series.hand_over = None
                     hand_over.record.discard_settings(f"their series continues run {latest.name}")
@@ -217,6 +219,9 @@ class SeriesRuns:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
         if (main := self._main) is None:
             return
+        while not self._series.pause.wait_for_registry(0) and self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY:
+            with record_registry_wait():
+                self._series.pause.wait_for_registry(MARK_TIMEOUT)
         # The resumed run has another start message.
         if self._has_late_start(main) and main.start_fingerprint is not None:
             self.leave_conflicting_run(keeps_start=True)

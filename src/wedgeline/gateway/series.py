@@ -11,8 +11,10 @@ import numpy as np
 from pyroaring import BitMap
 
 from wedgeline.formats.stream_v2 import SeriesKey, StartMessage
+from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageQueue
 from wedgeline.gateway.creation_order import CreationTurn
+from wedgeline.gateway.run_pause import RunPause
 from wedgeline.protocol.records import Payload
 
 if TYPE_CHECKING:
@@ -128,6 +130,8 @@ class DetectorSeries:
     earlier_settings: "list[StatusRecord]" = field(default_factory=list)
     lost_series_ids: list[tuple[int, int]] = field(default_factory=list)  # The writer takes these from the ledger.
     creation_turn: CreationTurn = field(default_factory=CreationTurn)  # By default, the run awaits no other.
+    pause: RunPause = field(default_factory=RunPause)
+    attachment_reads: AttachmentReads | None = None  # By default, the files are read when the writer is created.
     holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.
     received_ids: BitMap = field(default_factory=BitMap)
     stored_ids: BitMap = field(default_factory=BitMap)  # The resumed run already had these images.

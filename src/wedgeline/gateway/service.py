@@ -233,7 +233,10 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             self._index.ledger.first_series_id = series.key.series_id
         series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]
-        attachments, endpoints = self._attachment_reader.start_read(), list(self._tracker.endpoints)
+        attachments, endpoints = (
+            series.attachment_reads or self._attachment_reader.start_read(),
+            list(self._tracker.endpoints),
+        )
         self._pool.add_writer(
             SeriesWriter(self._index, self._settings, self._buffer, series, attachments, predecessors, endpoints)
         )
@@ -257,7 +260,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             self._reported_rejection_count += count
             self._next_report_time = now + REPORT_INTERVAL
             fields = {"event": "rejected_message", "message_count": count, **self._last_rejection}
-            logger.error("messages were malformed or exceeded a limit, and were not stored", extra=fields)
+            logger.error("messages were malformed or exceeded a limit, and are not in their runs", extra=fields)
         if count := self._buffer.dropped_frame_count - self._reported_drop_count:
             self._reported_drop_count += count
             self._next_report_time = now + REPORT_INTERVAL

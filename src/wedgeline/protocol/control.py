@@ -469,6 +469,7 @@ class SetPaused(Message, frozen=True):
     run_id: Identifier
     is_paused: bool
     # The reason says why the run needs an operator. Status shows it until the run is resumed.
+    # A resume with a reason applies only to a run that is paused for that reason.
     reason: Text | None = None
 
 

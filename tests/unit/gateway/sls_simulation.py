@@ -9,17 +9,20 @@ import itertools
 import random
 from collections import defaultdict
 from dataclasses import dataclass, field
+from types import SimpleNamespace
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import ImageBuffer
+from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import FrameCollector
 from wedgeline.gateway.sls.header import Header, ImageReceived
 from wedgeline.gateway.sls.port import PortState
-from wedgeline.gateway.sls.tracker import AcquisitionTracker, Description, compute_unresponsive_timeout
+from wedgeline.gateway.sls.tracker import AcquisitionTracker, Description
 
 TIMEOUT = 1.0
 SILENCE_TIMEOUT = 8.0
@@ -39,8 +42,19 @@ class TrueAcquisition:
     # These are pairs of a port and a frame index. slsReceiver never had the first, and has dropped the second.
     omitted: set = field(default_factory=set)
     dropped: set = field(default_factory=set)
+    padded: set = field(default_factory=set)  # slsReceiver has had no packet of these, and sends padding.
+    missed_triggers: dict = field(default_factory=dict)  # By port: the index of the exposure that it does not take.
+    number_offsets: dict = field(default_factory=dict)  # By port: how much higher its counter is.
+    start_frame_count: int | None = None  # The detector is started again after this many frames.
+    start_offsets: dict = field(default_factory=dict)  # By port and index of the start: the ticks that its clock leads.
+    has_timestamps: bool = True
     header_changes: dict = field(default_factory=dict)  # By port and frame index: the fields that are wrong.
     end_counts: dict = field(default_factory=dict)  # By port. The default is 1.
+
+
+class Pixels(NamedTuple):
+    port: int
+    truth: tuple  # This is the true acquisition index, and the number that the exposure has on a healthy port.
 
 
 @dataclass
@@ -48,6 +62,16 @@ class StoredRun:
     series: object
     first_frame_number: int
     frames: dict = field(default_factory=dict)  # By image id and port: the true acquisition index and frame number.
+    unpaused_ids: set = field(default_factory=set)  # These frames reached the writer while the run was not paused.
+    shifted_ids: set = field(default_factory=set)  # These frames name a port in `other_exposure_ports`.
+
+    @property
+    def is_paused(self):
+        return self.series.pause.reason is not None
+
+    @property
+    def mixed_ids(self):
+        return {image_id for image_id, pieces in self.frames.items() if len(set(pieces.values())) > 1}
 
     @property
     def acquisition_indexes(self):
@@ -62,18 +86,19 @@ class Simulation:
         self._link_times = defaultdict(float)
         self.lags = [self._random.uniform(0, max_lag) for _ in range(port_count)]
         settings = GatewaySettings(endpoints=["tcp://a:1"], processor="p", silence_timeout=SILENCE_TIMEOUT)
-        self._unresponsive_timeout = compute_unresponsive_timeout(settings)
         self._buffer = ImageBuffer(1 << 40, lambda _: False)
         self.tracker = AcquisitionTracker(
             settings,
             self._buffer,
             self._describe,
+            self._describe_side_run,
             self._announce_run,
             self._send_routes,
             self._assign_segment,
             self._reject_segment,
+            self._reject_header,
         )
-        self.tracker.matcher.max_waiting_bytes = 512 << 20  # This is the limit with a buffer of 8 GiB or more.
+        self.side_pieces = []  # Each is a delivery that a side run has.
         self.runs, self.delivered = [], set()  # Each delivery is a port, an acquisition index and a frame number.
         self.announced_runs = []  # `runs` has the order in which the matcher has opened them.
         self.clocks = [(0, 1.0)] * port_count  # Each port's timestamps have this offset, and this factor.
@@ -87,7 +112,7 @@ class Simulation:
             self._start_reader(port)
         for _ in range(assembler_count):
             self._start_assembler()
-        self.end_time, self.discarded_count = 0.0, 0
+        self.end_time = 0.0
 
     def schedule(self, time, function, *arguments):
         heapq.heappush(self._queue, (time, next(self._order), function, arguments))
@@ -109,6 +134,7 @@ class Simulation:
             self.now = tick_time
             self._tick()
             is_idle = not (self.tracker.open_acquisitions or self.tracker.matcher.pending or self._queue)
+            is_idle = is_idle and not self.tracker.side_runs.list_series()
             is_idle = is_idle and not self.tracker.outlier_filter.list_held_ports()
             if is_idle and self.now > self.end_time:
                 break
@@ -131,9 +157,6 @@ class Simulation:
         del self._collectors[name := next(iter(self._collectors))]
         availabilities = {name: False} | dict.fromkeys(self._collectors, True)
         self.schedule(self.now + TIMEOUT, self.tracker.set_assemblers, availabilities)
-        if self._unresponsive_timeout < link_timeout:
-            time = self.now + self._unresponsive_timeout
-            self.schedule(time, self.tracker.set_assemblers, availabilities, frozenset([name]))
         self.schedule(self.now + link_timeout, self._update_assemblers)
 
     def pause_assembler(self, duration):
@@ -152,7 +175,8 @@ class Simulation:
 
     def insert_image(self, port, changes):
         """Deliver the latest image of `port` again, with `changes` to its header."""
-        self._receive_message(port, "inserted", replace(self._latest_headers[port], **changes))
+        header = replace(self._latest_headers[port], **changes)
+        self._receive_message(port, ("inserted", header.frame_number), header)
 
     def _send(self, link, function, *arguments, has_time=False):
         self._link_times[link] = time = max(self._link_times[link], self.now + self._random.uniform(0, 0.004))
@@ -170,12 +194,20 @@ class Simulation:
             )
             if port == self._port_count - 1 and self.pause[0] <= time < self.pause[1]:
                 time = self.pause[1]
-            self.schedule(time, self._receive_message, port, index, header)
+            self.schedule(
+                time, self._receive_message, port, (index, acquisition.first_frame_number + frame_index), header
+            )
 
+        missed_index = acquisition.missed_triggers.get(port, acquisition.frame_count)
         for frame_index in range(acquisition.frame_count):
-            if (port, frame_index) in acquisition.omitted:
+            is_padding = (port, frame_index) in acquisition.padded
+            if (port, frame_index) in acquisition.omitted or frame_index == missed_index or (is_padding and not origin):
                 continue
-            number = acquisition.first_frame_number + frame_index
+            number = acquisition.first_frame_number + frame_index + acquisition.number_offsets.get(port, 0)
+            number -= frame_index > missed_index
+            start_index, period_count = divmod(frame_index, acquisition.start_frame_count or acquisition.frame_count)
+            offset, factor = self.clocks[port]
+            offset += acquisition.start_offsets.get((port, start_index), 0)
             origin = number if origin is None else origin
             armed_count = acquisition.armed_count
             header = Header(
@@ -190,11 +222,14 @@ class Simulation:
                 frame_number=number,
                 frame_index=number - origin,
                 packet_number=128,
-                timestamp=round(frame_index * acquisition.period * 1e7 * self.clocks[port][1]) + self.clocks[port][0],
+                timestamp=(round(period_count * acquisition.period * 1e7 * factor) + offset)
+                * acquisition.has_timestamps,
                 bunch_id=acquisition.first_bunch_id and acquisition.first_bunch_id + frame_index,
                 add_json_header={"sample": acquisition.sample},
                 progress=100 * (number - origin + 1) / armed_count if armed_count else 0,
             )
+            if is_padding:
+                header = replace(header, packet_number=0, timestamp=0, bunch_id=0)
             if (port, frame_index) not in acquisition.dropped:
                 changes = acquisition.header_changes.get((port, frame_index), {})
                 schedule_message(frame_index, replace(header, **changes), "changed" if changes else index)
@@ -203,10 +238,7 @@ class Simulation:
 
     def _start_reader(self, port):
         def handle_event(event, now):
-            if isinstance(event, messages.PiecesDiscarded):
-                self.discarded_count += event.count
-            else:
-                self.tracker.outlier_filter.add_event(str(port), event, now)
+            self.tracker.outlier_filter.add_event(str(port), event, now)
 
         self._readers[port] = PortState(lambda event: self._send(("reader", port), handle_event, event, has_time=True))
         self._routes[port] = self.tracker.list_routes()
@@ -218,11 +250,12 @@ class Simulation:
     def _update_assemblers(self):
         self.tracker.set_assemblers(dict.fromkeys(self._collectors, True))
 
-    def _receive_message(self, port, index, header):
+    def _receive_message(self, port, truth, header):
         if (reader := self._readers.get(port)) and header:
             self._latest_headers[port] = header
-            self.delivered.add((port, index, header.frame_number))
-            reader.add_image(ImageReceived(header, (index, header.frame_number)))
+            if not header.is_padding:
+                self.delivered.add((port, *truth))
+            reader.add_image(ImageReceived(header, Pixels(port, truth)))
             self._send_pieces(port, reader)
         elif reader:
             reader.add_end()
@@ -234,45 +267,59 @@ class Simulation:
     def _route_piece(self, port, reader, image):
         if self._readers.get(port) is not reader:
             return
-        if route := self._routes[port].get(image.acquisition.number):
-            if (name := messages.select_assembler(route, image.image_id)) not in self._collectors:
-                self.schedule(self.now + TICK_INTERVAL, self._route_piece, port, reader, image)
-                return
-            facts = image.header.bunch_id, image.header.timestamp, 0, None, image.monotonic_first_id
-            position = image.acquisition, image.header.port_index, image.image_id
-            piece = messages.Piece(*position, 1, 0, 0, *facts, image.first_timestamp)
-            self._send((port, name), self._collectors[name].add_piece, piece, image.pixels, has_time=True)
+        header, position = image.header, (image.acquisition, image.header.port_index, image.image_id)
+        piece = image.complete_piece(messages.Piece(*position, 1, 0, 0, header.bunch_id, header.timestamp, 0))
+        piece, route = messages.select_route(self._routes[port], piece)
+        if (name := messages.select_assembler(route, image.image_id)) not in self._collectors:
+            self.schedule(self.now + TICK_INTERVAL, self._route_piece, port, reader, image)
+            return
+        self._send((port, name), self._collectors[name].add_piece, piece, image.pixels, has_time=True)
         reader.release_image(image.segment, image.image_id)
 
     def _describe(self, acquisition):
-        info = messages.AcquisitionInfo(acquisition.number, acquisition.first_frame_number, acquisition.layout)
+        armed_count = next(filter(None, (each.start.armed_count for each in acquisition.members.values())), None)
+        position = acquisition.number, acquisition.first_frame_number, acquisition.layout
         self.skipped_numbers[acquisition.first_frame_number] = acquisition.skipped_numbers
-        armed_count = next(iter(acquisition.members.values())).start.armed_count
+        info = messages.AcquisitionInfo(*position, armed_count=armed_count)
         return Description(info, SeriesKey(None, acquisition.first_frame_number), None, armed_count)
 
+    def _describe_side_run(self, request, _):
+        return SeriesStart(SimpleNamespace(series=SeriesKey("side", request.first_frame_number)), b"", "side")
+
     def _announce_run(self, series):
-        self.announced_runs.append(self.runs[series.number])
+        self.announced_runs += [run for run in self.runs if run.series is series]
 
     def _send_routes(self):
-        new_series = [series for series in self.tracker.list_open_series() if series.number >= len(self.runs)]
-        self.runs += [StoredRun(series, series.key.series_id) for series in new_series]
+        for tracked in list(self.tracker.open_acquisitions.values()):
+            if tracked.info.number == len(self.runs):
+                self.runs.append(StoredRun(tracked.series, tracked.info.first_frame_number))
         for port in self._readers:
             self._send(("leader", port), self._routes.__setitem__, port, self.tracker.list_routes())
 
     def _assign_segment(self, endpoint, _, assignment):
-        port = int(endpoint)
+        self._send_decision(int(endpoint), PortState.assign_segment, assignment)
 
-        def apply_assignment(reader):
-            reader.assign_segment(assignment)
+    def _reject_segment(self, endpoint, rejection):
+        self._send_decision(int(endpoint), PortState.reject_segment, rejection)
+
+    def _reject_header(self, endpoint, rejection):
+        self.rejections.append((int(endpoint), rejection.reason))
+        self._reject_segment(endpoint, rejection)
+
+    def _send_decision(self, port, handle_message, message):
+        def apply_decision(reader):
+            handle_message(reader, message)
             self._send_pieces(port, reader)
 
         if port in self._readers:
-            self._send(("leader", port), apply_assignment, self._readers[port])
+            self._send(("leader", port), apply_decision, self._readers[port])
 
-    def _reject_segment(self, endpoint, rejection):
-        self.rejections.append((port := int(endpoint), rejection.error))
-        if port in self._readers:
-            self._send(("leader", port), self._readers[port].remove_segment, rejection.index)
+    def _store_side_pieces(self, name, side_pieces):
+        for piece, pixels in side_pieces:
+            request = messages.ReserveSideIds(messages.SideFormat(piece.acquisition.layout), 1, 0, piece.side_reason)
+            assert self.tracker.side_runs.reserve_ids(name, request, self.now) is not None
+            self.tracker.side_runs.add_images(name, request.format, [b"image"])
+            self.side_pieces.append((pixels.port, *pixels.truth))
 
     def _tick(self):
         for port, reader in self._readers.items():
@@ -283,11 +330,20 @@ class Simulation:
         for name, collector in self._collectors.items():
             collector.set_acquisitions(self.tracker.describe_acquisitions(self.now), self.now)
             floors = collector.expire_frames(self.now)
-            for frame in collector.take_frames():
+            frames, side_pieces = collector.take_output()
+            for frame in frames:
                 self.assembler_names[frame.image_id] = name
                 run = self.runs[frame.acquisition.number]
                 is_new = frame.image_id not in run.series.received_ids
+                if frame.report:
+                    self.tracker.record_report(frame.acquisition.number, frame.report)
                 self.tracker.add_frames(frame.acquisition.number, [(frame.image_id, b"image", 0)])
                 if is_new and frame.image_id in run.series.received_ids:
-                    run.frames[frame.image_id] = {port: truth for port, (_, truth) in frame.pieces.items()}
+                    assert all(index == pixels.port for index, (_, pixels) in frame.pieces.items())
+                    run.frames[frame.image_id] = {port: pixels.truth for port, (_, pixels) in frame.pieces.items()}
+                    if frame.report and frame.report.shifted_ports:
+                        run.shifted_ids.add(frame.image_id)
+                    if not run.is_paused:
+                        run.unpaused_ids.add(frame.image_id)
             self.tracker.set_floors(name, floors)
+            self._store_side_pieces(name, side_pieces)

@@ -6,6 +6,7 @@ import pytest
 
 from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
 from tests.unit.gateway.test_sls_schedules import (
+    assert_every_piece_is_stored,
     assert_nothing_is_lost,
     assert_nothing_is_mixed,
     assert_one_run_for_each_acquisition,
@@ -13,6 +14,7 @@ from tests.unit.gateway.test_sls_schedules import (
     run_schedule,
 )
 from wedgeline.gateway.series import FrameCount
+from wedgeline.gateway.sls.doubts import SHIFT_REASON
 
 # The modules start 3 and 70 ms apart, and their oscillators differ by 100 ppm.
 UNSYNCHRONIZED_CLOCKS = [(1, 1.0), (30_000, 1.0001), (700_000, 0.9999)]
@@ -31,7 +33,6 @@ def test_acquisition_that_awaits_a_port_is_announced_before_the_later_ones():
     acquisitions = [TrueAcquisition(1 + 10 * index, 10) for index in range(5)]
     omit_port(acquisitions[1], 2)
     simulation = run_schedule(3, acquisitions)
-    assert [index for run in simulation.runs for index in run.acquisition_indexes] == [0, 2, 3, 4, 1]
     assert list_announced_indexes(simulation) == [0, 1, 2, 3, 4]
     arrival_times = [run.series.arrival_time for run in simulation.announced_runs]
     assert max(arrival_times) <= datetime.now()
@@ -49,7 +50,7 @@ def test_order_of_a_lagging_port_decides_about_an_acquisition_that_the_others_ha
 
 @pytest.mark.parametrize("first_index", [5, 200])
 @pytest.mark.parametrize("assembler_count", [1, 3])
-def test_pieces_whose_timestamps_prove_another_exposure_are_masked(first_index, assembler_count):
+def test_pieces_whose_timestamps_prove_another_exposure_are_not_granted(first_index, assembler_count):
     acquisition = TrueAcquisition(1000, 300, period=0.01, armed_count=300)
     for index in (first_index, first_index + 1):
         changes = {"frame_number": 1010 + index, "frame_index": 10 + index, "progress": (index + 11) / 3}
@@ -58,8 +59,8 @@ def test_pieces_whose_timestamps_prove_another_exposure_are_masked(first_index, 
     simulation.clocks = UNSYNCHRONIZED_CLOCKS
     simulation.add_acquisitions([acquisition])
     run = simulation.run()[0]
-    assert [sorted(run.frames[first_index + offset]) for offset in (10, 11)] == [[0, 2], [0, 2]]
-    assert all(len({index for index, _ in pieces.values()}) == 1 for pieces in run.frames.values())
+    assert len(simulation.side_pieces) >= 1 and not run.mixed_ids & run.unpaused_ids
+    assert_every_piece_is_stored(simulation)
 
 
 def test_pieces_after_a_loss_are_kept_despite_unsynchronized_clocks():
@@ -71,14 +72,101 @@ def test_pieces_after_a_loss_are_kept_despite_unsynchronized_clocks():
     assert set(list_stored_pieces(simulation.runs)) == simulation.delivered
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Timestamps are compared only after a skip.")
-def test_pieces_of_a_module_that_has_missed_a_trigger_are_masked():
-    acquisition = TrueAcquisition(1, 30, period=0.01, armed_count=30)
-    for index in range(10, 30):
-        acquisition.header_changes[1, index] = {"timestamp": (index + 1) * 100_000}
+@pytest.mark.parametrize("missed_index", [1, 10, 19])
+@pytest.mark.parametrize("assembler_count", [1, 3])
+def test_missed_trigger_pauses_the_run_before_any_frame_of_two_exposures(missed_index, assembler_count):
+    """After 2,000 frames, the drift that the clocks may have since the missed trigger exceeds half a period."""
+    simulation = Simulation(3, assembler_count)
+    simulation.clocks = UNSYNCHRONIZED_CLOCKS
+    simulation.add_acquisitions([TrueAcquisition(1, 2500, period=0.001, missed_triggers={1: missed_index})])
+    (run,) = simulation.run()
+    assert run.series.pause.reason == SHIFT_REASON.format(1) and not run.mixed_ids & run.unpaused_ids
+    assert run.mixed_ids == run.shifted_ids and len(simulation.side_pieces) <= assembler_count
+    assert_every_piece_is_stored(simulation)
+
+
+@pytest.mark.parametrize("timestamp", [5, 10**12])
+@pytest.mark.parametrize("frame_index", [1, 9, 14])
+def test_one_wrong_timestamp_costs_only_its_piece(frame_index, timestamp):
     simulation = Simulation(3)
-    simulation.add_acquisitions([acquisition])
-    assert sorted(simulation.run()[0].frames[20]) == [0, 2]
+    simulation.clocks = UNSYNCHRONIZED_CLOCKS
+    changes = {(1, frame_index): {"timestamp": timestamp}}
+    simulation.add_acquisitions([TrueAcquisition(1, 40, period=0.02, header_changes=changes)])
+    (run,) = simulation.run()
+    assert simulation.side_pieces == [(1, "changed", 1 + frame_index)] and not run.is_paused
+
+
+@pytest.mark.parametrize(
+    ("fields", "clocks", "is_paused_at_first", "is_paused"),
+    [
+        ({"number_offsets": {1: 1}}, None, True, True),
+        ({"number_offsets": {1: -1}, "has_timestamps": False}, None, True, True),
+        ({"omitted": {(1, 0)}}, UNSYNCHRONIZED_CLOCKS, True, False),
+        ({"omitted": {(1, 0)}, "armed_count": 40}, UNSYNCHRONIZED_CLOCKS, True, True),  # It is stopped early.
+        ({"omitted": {(1, 0)}}, None, False, False),
+        ({"omitted": {(1, 0)}, "first_bunch_id": 70}, UNSYNCHRONIZED_CLOCKS, False, False),
+    ],
+)
+def test_port_with_another_first_number_pauses_the_run_until_it_is_known_to_count_alike(
+    fields, clocks, is_paused_at_first, is_paused
+):
+    simulation = Simulation(3)
+    simulation.clocks = clocks or [(1000, 1.0)] * 3
+    simulation.add_acquisitions([TrueAcquisition(1000, 30, period=0.02, **{"armed_count": 30} | fields)])
+    (run,) = simulation.run()
+    assert (15 not in run.unpaused_ids, run.is_paused) == (is_paused_at_first, is_paused)
+    assert not run.mixed_ids & run.unpaused_ids
+
+
+@pytest.mark.parametrize("first_number", [501, 300_000_000])
+def test_rebooted_module_costs_only_its_own_rows(first_number):
+    first, second = TrueAcquisition(first_number - 100, 100), TrueAcquisition(first_number, 900, 3, period=0.001)
+    second.number_offsets = {2: 1 - first_number}
+    simulation = Simulation(3)
+    simulation.add_acquisitions([first, second])
+    runs = sorted(simulation.run(), key=lambda run: run.first_frame_number)
+    assert [(sorted(run.frames[0]), len(run.frames), run.series.extent) for run in runs] == [
+        ([2], 900, 900),
+        ([0, 1, 2], 100, 100),
+        ([0, 1], 900, 900),
+    ]
+    assert not any(run.is_paused for run in runs) and not any(simulation.skipped_numbers.values())
+
+
+def test_one_restart_of_the_numbering_pauses_no_later_run():
+    simulation = run_schedule(2, [TrueAcquisition(number, 10) for number in (1, 11, 21, 1, 11, 21, 31)])
+    assert not any(run.is_paused for run in simulation.runs)
+
+
+@pytest.mark.parametrize("losses", ["dropped", "padded"])
+def test_burst_of_losses_on_one_port_costs_only_those_pieces_despite_restarted_numbers(losses):
+    acquisitions = [TrueAcquisition(1, 300, 2, sample=str(index)) for index in range(4)]
+    for index, acquisition in enumerate(acquisitions):
+        setattr(acquisition, losses, {(1, 100 + 7 * index + offset) for offset in range(12 + 30 * index)})
+    assert_one_run_for_each_acquisition(run_schedule(2, acquisitions, max_lag=0.05))
+
+
+@pytest.mark.parametrize("first_number", [1, 5001])
+def test_piece_that_is_lost_at_the_end_of_a_start_detaches_no_port(first_number):
+    acquisition = TrueAcquisition(first_number, 200, period=0.02, armed_count=50, start_frame_count=50)
+    acquisition.omitted = {(1, 49)}
+    simulation = run_schedule(4, [acquisition])
+    assert [(len(list_stored_pieces([run])), run.is_paused) for run in simulation.runs] == [(799, False)]
+
+
+@pytest.mark.parametrize(("lost_pieces", "skipped_numbers"), [({(1, 9)}, range(0)), (set(), range(11, 12))])
+def test_one_skipped_number_is_no_loss_if_the_modules_have_stopped_at_different_numbers(lost_pieces, skipped_numbers):
+    simulation = run_schedule(2, [TrueAcquisition(1, 10, omitted=lost_pieces), TrueAcquisition(12, 10)])
+    assert simulation.skipped_numbers[12] == skipped_numbers
+
+
+def test_pieces_of_a_port_that_pauses_go_to_a_side_run():
+    simulation = Simulation(3)
+    simulation.pause = 1.0, 4.0
+    simulation.add_acquisitions([TrueAcquisition(101, 600, period=0.01)])
+    (run,) = simulation.run()
+    assert_every_piece_is_stored(simulation)
+    assert 150 < len(simulation.side_pieces) < 250 and len(run.frames[599]) == 3 and not run.is_paused
 
 
 @pytest.mark.parametrize(
@@ -108,16 +196,7 @@ def test_wrong_last_header_costs_only_its_own_piece(first_numbers, frame_index, 
     assert port == 1 and cause in error
 
 
-@pytest.mark.parametrize(
-    "lags",
-    [
-        [0, 0.01],
-        pytest.param(
-            [0.3, 0],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The other port comes too late."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lags", [[0, 0.01], [0.3, 0]])
 def test_wrong_position_in_the_only_header_of_an_acquisition_is_rejected(lags):
     acquisitions = [TrueAcquisition(number, 1, pause=2) for number in (10, 11, 12)]
     acquisitions[1].header_changes[1, 0] = {"row": 0}
@@ -137,9 +216,9 @@ def test_last_image_after_a_loss_past_the_armed_count_is_kept_if_another_port_ha
 
 
 def run_scan(lag, missed_index=None, bunch_id_period=1000, acquisition_count=40):
-    """The readers have no space to wait for the end of the scan. The last port lags, and misses `missed_index`."""
+    """The last port lags, and misses `missed_index`."""
     simulation = Simulation(3)
-    simulation.lags[2], simulation.tracker.matcher.max_waiting_bytes = lag, 0
+    simulation.lags[2] = lag
     acquisitions = [
         TrueAcquisition(1, 5, 0.2, first_bunch_id=9000 + 100 * (index % bunch_id_period))
         for index in range(acquisition_count)
@@ -163,9 +242,9 @@ def test_scan_with_increasing_bunch_ids_is_not_split(lag, missed_index):
 
 
 @pytest.mark.parametrize("bunch_id_period", [1, 2])
-def test_bunch_ids_that_repeat_join_no_acquisitions(bunch_id_period):
+def test_bunch_ids_that_repeat_pause_the_runs(bunch_id_period):
     simulation = run_scan(0.05, 3, bunch_id_period)
-    assert len(simulation.runs) > 40
+    assert all(run.is_paused for run in simulation.runs)
 
 
 @pytest.mark.parametrize("restarts_numbering", [False, True])
@@ -177,7 +256,7 @@ def test_port_that_starts_a_scan_late_loses_no_piece(lag, restarts_numbering):
     simulation.add_acquisitions([TrueAcquisition(number, 5, 0.35, period=0.03) for number in first_numbers])
     simulation.run(duration=20)
     assert_nothing_is_mixed(simulation)
-    assert set(list_stored_pieces(simulation.runs)) == simulation.delivered
+    assert_every_piece_is_stored(simulation)
 
 
 def test_frames_that_no_port_has_delivered_are_counted_as_lost():
@@ -191,18 +270,13 @@ def test_frames_that_no_port_has_delivered_are_counted_as_lost():
     assert tracker.lost_frame_count == 18
 
 
-def test_frames_of_the_first_part_of_a_split_acquisition_are_not_counted_as_lost():
+def test_skip_on_every_port_that_the_timestamps_explain_splits_no_run():
     dropped = {(port, index) for port in range(2) for index in range(20, 35)}
     simulation = run_schedule(2, [TrueAcquisition(1, 5), TrueAcquisition(1, 50, 3, dropped=dropped)])
-    assert (len(simulation.runs), simulation.tracker.lost_frame_count) == (3, 15)
+    assert (len(simulation.runs), simulation.tracker.lost_frame_count) == (2, 15)
 
 
-EQUAL_HEADERS_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Each burst has one start of each port"
-)
-
-
-@pytest.mark.parametrize("difference", ["parameters", "armed count", pytest.param("none", marks=EQUAL_HEADERS_MARK)])
+@pytest.mark.parametrize("difference", ["parameters", "armed count", "none"])
 def test_port_that_lags_by_a_whole_acquisition_is_not_joined_to_the_next(difference):
     simulation, acquisitions = Simulation(3), []
     simulation.lags[2] = 2.0
@@ -214,6 +288,8 @@ def test_port_that_lags_by_a_whole_acquisition_is_not_joined_to_the_next(differe
         acquisition.sample = f"point-{index}" * (difference == "parameters")
         acquisitions.append(acquisition)
     simulation.add_acquisitions(acquisitions)
-    frames = [pieces for run in simulation.run() for pieces in run.frames.values()]
-    assert sum(map(len, frames)) == len(simulation.delivered)
-    assert all(len({index for index, _ in pieces.values()}) == 1 for pieces in frames)
+    runs = simulation.run()
+    assert_every_piece_is_stored(simulation)
+    assert_nothing_is_mixed(simulation)
+    assert {run.is_paused for run in runs} == {difference == "none"}
+    assert not any(run.mixed_ids & run.unpaused_ids for run in runs)

@@ -56,10 +56,10 @@ def test_invalid_header_is_refused_with_its_cause(fields, error):
 
 
 @pytest.mark.parametrize("armed_count", [1, 3, 7, 12, 2000, 99_999, 123_457, 1_320_000, 10**8])
-def test_progress_gives_the_armed_count_or_none(armed_count):
+def test_progress_gives_the_armed_count_or_an_interval(armed_count):
     for frame_number in {1, armed_count // 3 + 1, armed_count}:
-        found_count = parse_header(encode_header(LAYOUT, 0, frame_number, 1, armed_count)).find_armed_count()
-        assert found_count == armed_count or (found_count is None and armed_count > 50_000)
+        lowest, highest = parse_header(encode_header(LAYOUT, 0, frame_number, 1, armed_count)).find_armed_counts()
+        assert lowest <= armed_count <= highest and (lowest == highest or armed_count > 50_000)
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "latin-1"])
@@ -89,7 +89,9 @@ def create_piece(port_index, image_id, bunch_id=0):
 
 
 def list_ports(collector):
-    return [(frame.image_id, sorted(frame.pieces)) for frame in collector.take_frames()]
+    """Return the ports of each emitted frame, and the number of side pieces."""
+    frames, side_pieces = collector.take_output()
+    return [(frame.image_id, sorted(frame.pieces)) for frame in frames], len(side_pieces)
 
 
 def test_piece_of_another_pulse_is_not_joined():
@@ -97,17 +99,17 @@ def test_piece_of_another_pulse_is_not_joined():
     for image_id, bunch_ids in enumerate([(6, 7, 7), (0, 8, 8)]):
         for port_index, bunch_id in enumerate(bunch_ids):
             collector.add_piece(create_piece(port_index, image_id, bunch_id), b"", 0.0)
-    assert (list_ports(collector), collector.discarded_count) == ([(0, [1, 2]), (1, [0, 1, 2])], 1)
+    assert list_ports(collector) == ([(0, [1, 2]), (1, [0, 1, 2])], 1)
 
 
-def test_size_limit_emits_the_oldest_frame_and_its_late_piece_is_counted():
+def test_size_limit_emits_the_oldest_frame_and_its_late_piece_is_kept():
     collector = FrameCollector(1.0, 25)
     for port_index, image_id in [(0, 0), (1, 0), (0, 1), (2, 0)]:
         collector.add_piece(create_piece(port_index, image_id), b"", 0.0)
-    assert (list_ports(collector), collector.discarded_count) == ([(0, [0, 1])], 1)
+    assert list_ports(collector) == ([(0, [0, 1])], 1)
     collector.set_acquisitions(SetAcquisitions([], 1), 0.0)
     collector.add_piece(create_piece(1, 1), b"", 0.0)
-    assert (collector.has_frames, collector.discarded_count) == (False, 3)
+    assert (list_ports(collector), collector.has_frames) == (([], 2), False)
 
 
 def test_blocked_reader_reports_its_full_queue_to_the_leader(monkeypatch):

@@ -8,6 +8,7 @@ import pytest
 
 from tests.unit.gateway.sls_simulation import SILENCE_TIMEOUT, TIMEOUT, Simulation, TrueAcquisition
 from wedgeline.gateway.series import FrameCount
+from wedgeline.gateway.sls.doubts import REPEAT_REASON, UNEQUAL_COUNTS_REASON
 from wedgeline.protocol.limits import MAX_FRAME_SIZE
 
 SEED_COUNT = int(os.environ.get("WEDGELINE_SLS_SEED_COUNT", "200"))
@@ -18,11 +19,12 @@ def list_stored_pieces(runs):
 
 
 def assert_nothing_is_mixed(simulation):
-    for run in simulation.runs:
+    """Only a paused run may have pieces of another exposure."""
+    for run in (run for run in simulation.runs if not run.is_paused):
         assert len(run.acquisition_indexes) <= 1
         for image_id, pieces in run.frames.items():
             assert {number for _, number in pieces.values()} == {run.first_frame_number + image_id}
-    pieces = list_stored_pieces(simulation.runs)
+    pieces = list_stored_pieces(simulation.runs) + simulation.side_pieces
     assert len(pieces) == len(set(pieces))
 
 
@@ -36,11 +38,14 @@ def assert_every_frame_is_accounted_for(simulation):
 
 
 def assert_nothing_is_lost(simulation):
-    """A port that lags far behind may have had frames before frame 0. Their pieces are discarded, and counted."""
+    """Only the pieces before frame 0, which a port that lags far behind may have had, are in a side run."""
     first_numbers = {index: run.first_frame_number for run in simulation.runs for index in run.acquisition_indexes}
-    lost_pieces = simulation.delivered.difference(list_stored_pieces(simulation.runs))
-    assert all(number < first_numbers[index] for _, index, number in lost_pieces)
-    assert len(lost_pieces) == simulation.discarded_count
+    assert_every_piece_is_stored(simulation)
+    assert all(number < first_numbers[index] for _, index, number in simulation.side_pieces)
+
+
+def assert_every_piece_is_stored(simulation):
+    assert simulation.delivered == {*list_stored_pieces(simulation.runs), *simulation.side_pieces}
 
 
 def assert_one_run_for_each_acquisition(simulation):
@@ -112,8 +117,9 @@ def test_random_losses_and_lags_leave_every_piece_in_the_run_of_its_acquisition(
     for seed in range(SEED_COUNT):
         print("seed", seed)
         simulation, failing_port = run_random_schedule(seed, restarts_numbering)
-        assert_nothing_is_lost(simulation)
+        assert_every_piece_is_stored(simulation)
         if failing_port is None or not restarts_numbering:
+            assert_nothing_is_lost(simulation)
             assert_one_run_for_each_acquisition(simulation)
 
 
@@ -158,17 +164,22 @@ def test_port_joins_late_between_slow_triggers(first_numbers):
     assert_one_run_for_each_acquisition(run_schedule(3, acquisitions))
 
 
-def test_port_that_misses_an_acquisition_with_restarted_numbers_is_separated():
+def test_port_that_misses_an_acquisition_with_equal_headers_pauses_the_scan_without_advising_a_resume():
     missed = TrueAcquisition(1, 8, omitted={(2, index) for index in range(8)}, end_counts={2: 0})
     simulation = run_schedule(3, [TrueAcquisition(1, 8), missed, TrueAcquisition(1, 8), TrueAcquisition(1, 8, 3)])
-    ports = sorted((*run.acquisition_indexes, sorted(run.frames[0])) for run in simulation.runs)
-    assert ports == [(0, [0, 1, 2]), (1, [0, 1]), (2, [0, 1]), (2, [2]), (3, [0, 1, 2])]
+    assert [run.series.pause.reason for run in simulation.runs] == [UNEQUAL_COUNTS_REASON] * 4
+    assert [bool(run.mixed_ids) for run in simulation.runs] == [False, True, False, False]
 
 
-def test_restart_that_a_port_has_lost_with_its_end_message_joins_nothing():
+@pytest.mark.parametrize("name", ["sample", "first_bunch_id"])
+def test_restart_that_a_port_has_lost_with_its_end_message_joins_nothing(name):
     first = TrueAcquisition(1, 20, dropped={(2, index) for index in range(5, 20)}, end_counts={2: 0})
     second = TrueAcquisition(1, 20, dropped={(2, index) for index in range(10)})
-    assert len(run_schedule(3, [first, second]).runs) == 3
+    for acquisition, value in zip((first, second), ("ab" if name == "sample" else (100, 200)), strict=True):
+        setattr(acquisition, name, value)
+    simulation = run_schedule(3, [first, second])
+    assert_one_run_for_each_acquisition(simulation)
+    assert not any(run.is_paused for run in simulation.runs)
 
 
 @pytest.mark.parametrize("first_numbers", [(1, 401), (1, 1)])
@@ -260,8 +271,9 @@ def test_backlog_of_an_earlier_acquisition_does_not_join_the_running_one():
     first, second = TrueAcquisition(1, 100, end_counts={2: 0}), TrueAcquisition(1, 600, 2, 0.01, dropped=lost_pieces)
     simulation.add_acquisitions([first, second])
     simulation.run()
-    assert_nothing_is_mixed(simulation)
-    assert_nothing_is_lost(simulation)
+    assert not any(run.mixed_ids for run in simulation.runs)
+    assert_every_piece_is_stored(simulation)
+    assert len(simulation.side_pieces) == 100
 
 
 @pytest.mark.parametrize(("has_seen_restart", "sample"), [(True, ""), (False, "other")])
@@ -304,11 +316,11 @@ def test_long_scan_with_restarted_numbers_and_a_lagging_port_is_not_split():
     assert_one_run_for_each_acquisition(simulation)
 
 
-def run_scan(acquisition_count, lags, missed_index, max_waiting_bytes):
+def run_scan(acquisition_count, lags, missed_index, has_own_parameters):
     """An acquisition of ten frames starts every 0.2 s. The last port misses the one with `missed_index`."""
     simulation = Simulation(3)
-    simulation.lags, simulation.tracker.matcher.max_waiting_bytes = lags, max_waiting_bytes
-    acquisitions = [TrueAcquisition(1, 10, 0.18) for _ in range(acquisition_count)]
+    simulation.lags = lags
+    acquisitions = [TrueAcquisition(1, 10, 0.18, sample=str(i) * has_own_parameters) for i in range(acquisition_count)]
     if missed_index is not None:
         missed = acquisitions[missed_index]
         missed.omitted, missed.end_counts = {(2, index) for index in range(10)}, {2: 0}
@@ -320,21 +332,21 @@ def run_scan(acquisition_count, lags, missed_index, max_waiting_bytes):
     return simulation
 
 
-@pytest.mark.parametrize(("lag", "missed_index"), [(0.3, None), (0.1, 0)])
-def test_scan_that_cannot_wait_for_its_end_separates_a_port_that_is_behind(lag, missed_index):
+@pytest.mark.parametrize(
+    ("lag", "missed_index", "reason"), [(0.3, None, REPEAT_REASON), (0.1, 0, UNEQUAL_COUNTS_REASON)]
+)
+def test_end_of_a_scan_with_equal_headers_shows_whether_a_port_has_missed_an_acquisition(lag, missed_index, reason):
     """The last port delivers the same messages at the same times in both cases, until the scan ends."""
-    simulation = run_scan(30, [0, 0, lag], missed_index, max_waiting_bytes=64 << 20)
-    first_ports = [sorted(run.frames[0]) for run in simulation.runs if run.acquisition_indexes == {1}]
-    assert sorted(first_ports) == [[0, 1], [2]]
+    simulation = run_scan(30, [0, 0, lag], missed_index, has_own_parameters=False)
+    assert [run.series.pause.reason for run in simulation.runs] == [reason] * 30
 
 
-@pytest.mark.parametrize(("missed_index", "max_waiting_bytes"), [(0, 0), (2, 0), (2, 512 << 20)])
-def test_leading_port_that_has_missed_an_acquisition_of_a_scan_is_not_joined(missed_index, max_waiting_bytes):
-    run_scan(20, [0.09, 0.09, 0.02], missed_index, max_waiting_bytes)
-
-
-def test_acquisitions_that_have_waited_longer_than_the_silence_timeout_are_stored():
-    run_scan(80, [0, 0, 0], 0, 1 << 30)
+@pytest.mark.parametrize("missed_index", [0, 2, 79])
+@pytest.mark.parametrize("lags", [[0.09, 0.09, 0.02], [0, 0, 0.7]])
+def test_port_that_has_missed_an_acquisition_with_its_own_parameters_loses_only_that_one(lags, missed_index):
+    simulation = run_scan(80, lags, missed_index, has_own_parameters=True)
+    assert_one_run_for_each_acquisition(simulation)
+    assert not any(run.is_paused for run in simulation.runs)
 
 
 def test_header_with_an_outlying_number_creates_no_run():
@@ -398,7 +410,10 @@ def test_wrong_headers_that_nothing_contradicts_lose_no_piece(
         simulation.add_acquisitions(acquisitions)
         runs = simulation.run()
         assert all(len(run.acquisition_indexes - {"changed"}) <= 1 for run in runs)
-        assert sorted(list_stored_pieces(runs), key=str) == sorted(simulation.delivered, key=str)
+        assert_every_piece_is_stored(simulation)
+        if port_count > 1:
+            assert [(run.series.extent, run.acquisition_indexes) for run in runs] == [(300, {i}) for i in range(3)]
+            assert len(simulation.side_pieces) == len(frame_indexes)
         if first_numbers[0] != first_numbers[1]:  # With restarted numbers, the header may count as an acquisition.
             later_runs = [run for run in runs if run.acquisition_indexes & {1, 2}]
             assert [len(list_stored_pieces([run])) for run in later_runs] == [300 * port_count] * 2
@@ -412,21 +427,19 @@ def test_image_after_a_loss_is_stored_with_its_frame_before_the_next_trigger():
     assert [len(run.frames[image_id]) for image_id in range(3)] == [3, 2, 3]
 
 
-@pytest.mark.parametrize("link_timeout", [2, 300])
-def test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout(link_timeout):
+@pytest.mark.parametrize("link_timeout", [2, 3 * SILENCE_TIMEOUT])
+def test_pieces_queued_for_a_lost_host_are_stored_before_the_run_is_finished(link_timeout):
     simulation = Simulation(2)
     simulation.add_acquisitions([TrueAcquisition(1, 100, period=0.02, armed_count=100)])
     simulation.schedule(1.5, simulation.lose_assembler_host, link_timeout)
-    (run,) = simulation.run()
+    (run,) = simulation.run(duration=link_timeout - 1)
+    assert run.series.finish is None
+    simulation.run(duration=link_timeout + 3 * TIMEOUT)
     assert [image_id for image_id in range(80, 100) if image_id not in run.frames] == []
+    assert list_finishes(simulation) == [FrameCount.RECEIVED]
 
 
-SPLIT_FRAME_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Readers keep no piece that they sent")
-
-
-@pytest.mark.parametrize(
-    "duration", [SILENCE_TIMEOUT / 4, pytest.param(SILENCE_TIMEOUT * 0.75, marks=SPLIT_FRAME_MARK)]
-)
+@pytest.mark.parametrize("duration", [SILENCE_TIMEOUT / 4, SILENCE_TIMEOUT * 0.75, SILENCE_TIMEOUT * 1.2])
 def test_frames_of_a_paused_assembler_stay_whole(duration):
     """The second port lags, so the assembler has only the first port's pieces of some frames when it is paused."""
     simulation = Simulation(2)

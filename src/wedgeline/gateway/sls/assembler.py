@@ -11,6 +11,7 @@ import secrets
 import socket
 import threading
 import time
+from collections import defaultdict
 
 from wedgeline.config import Credential
 from wedgeline.errors import ProtocolError
@@ -22,7 +23,13 @@ from wedgeline.gateway.processes import LeaderAddress, start_listener
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
-from wedgeline.gateway.sls.encoding import encode_frame, get_conversion_error, load_image_kernels, split_frames
+from wedgeline.gateway.sls.encoding import (
+    encode_frame,
+    get_conversion_error,
+    get_side_format,
+    load_image_kernels,
+    split_frames,
+)
 from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
@@ -48,6 +55,9 @@ class Assembler:
         self._start = messages.Start(0.0, 0, 0)
         self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._answers.put(True)
+        self._side_ids: queue.SimpleQueue[int | None] = queue.SimpleQueue()
+        self._inlet_count = 0  # This many readers are connected.
+        self._is_flush_requested = False
         self._is_started = threading.Event()
         self._is_building = self._is_stopping = self._is_leader_stopping = False
 
@@ -85,6 +95,12 @@ class Assembler:
             if late_ports := self._collector.late_ports:
                 self._leader.send_message(messages.PortsLate(sorted(late_ports)))
                 late_ports.clear()
+            # The connection of a reader whose host has failed stays open.
+            are_readers_done = not self._inlet_count or self._now - self._piece_time >= self._start.timeout
+            has_pieces = self._is_building or self._collector.emitted_frames or self._collector.side_pieces
+            if self._is_flush_requested and are_readers_done and not has_pieces:
+                self._is_flush_requested = False
+                self._leader.send_message(messages.FlushPieces())
         time.sleep(STATUS_INTERVAL)
 
     def _handle_message(self, message: messages.LinkMessage) -> None:
@@ -93,6 +109,10 @@ class Assembler:
                 self._holder.handle_message(message)
             case link.OfferAnswered():
                 self._answers.put(True)
+            case messages.SideIdsReserved():
+                self._side_ids.put(message.first_id)
+            case messages.FlushPieces():
+                self._is_flush_requested, self._piece_time = True, self._now
             case messages.SetAcquisitions():
                 with self._lock:
                     self._collector.set_acquisitions(message, self._now)
@@ -104,6 +124,8 @@ class Assembler:
                 self._is_leader_stopping = True
 
     def _accept_reader(self, reader_socket: socket.socket) -> None:
+        with self._lock:
+            self._inlet_count += 1
         threading.Thread(target=self._receive_pieces, args=[reader_socket], name="wedgeline-inlet", daemon=True).start()
 
     def _receive_pieces(self, reader_socket: socket.socket) -> None:
@@ -124,6 +146,8 @@ class Assembler:
                         self._has_stripe.notify()
                     while collector.emitted_bytes > self._start.transit_limit:
                         self._has_space.wait()
+        with self._lock:
+            self._inlet_count -= 1
 
     def _receive_blocks(self, connection: Connection, pieces: list[messages.Piece]) -> list[Payload]:
         offsets = list(itertools.accumulate((piece.size for piece in pieces), initial=0))
@@ -148,21 +172,39 @@ class Assembler:
                 self._now, floors = self._clock.advance(), reported_floors
                 if self._now >= expiry_time:
                     expiry_time, floors = self._now + EXPIRY_INTERVAL, collector.expire_frames(self._now)
-                frames, discarded_count = split_frames(collector.take_frames()), collector.discarded_count
-                self._is_building, collector.discarded_count = True, 0
+                frames, side_pieces = collector.take_output()
+                frames, self._is_building = split_frames(frames), True
                 self._has_space.notify_all()
-            if discarded_count:
-                self._leader.send_message(messages.PiecesDiscarded(discarded_count))
             while frames or floors != reported_floors:
                 stripe = [self._build_image(frames.popleft()) for _ in range(min(len(frames), messages.STRIPE_SIZE))]
                 reported_floors = reported_floors if frames else floors  # The floors cover all of `frames`.
                 self._answers.get()
                 self._leader.send_message(messages.FramesAssembled(stripe, reported_floors))
+            self._build_side_images(side_pieces)
 
-    def _build_image(self, frame: Frame) -> tuple[int, int, link.ImageReference, int, str | None]:
+    def _build_image(self, frame: Frame) -> messages.AssembledFrame:
         message, missing_row_count = encode_frame(frame, self._pool)
-        image = self._holder.hold_image(message)
-        return frame.acquisition.number, frame.image_id, image, missing_row_count, get_conversion_error(frame)
+        facts = missing_row_count, get_conversion_error(frame), frame.report
+        return messages.AssembledFrame(
+            frame.acquisition.number, frame.image_id, self._holder.hold_image(message), *facts
+        )
+
+    def _build_side_images(self, side_pieces: list[tuple[messages.Piece, Payload]]) -> None:
+        groups = defaultdict(list)
+        for piece, blocks in side_pieces:
+            groups[get_side_format(piece)].append((piece, blocks))
+        for side_format, group in groups.items():
+            first = group[0][0]
+            first_number = first.acquisition.first_frame_number + first.image_id
+            request = messages.ReserveSideIds(side_format, len(group), first_number, first.side_reason or "")
+            self._leader.send_message(request)
+            if (first_id := self._side_ids.get()) is not None:
+                frames = (
+                    Frame(piece.acquisition, image_id, {piece.port_index: (piece, blocks)})
+                    for image_id, (piece, blocks) in enumerate(group, first_id)
+                )
+                images = [self._build_image(frame).image for frame in frames]
+                self._leader.send_message(messages.SideImagesBuilt(side_format, images))
 
 
 if __name__ == "__main__":

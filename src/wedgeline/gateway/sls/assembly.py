@@ -1,32 +1,42 @@
 """The state of one assembler: it collects the pieces of its frames. No I/O: the caller supplies the time.
 
 Rules:
-- A frame is emitted once, with at most one piece of each port. A piece for an emitted frame, or for a closed
-  acquisition, is discarded and counted.
+- A frame is emitted once, with at most one piece of each port. Every other piece is a *side piece*, which goes to a
+  side run: one for an emitted frame or a closed acquisition, a duplicate, or one that `exposures.py` removes.
 - A frame awaits a port until that port's watermark is past it, or until the port has been silent, and the frame has
   existed, for `timeout`. So a port that lags is awaited, and one that is dead delays each frame by `timeout`.
 - While the waiting frames exceed `size_limit`, the oldest is *evicted*: emitted with the pieces that it has.
-- Pieces with different nonzero bunch ids are of different pulses. A frame keeps those of the most common one. It
-  keeps no piece whose timestamp proves another exposure, by the rules of `exposures.py`.
 - The *floor* of an acquisition is the image id below which nothing is awaited. The leader takes the absent frames below
   the floors of all assemblers for gaps.
 """
 
-from collections import Counter, deque
+from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from wedgeline.gateway.sls.exposures import Pieces, is_other_exposure
-from wedgeline.gateway.sls.messages import STRIPE_SIZE, AcquisitionInfo, Piece, SetAcquisitions, Watermark
+from wedgeline.gateway.sls.exposures import ExposureChecker
+from wedgeline.gateway.sls.messages import (
+    LATE_REASON,
+    STRIPE_SIZE,
+    AcquisitionInfo,
+    ExposureReport,
+    Piece,
+    SetAcquisitions,
+    Watermark,
+)
 from wedgeline.protocol.records import Payload
+
+DUPLICATE_REASON = "its port has delivered that frameNumber before"
 
 
 class Frame(NamedTuple):
     acquisition: AcquisitionInfo
     image_id: int
     pieces: dict[int, tuple[Piece, Payload]]  # The keys are port indexes.
+    report: ExposureReport | None = None
 
     @property
     def size(self) -> int:
@@ -37,12 +47,12 @@ class Frame(NamedTuple):
 class _Acquisition:
     next_ids: list[int]  # These are the watermarks, by port index.
     activity_times: list[float]
+    checker: ExposureChecker
     frames: dict[int, tuple[float, Frame]] = field(default_factory=dict)  # Each has the time of its first piece.
     emitted_ids: BitMap = field(default_factory=BitMap)
     evicted_ids: BitMap = field(default_factory=BitMap)
     extents: deque[tuple[float, int]] = field(default_factory=deque)  # The leader announced each at that time.
     awaited_ports: list[int] = field(default_factory=list)  # The leader knows that these are not silent.
-    references: dict[int, Pieces] = field(default_factory=dict)  # The latest frame with a piece, by port index.
     expired_extent: int = 0  # The leader announced this extent at least `timeout` ago.
 
 
@@ -53,31 +63,33 @@ class FrameCollector:
         self._stop_number = 0
         self._waiting_bytes = 0
         self.emitted_frames: deque[Frame] = deque()
-        self.emitted_bytes = 0
+        self.side_pieces: list[tuple[Piece, Payload]] = []  # Each has its `side_reason`.
+        self.emitted_bytes = 0  # This covers `side_pieces` too.
         self.has_whole_stripe = False  # One of `emitted_frames` has completed its stripe.
-        self.discarded_count = 0  # The caller resets the count.
         self.late_ports: set[int] = set()  # These have delivered pieces of evicted frames. The caller clears the set.
 
     @property
     def has_frames(self) -> bool:
-        return bool(self.emitted_frames) or any(acquisition.frames for acquisition in self._acquisitions.values())
+        has_waiting_frames = any(acquisition.frames for acquisition in self._acquisitions.values())
+        return bool(self.emitted_frames or self.side_pieces) or has_waiting_frames
 
-    def take_frames(self) -> deque[Frame]:
-        frames, self.emitted_frames, self.emitted_bytes = self.emitted_frames, deque(), 0
-        self.has_whole_stripe = False
-        return frames
+    def take_output(self) -> tuple[deque[Frame], list[tuple[Piece, Payload]]]:
+        """Return the emitted frames and the side pieces."""
+        output = self.emitted_frames, self.side_pieces
+        self.emitted_frames, self.side_pieces, self.emitted_bytes, self.has_whole_stripe = deque(), [], 0, False
+        return output
 
     def add_piece(self, piece: Piece, blocks: Payload, now: float) -> None:
-        acquisition, image_id = self._record_activity(piece, now), piece.image_id
+        acquisition, image_id = None if piece.side_reason else self._record_activity(piece, now), piece.image_id
         if acquisition is None or image_id in acquisition.emitted_ids:
-            self.discarded_count += 1
+            self._add_side_piece(piece, blocks, piece.side_reason or LATE_REASON)
             if acquisition and image_id in acquisition.evicted_ids:
                 self.late_ports.add(piece.port_index)
             return
         if (entry := acquisition.frames.get(image_id)) is None:
             entry = acquisition.frames[image_id] = now, Frame(piece.acquisition, image_id, {})
         if piece.port_index in (pieces := entry[1].pieces):
-            self.discarded_count += 1
+            self._add_side_piece(piece, blocks, DUPLICATE_REASON)
             return
         pieces[piece.port_index] = piece, blocks
         self._waiting_bytes += piece.size
@@ -105,7 +117,8 @@ class FrameCollector:
             if number not in open_numbers:
                 for _, frame in self._acquisitions.pop(number).frames.values():
                     self._waiting_bytes -= frame.size
-                    self.discarded_count += len(frame.pieces)
+                    for piece, blocks in frame.pieces.values():
+                        self._add_side_piece(piece, blocks, LATE_REASON)
 
     def expire_frames(self, now: float) -> dict[int, int]:
         """Emit the frames that await no port. Return the floors, which cover every frame that has been emitted."""
@@ -139,7 +152,12 @@ class FrameCollector:
 
     def _open_acquisition(self, info: AcquisitionInfo, now: float) -> _Acquisition:
         port_count = info.layout.port_count
-        return self._acquisitions.setdefault(info.number, _Acquisition([0] * port_count, [now] * port_count))
+        self._acquisitions[info.number] = _Acquisition([0] * port_count, [now] * port_count, ExposureChecker(info))
+        return self._acquisitions[info.number]
+
+    def _add_side_piece(self, piece: Piece, blocks: Payload, reason: str) -> None:
+        self.side_pieces.append((replace(piece, side_reason=reason), blocks))
+        self.emitted_bytes += piece.size
 
     def _emit_frame(self, acquisition: _Acquisition, image_id: int) -> None:
         _, frame = acquisition.frames.pop(image_id)
@@ -147,18 +165,8 @@ class FrameCollector:
         first_id = image_id - image_id % STRIPE_SIZE
         self.has_whole_stripe |= acquisition.emitted_ids.contains_range(first_id, first_id + STRIPE_SIZE)
         self._waiting_bytes -= frame.size
-        if len({piece.bunch_id for piece, _ in frame.pieces.values()} - {0}) > 1:
-            bunch_ids = {index: frame.pieces[index][0].bunch_id for index in sorted(frame.pieces)}
-            common_id = Counter(filter(None, bunch_ids.values())).most_common(1)[0][0]
-            for index, bunch_id in bunch_ids.items():
-                if bunch_id not in (0, common_id):
-                    del frame.pieces[index]
-                    self.discarded_count += 1
-        pieces = {index: piece for index, (piece, _) in frame.pieces.items()}
-        for index, piece in list(pieces.items()):
-            if is_other_exposure(piece, pieces, acquisition.references.get(index)):
-                del frame.pieces[index], pieces[index]
-                self.discarded_count += 1
-        acquisition.references.update(dict.fromkeys(pieces, pieces))
-        self.emitted_frames.append(frame)
+        verdict = acquisition.checker.check_frame(image_id, {index: entry[0] for index, entry in frame.pieces.items()})
+        for index, reason in verdict.side_reasons.items():
+            self._add_side_piece(*frame.pieces.pop(index), reason)
+        self.emitted_frames.append(frame._replace(report=verdict.report))
         self.emitted_bytes += frame.size

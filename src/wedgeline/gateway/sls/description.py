@@ -11,6 +11,7 @@ import msgspec
 from wedgeline.client.client import Client
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.cbor import replace_map_entries
+from wedgeline.formats.continuation import SIDE_SOURCE
 from wedgeline.formats.geometry import Geometry
 from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
 from wedgeline.formats.image_format import ImageFormat
@@ -29,10 +30,10 @@ from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name
 from wedgeline.gateway.sls.detector_files import DetectorFiles, LoadedCalibration, WatchedFile, validate_geometry_shape
-from wedgeline.gateway.sls.matching import Acquisition
-from wedgeline.gateway.sls.messages import AcquisitionInfo
+from wedgeline.gateway.sls.messages import AcquisitionInfo, ReserveSideIds
+from wedgeline.gateway.sls.sequences import Acquisition
 from wedgeline.gateway.sls.tracker import Description
-from wedgeline.gateway.user_data import is_store_only
+from wedgeline.gateway.user_data import STORE_ONLY_KEY, is_store_only
 from wedgeline.jungfrau.attachments import split_calibration
 from wedgeline.jungfrau.calibration import Calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, RAW_DTYPE, get_photon_energy
@@ -45,7 +46,7 @@ def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | 
     """Return the latest run of the previous gateway, if this gateway may resume it."""
     wait_for_earlier_runs(client)
     runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
-    runs = [run for run in runs if UNCONVERTED_PART_KEY not in run.metadata]
+    runs = [run for run in runs if UNCONVERTED_PART_KEY not in run.metadata and run.metadata["source"] != SIDE_SOURCE]
     if not runs or is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
         return None
     return describe_earlier_run(runs[-1], status)
@@ -60,7 +61,7 @@ def _validate_calibration(
     return loaded
 
 
-@functools.lru_cache(maxsize=2)
+@functools.lru_cache(maxsize=4)
 def _encode_format(shape: tuple[int, ...], calibration: Calibration | None, geometry: Geometry | None) -> bytes:
     dtype, pixel_mask = (COUNT_DTYPE, calibration.pixel_mask) if calibration else (RAW_DTYPE, None)
     return ImageFormat(shape, dtype, pixel_mask=pixel_mask, geometry=geometry).encode_start()
@@ -81,6 +82,26 @@ def _describe_unconverted_part(
     fields = {"event": "not_converted", "series_id": start_fields["series_id"], "error": error}
     logger.error("pieces that the calibration does not fit are stored raw, in a run of their own", extra=fields)
     return SeriesStart(parse_start(payload), payload, unique_id, metadata)
+
+
+def describe_side_run(request: ReserveSideIds, calibration: LoadedCalibration | None) -> SeriesStart:
+    layout, key = request.format.layout, SeriesKey(secrets.token_hex(8), request.first_frame_number)
+    start_fields = {
+        **key._asdict(),
+        "arm_date": datetime.now(UTC),
+        "detector_description": "JUNGFRAU",
+        "port_shape": [layout.column_count, layout.row_count],
+        "user_data": {STORE_ONLY_KEY: True},
+        ENCODING_FIELD: None if calibration else RAW_JUNGFRAU_ENCODING,
+    }
+    format_payload = _encode_format(layout.image_shape, calibration and calibration.calibration, None)
+    payload = replace_map_entries(memoryview(format_payload), start_fields)
+    metadata: dict[str, Any] = {"source": SIDE_SOURCE}
+    if calibration:
+        metadata["calibration_checksum"] = f"{calibration.checksum:016x}"
+        metadata[PHOTON_ENERGY_KEY] = request.format.photon_energy
+    attachments = split_calibration(calibration.payload) if calibration else {}
+    return SeriesStart(parse_start(payload), payload, str(key.series_unique_id), metadata, attachments)
 
 
 class AcquisitionDescriber:
@@ -148,7 +169,9 @@ class AcquisitionDescriber:
             metadata[PHOTON_ENERGY_KEY] = energy
         checksum = calibration and calibration.checksum
         stated_energy = parameters.get(PHOTON_ENERGY_KEY)
-        info = AcquisitionInfo(acquisition.number, first_frame_number, layout, checksum, energy or 0.0, stated_energy)
+        info = AcquisitionInfo(
+            acquisition.number, first_frame_number, layout, checksum, energy or 0.0, stated_energy, armed_count
+        )
         identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
         fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
         first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number

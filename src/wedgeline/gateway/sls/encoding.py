@@ -21,7 +21,7 @@ from wedgeline.formats.compression import compress_blocks, get_max_blocks_size
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.gateway.sls.assembly import Frame
 from wedgeline.gateway.sls.header import COLUMN_COUNT, MODULE_ROW_COUNT, Header, Layout, count_missing_rows
-from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetCalibration
+from wedgeline.gateway.sls.messages import AcquisitionInfo, Piece, SetCalibration, SideFormat
 from wedgeline.gateway.user_data import is_store_only
 from wedgeline.jungfrau.calibration import Calibration, decode_calibration, encode_calibration
 from wedgeline.jungfrau.conversion import (
@@ -166,6 +166,13 @@ def get_conversion_error(frame: Frame) -> str | None:
     return frame.pieces[min(frame.pieces)][0].conversion_error
 
 
+def get_side_format(piece: Piece) -> SideFormat:
+    info = piece.acquisition
+    if info.calibration_id is None or piece.conversion_error:
+        return SideFormat(info.layout)
+    return SideFormat(info.layout, info.calibration_id, info.photon_energy)
+
+
 def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
     """Return the image message of `frame`, in which the absent pieces are masked, and its number of missing rows."""
     info, layout = frame.acquisition, frame.acquisition.layout
@@ -180,7 +187,7 @@ def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
     metadata: dict[str, Any] = {
         "bunch_id": max(piece.bunch_id for piece, _ in frame.pieces.values()),
         "daq_info": daq_info,
-        "detector_frame_number": info.first_frame_number + frame.image_id,
+        "detector_frame_number": info.first_frame_number + first_piece.image_id,
         "event_code": daq_info >> 16 & 0xFF,
         "gain_mode": GAIN_MODES.get(daq_info & GAIN_MODE_BITS, "unknown"),
         "missing_row_count": missing_row_count,
@@ -192,6 +199,13 @@ def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
             metadata[OTHER_MODE_PORTS_KEY] = other_ports
     if energy := next(filter(None, (piece.other_energy for piece, _ in frame.pieces.values())), None):
         metadata[OTHER_ENERGY_KEY] = energy
+    if frame.report and frame.report.shifted_ports:
+        metadata["other_exposure_ports"] = frame.report.shifted_ports
+    if first_piece.side_reason:
+        metadata["port_index"], metadata["side_reason"] = first_piece.port_index, first_piece.side_reason
+        metadata["first_frame_number"] = info.first_frame_number + first_piece.origin_id
+    if first_piece.parameters:
+        metadata["rx_jsonpara"] = first_piece.parameters
     if missing_row_count:
         metadata["incomplete_ports"] = [index for index, count in enumerate(missing_row_counts) if count]
     blocks_size = sum(map(len, parts))

@@ -1,52 +1,245 @@
-"""Finds the pieces of a frame whose timestamps prove that they are of another exposure. No I/O.
+"""Checks that the pieces of each frame are of one exposure. No I/O.
 
 Each module counts `timestamp` from its own start of the measurement, with its own oscillator. So the timestamps of one
-exposure differ between modules, and only the time *between* two frames is comparable.
+exposure differ between modules, and only the time *between* two frames of one *start* of the detector is comparable. A
+new start shows as a timestamp that falls, or as a multiple of the armed count.
 
 Rules:
-- The *reference* of a port is the latest frame that has kept its piece or, before that, frame 0.
-- A *witness* is a port that has delivered every image between the reference and the frame, with increasing timestamps.
-  It proves that both are of one measurement, and how much time lies between them.
-- A piece is checked if its own port is no witness, as after a skip in its frame numbers. It is of another exposure if
-  its time since the reference differs from that of every witness by more than half a frame period and the clock drift.
+- Pieces with different nonzero bunch ids are of different pulses, and a frame keeps those of the most common one. Equal
+  ids prove one exposure if they change from frame to frame. Otherwise the clocks are compared.
+- The *reference* of a port is the latest frame in which it agreed with the others or, failing that, the first frame of
+  the start. The time since then must agree to within half of the smallest interval between two frames, plus the drift.
+  Unless every frame since the reference was checked, the drift counts for at most a quarter of that interval, so that a
+  shift by a whole one is not accepted.
+- The timestamps of the ports must fall at the same frame.
+- The larger group of ports is right or, of two equal ones, that with the earlier time, because a module that has missed
+  a trigger is late. The first piece that disagrees is removed. If the port's next piece disagrees too, or is of a
+  later start, the port is *shifted* for the rest of the acquisition: its pieces are kept, and each frame names it.
+- A module with another origin than the acquisition has lost its first frames, or counts differently. Bunch ids, or
+  timestamps that are almost equal to those of the others, *verify* the first.
+- A zero timestamp contradicts nothing, and verifies nothing.
 """
 
+import math
+import statistics
+from collections import Counter, defaultdict
 from collections.abc import Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
-from wedgeline.gateway.sls.lag import MAX_CLOCK_DRIFT
-from wedgeline.gateway.sls.messages import Piece
+from msgspec.structs import replace
+
+from wedgeline.gateway.sls.header import Header
+from wedgeline.gateway.sls.messages import AcquisitionInfo, ClockState, ExposureReport, Piece
 
 Pieces = Mapping[int, Piece]  # The keys are port indexes.
 
+MAX_RELATIVE_DRIFT = 250e-6  # The oscillators of two modules differ by at most this share.
+MIN_TOLERANCE = 20  # Ticks, which are 2 microseconds.
+VERIFYING_SHARE = 1 / 50  # Two timestamps verify a module if they differ by less than this share of an interval.
+BUNCH_REASON = "its bunch id differs from that of the other pieces of its frame"
+CLOCK_REASON = "its timestamp shows another exposure than that of the other pieces of its frame"
 
-class _ReferencePoint(NamedTuple):
+
+class PortClock:
+    """A reader follows the timestamps of one acquisition, because each assembler sees only some of its frames.
+
+    A timestamp that is out of line with both of its neighbors is wrong, and is no new start.
+    """
+
+    def __init__(self, armed_count: int | None) -> None:
+        self._armed_count = armed_count
+        self._states: list[tuple[int, ClockState]] = []  # The last two images have these timestamps and states.
+        self._image_id = self._bunch_id = 0  # These are of the previous image.
+
+    def record_image(self, image_id: int, header: Header) -> ClockState:
+        timestamp, step = header.timestamp, image_id - self._image_id
+        if not self._states:
+            state = ClockState(image_id, timestamp, image_id)
+        else:
+            (earlier_timestamp, earlier_state), (previous_timestamp, state) = self._states[0], self._states[-1]
+            timestamp = timestamp or previous_timestamp
+            if step != 1:
+                state = replace(state, unbroken_id=image_id)
+            if self._armed_count and image_id // self._armed_count != self._image_id // self._armed_count:
+                state = replace(state, start_id=image_id, start_timestamp=header.timestamp)
+            elif (
+                state.fall_ids != earlier_state.fall_ids
+                and timestamp > earlier_timestamp
+                and not self._is_armed_start()
+            ):
+                state, self._states = replace(earlier_state, unbroken_id=state.unbroken_id), self._states[:1]
+            elif step > 0 and 0 < (interval := (timestamp - previous_timestamp) // step) < (
+                state.min_interval or math.inf
+            ):
+                state = replace(state, min_interval=interval)
+            if timestamp < previous_timestamp and (timestamp <= earlier_timestamp or len(self._states) < 2):
+                fall_ids = min(self._image_id + 1, image_id), image_id
+                state = replace(state, start_id=image_id, start_timestamp=timestamp, fall_ids=fall_ids)
+            if state.has_new_bunch_id != (header.bunch_id != self._bunch_id):
+                state = replace(state, has_new_bunch_id=not state.has_new_bunch_id)
+        self._states = [*self._states[-1:], (timestamp, state)]
+        self._image_id, self._bunch_id = image_id, header.bunch_id
+        return state
+
+    def _is_armed_start(self) -> bool:
+        """Return whether the armed count explains the latest fall."""
+        return _has_multiple(self._states[-1][1].fall_ids, self._armed_count)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class _Reference:
     image_id: int
-    timestamp: int
-    monotonic_first_id: int
+    pieces: Pieces
 
 
-def is_other_exposure(piece: Piece, pieces: Pieces, reference: Pieces | None) -> bool:
-    """`pieces` are those of the frame of `piece`. `reference` is None if no frame has kept a piece of its port."""
-    own_point = _get_reference_point(piece, reference)
-    if own_point is None or own_point.monotonic_first_id == piece.monotonic_first_id:
-        return False
-    if not piece.timestamp or not (period_count := abs(piece.image_id - own_point.image_id)):
-        return False
-    has_witness = False
-    for other in pieces.values():
-        if (point := _get_reference_point(other, reference)) and point.monotonic_first_id == other.monotonic_first_id:
-            tick_count = other.timestamp - point.timestamp
-            tolerance = abs(tick_count) * (0.5 / period_count + MAX_CLOCK_DRIFT)
-            if abs(piece.timestamp - own_point.timestamp - tick_count) <= tolerance:
-                return False
-            has_witness = True
-    return has_witness
+class Verdict(NamedTuple):
+    side_reasons: dict[int, str]  # The pieces of these ports are not of the frame.
+    report: ExposureReport | None
 
 
-def _get_reference_point(piece: Piece, reference: Pieces | None) -> _ReferencePoint | None:
-    """Return None if the port of `piece` has no piece in the reference."""
-    if reference is None:
-        return None if piece.first_timestamp is None else _ReferencePoint(0, piece.first_timestamp, 0)
-    earlier = reference.get(piece.port_index)
-    return _ReferencePoint(earlier.image_id, earlier.timestamp, earlier.monotonic_first_id) if earlier else None
+class ExposureChecker:
+    """Checks the frames that one assembler emits for one acquisition, in any order."""
+
+    def __init__(self, info: AcquisitionInfo) -> None:
+        self._info = info
+        self._references: dict[int, _Reference] = {}  # The keys are port indexes.
+        self._latest_reference: _Reference | None = None
+        self._removals: dict[int, _Reference] = {}  # The latest piece of each of these ports disagreed in that frame.
+        self._shift_ids: dict[int, int] = {}  # Each of these ports is shifted from this image id on.
+
+    def check_frame(self, image_id: int, pieces: Pieces) -> Verdict:
+        side_reasons = dict.fromkeys(_find_other_pulses(pieces), BUNCH_REASON)
+        pieces = {index: piece for index, piece in pieces.items() if index not in side_reasons}
+        has_bunch_ids = all(piece.bunch_id for piece in pieces.values())
+        is_proved = has_bunch_ids and any(piece.clock.has_new_bunch_id for piece in pieces.values())
+        shifted_ports = sorted(index for index in pieces if self._is_shifted(index, image_id))
+        timed_pieces = {
+            index: piece for index, piece in pieces.items() if piece.timestamp and index not in shifted_ports
+        }
+        intervals = [piece.clock.min_interval for piece in pieces.values() if piece.clock.min_interval]
+        interval = statistics.median_low(intervals) if intervals else 0
+        disagreeing_ports = set() if is_proved else self._compare_clocks(timed_pieces, interval)
+        reference = _Reference(image_id, {i: piece for i, piece in timed_pieces.items() if i not in disagreeing_ports})
+        self._latest_reference = reference
+        self._references.update(dict.fromkeys(reference.pieces, reference))
+        for index in disagreeing_ports | (self._removals.keys() & timed_pieces.keys()):
+            self._record_comparison(index, reference, has_disagreed=index in disagreeing_ports)
+            if self._is_shifted(index, image_id):
+                shifted_ports = sorted([*shifted_ports, index])
+            elif index in disagreeing_ports:
+                side_reasons[index] = CLOCK_REASON
+                del pieces[index]
+        shifted_ports = [] if is_proved or len(pieces) < 2 else shifted_ports
+        verified_ports, unverified_ports = self._compare_origins(pieces, interval, is_proved)
+        if shifted_ports or verified_ports or unverified_ports:
+            return Verdict(side_reasons, ExposureReport(shifted_ports, verified_ports, unverified_ports))
+        return Verdict(side_reasons, None)
+
+    def _is_shifted(self, port_index: int, image_id: int) -> bool:
+        return self._shift_ids.get(port_index, math.inf) <= image_id
+
+    def _record_comparison(self, port_index: int, frame: _Reference, has_disagreed: bool) -> None:
+        """Only a later frame of the same start shows that a disagreement has not lasted."""
+        removal = self._removals.get(port_index)
+        if removal is None:
+            self._removals[port_index] = frame
+        elif has_disagreed or (frame.image_id > removal.image_id and _has_new_start(removal, frame.pieces)):
+            self._shift_ids[port_index] = min(
+                frame.image_id, removal.image_id, self._shift_ids.get(port_index, frame.image_id)
+            )
+        elif frame.image_id > removal.image_id:
+            del self._removals[port_index]
+
+    def _compare_clocks(self, pieces: Pieces, interval: int) -> set[int]:
+        """Return the ports that disagree with the others. At least one port agrees."""
+        disagreeing_ports, unchecked_ports = _compare_falls(pieces, self._info.armed_count), set(pieces)
+        for reference in dict.fromkeys(self._references[index] for index in pieces if index in self._references):
+            pairs = {i: (reference.pieces[i], piece) for i, piece in pieces.items() if i in reference.pieces}
+            # A port that has lost images may have missed the new start that another has seen.
+            if not _has_new_start(reference, pieces):
+                is_unbroken = reference is self._latest_reference and all(
+                    max(earlier.clock.unbroken_id, piece.clock.unbroken_id) <= min(earlier.image_id, piece.image_id)
+                    for earlier, piece in pairs.values()
+                )
+                durations = {i: piece.timestamp - earlier.timestamp for i, (earlier, piece) in pairs.items()}
+                disagreeing_ports |= _find_outliers(durations, interval, math.inf if is_unbroken else interval / 4)
+                unchecked_ports -= pairs.keys() if len(pairs) == len(pieces) else set()
+        if unchecked_ports:
+            durations_by_start: dict[tuple[int, bool], dict[int, int]] = defaultdict(dict)
+            for index, piece in pieces.items():
+                start_id, start_timestamp = piece.clock.start_id, piece.clock.start_timestamp
+                durations_by_start[start_id, bool(start_timestamp)][index] = piece.timestamp - start_timestamp
+            for durations in durations_by_start.values():
+                disagreeing_ports |= _find_outliers(durations, interval, math.inf)
+        return (
+            disagreeing_ports - {min(pieces)} if pieces and len(disagreeing_ports) == len(pieces) else disagreeing_ports
+        )
+
+    def _compare_origins(self, pieces: Pieces, interval: int, is_proved: bool) -> tuple[list[int], list[int]]:
+        """Return the ports with another origin that this frame verifies, and those that it joins without that."""
+        base = min(pieces.values(), key=lambda piece: abs(piece.origin_id))
+        verified_ports, unverified_ports = [], []
+        for index, piece in pieces.items():
+            if piece.origin_id != base.origin_id:
+                # The two ports of a module share its counter.
+                sibling = pieces.get(index ^ 1) if self._info.layout.ports_per_module == 2 else None
+                is_simultaneous = bool(piece.timestamp and base.timestamp) and (
+                    abs(piece.timestamp - base.timestamp) < interval * VERIFYING_SHARE
+                )
+                if not (is_proved or is_simultaneous or (sibling and sibling.origin_id == base.origin_id)):
+                    unverified_ports.append(index)
+                elif base.origin_id == 0:
+                    verified_ports.append(index)
+        return verified_ports, unverified_ports
+
+
+def _has_new_start(reference: _Reference, pieces: Pieces) -> bool:
+    pairs = ((earlier, pieces.get(index)) for index, earlier in reference.pieces.items())
+    return any(piece is not None and piece.clock.start_id != earlier.clock.start_id for earlier, piece in pairs)
+
+
+def _find_other_pulses(pieces: Pieces) -> list[int]:
+    bunch_ids = {index: pieces[index].bunch_id for index in sorted(pieces) if pieces[index].bunch_id}
+    if len(set(bunch_ids.values())) < 2:
+        return []
+    ((common_id, _),) = Counter(bunch_ids.values()).most_common(1)
+    return [index for index, bunch_id in bunch_ids.items() if bunch_id != common_id]
+
+
+def _find_outliers(durations: dict[int, int], interval: int, max_drift: float) -> set[int]:
+    """Return the ports whose durations, in ticks, are outside the largest group that agrees."""
+    lowest, highest = min(durations.values()), max(durations.values())
+    tolerance = max(interval / 2, MIN_TOLERANCE) + min(MAX_RELATIVE_DRIFT * min(abs(lowest), abs(highest)), max_drift)
+    if highest - lowest <= tolerance:
+        return set()
+    groups = [
+        {index for index, other in durations.items() if 0 <= other - duration <= tolerance}
+        for duration in sorted(durations.values())
+    ]
+    largest_group = max(groups, key=len)
+    return set(durations) - largest_group
+
+
+def _has_multiple(image_ids: tuple[int, int] | None, armed_count: int | None) -> bool:
+    return bool(image_ids and armed_count and image_ids[1] - image_ids[1] % armed_count >= image_ids[0])
+
+
+def _compare_falls(pieces: Pieces, armed_count: int | None) -> set[int]:
+    """Return the ports whose timestamps have fallen at a frame at which those of another port have not.
+
+    At a multiple of the armed count, the timestamps may fall on only some modules, if they hardly change.
+    """
+    clocks = {index: piece.clock for index, piece in pieces.items()}
+    if len({clock.fall_ids for clock in clocks.values()}) < 2:
+        return set()
+    contradicted_ports = set()
+    for index, clock in clocks.items():
+        if (fall_ids := clock.fall_ids) and not _has_multiple(fall_ids, armed_count):
+            for other in (other for other in clocks.values() if other.unbroken_id < fall_ids[0]):
+                first_id, last_id = other.fall_ids or (-1, -1)
+                if last_id < fall_ids[0] or (first_id > fall_ids[1] and clock.unbroken_id < first_id):
+                    contradicted_ports.add(index)
+    if 2 * len(contradicted_ports) > len(pieces):
+        return pieces.keys() - contradicted_ports or contradicted_ports
+    return contradicted_ports

@@ -93,14 +93,14 @@ class Header(msgspec.Struct, rename="camel", kw_only=True):
     def port_index(self) -> int:
         return self.column * self.detshape[1] + self.row
 
-    def find_armed_count(self) -> int | None:
-        """Return the armed number of frames, if only one agrees with the rounded percentage in `progress`."""
-        if not 100 / MAX_FRAME_COUNT <= self.progress <= 100:
+    def find_armed_counts(self) -> tuple[int, int] | None:
+        """Return the lowest and the highest armed number of frames that agree with the rounded `progress`."""
+        if not 100 / MAX_FRAME_COUNT <= self.progress < math.inf:
             return None
         tolerance = 10.0 ** (math.floor(math.log10(self.progress)) + 1 - PROGRESS_DIGIT_COUNT) / 2
         lowest = math.ceil(100 * (self.frame_index + 1) / (self.progress + tolerance))
         highest = math.floor(100 * (self.frame_index + 1) / (self.progress - tolerance))
-        return lowest if lowest == highest <= MAX_FRAME_COUNT else None
+        return (lowest, highest) if lowest <= highest <= MAX_FRAME_COUNT else None
 
 
 class ImageReceived(NamedTuple):

@@ -19,6 +19,8 @@ class LagMeter:
 
     def record_arrival(self, header: Header, now: float) -> None:
         """The measurement restarts with each acquisition, and at a timestamp that does not advance."""
+        if header.is_padding:
+            return
         first, delay = self._first_header, now - header.timestamp / TICKS_PER_SECOND
         if first is None or header.origin != first.origin or header.timestamp <= self._timestamp:
             self._first_header, self._min_delay, self.lag = header, delay, 0.0

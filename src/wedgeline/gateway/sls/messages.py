@@ -16,6 +16,8 @@ from wedgeline.protocol.messages import Failure, Message
 
 STRIPE_SIZE = 10  # This many consecutive frames go to one assembler.
 MIN_OVERFLOW_FRAME_COUNT = 10  # A full queue of slsReceiver drops images until it is half empty.
+SIDE_NUMBER = -1  # This acquisition number has the route of the pieces that join no frame.
+LATE_REASON = "it arrived after its frame was complete"
 
 
 class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
@@ -25,6 +27,7 @@ class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
     calibration_id: int | None = None  # The pixels stay raw if it is None.
     photon_energy: float = 0.0  # keV.
     stated_energy: str | None = None  # This is `photon_energy_kev` in the `rx_jsonpara` values of the first frame.
+    armed_count: int | None = None
 
 
 # Each entry has a first image id, and the names of the assemblers that get the stripes from there on in turn.
@@ -42,7 +45,7 @@ class JoinAsReader(Message, frozen=True):
 
 
 class SegmentStarted(Message, frozen=True, kw_only=True):
-    """A *segment* is a series of images on one connection with consecutive frame numbers, and nothing between them."""
+    """A *segment* is a series of images on one connection with consecutive frame numbers and equal parameters."""
 
     index: int
     first_frame_number: int
@@ -51,12 +54,23 @@ class SegmentStarted(Message, frozen=True, kw_only=True):
     port_index: int
     file_index: int = 0
     # The remaining fields are those of the first header.
-    armed_count: int | None = None
+    padded_count: int = 0  # This many images directly before it were slsReceiver's padding.
+    armed_counts: tuple[int, int] | None = None  # The armed count is between these two, or equal to them.
     timestamp: int = 0
     bunch_id: int = 0
     daq_info: int = 0
     module_id: int | None = None
     parameters: dict[str, Any] = {}
+
+    @property
+    def armed_count(self) -> int | None:
+        """The armed count, if it is known exactly and this image is within it."""
+        counts, frame_index = self.armed_counts, self.first_frame_number - self.origin
+        return counts[0] if counts and counts[0] == counts[1] > frame_index else None
+
+    def follows(self, frame_number: int) -> bool:
+        """Return whether no message is lost between the image with `frame_number` and this segment."""
+        return self.first_frame_number - self.padded_count == frame_number + 1
 
 
 class SegmentAdvanced(Message, frozen=True):
@@ -72,12 +86,6 @@ class PortEnded(Message, frozen=True):
 
 
 PortEvent = SegmentStarted | SegmentAdvanced | PortEnded | ConnectionEnded
-
-
-class PiecesDiscarded(Message, frozen=True):
-    """Their frames or acquisitions had been completed without them, or they are of another exposure."""
-
-    count: int
 
 
 class ReaderOverloaded(Message, frozen=True):
@@ -102,14 +110,61 @@ class JoinAsAssembler(Message, frozen=True):
     host_buffer_size: int  # This is the default of `--buffer` on that host.
 
 
+class ExposureReport(msgspec.Struct, frozen=True, array_like=True):
+    """What one frame shows about its ports. `exposures.py` defines the terms."""
+
+    shifted_ports: list[int]
+    verified_ports: list[int]
+    unverified_ports: list[int]
+
+
+class AssembledFrame(msgspec.Struct, frozen=True, array_like=True):
+    acquisition_number: int
+    image_id: int
+    image: link.ImageReference
+    missing_row_count: int
+    conversion_error: str | None
+    report: ExposureReport | None
+
+
 class FramesAssembled(Message, frozen=True):
     """At most one is unanswered. Reply: `OfferAnswered`."""
 
-    # Each frame has its acquisition number, its image id, its image, the number of its missing rows, and the
-    # `conversion_error` of its pieces.
-    frames: list[tuple[int, int, link.ImageReference, int, str | None]]
+    frames: list[AssembledFrame]
     # This maps each acquisition number to an image id, below which the assembler awaits no piece.
     floors: dict[int, int]
+
+
+class SideFormat(msgspec.Struct, frozen=True, array_like=True):
+    """The images of one side run have these values of `AcquisitionInfo`."""
+
+    layout: Layout
+    calibration_id: int | None = None
+    photon_energy: float = 0.0
+
+
+class ReserveSideIds(Message, frozen=True):
+    """An image has its id in its bytes, so the assembler needs that first. Reply: `SideIdsReserved`."""
+
+    format: SideFormat
+    count: int
+    first_frame_number: int  # These two fields are those of the first piece.
+    first_reason: str
+
+
+class SideIdsReserved(Message, frozen=True):
+    """Reply: `SideImagesBuilt`, unless `first_id` is None, which discards the pieces."""
+
+    first_id: int | None
+
+
+class SideImagesBuilt(Message, frozen=True):
+    format: SideFormat
+    images: list[link.ImageReference]
+
+
+class FlushPieces(Message, frozen=True):
+    """Every reader has ended. The assembler returns this message once it has offered all their pieces."""
 
 
 class AssemblerLeaving(Message, frozen=True):
@@ -132,20 +187,19 @@ class SetCalibration(Message, frozen=True):
 
 class SetRoutes(Message, frozen=True):
     assemblers: list[AssemblerAddress]
-    routes: dict[int, Route]  # The keys are the numbers of the open acquisitions.
+    routes: dict[int, Route]  # The keys are the numbers of the open acquisitions, and `SIDE_NUMBER`.
 
 
 class AssignSegment(Message, frozen=True):
     index: int
     acquisition: AcquisitionInfo
-    min_frame_number: int  # The acquisition takes no piece of the segment with a lower frame number.
 
 
 class RejectSegment(Message, frozen=True):
-    """The only header of the segment is wrong, so its image belongs to no acquisition."""
+    """The images of the segment belong to no open acquisition, and go to a side run."""
 
     index: int
-    error: str
+    reason: str
 
 
 class SetAcquisitions(Message, frozen=True):
@@ -158,12 +212,15 @@ LinkMessage = (
     JoinAsReader
     | PortEvent
     | MessageRejected
-    | PiecesDiscarded
     | ReaderOverloaded
     | PortsLate
     | StartShedding
     | JoinAsAssembler
     | FramesAssembled
+    | ReserveSideIds
+    | SideIdsReserved
+    | SideImagesBuilt
+    | FlushPieces
     | AssemblerLeaving
     | Start
     | SetCalibration
@@ -184,6 +241,17 @@ LinkMessage = (
 LINK_DECODER: "msgspec.msgpack.Decoder[LinkMessage]" = msgspec.msgpack.Decoder(LinkMessage)
 
 
+class ClockState(msgspec.Struct, frozen=True, array_like=True):
+    """What the earlier images of one port in one acquisition say about its latest one."""
+
+    start_id: int = 0  # This is the port's first image of the latest start of the detector.
+    start_timestamp: int = 0
+    unbroken_id: int = 0  # From this image id on, the port has delivered every image.
+    fall_ids: tuple[int, int] | None = None  # The timestamps last fell at one of these two images, or between them.
+    min_interval: int = 0  # This is the smallest time between two frames, in ticks. It is 0 if unknown.
+    has_new_bunch_id: bool = False  # The previous image had another bunch id.
+
+
 class Piece(msgspec.Struct, frozen=True, array_like=True):
     """The piece has `size` bytes of bslz4 blocks, or none if no row is valid."""
 
@@ -197,10 +265,11 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     timestamp: int
     daq_info: int
     conversion_error: str | None = None  # The piece is raw for this cause, although its acquisition is converted.
-    # From this image id on, the port has delivered every image of one measurement, with increasing timestamps.
-    monotonic_first_id: int = 0
-    first_timestamp: int | None = None  # This is the timestamp of image id 0, if the port has delivered that.
     other_energy: float | None = None  # The header states this photon energy, which is not that of the acquisition.
+    origin_id: int = 0  # This is the image id of the port's origin.
+    clock: ClockState = ClockState()
+    side_reason: str | None = None  # The piece joins no frame for this reason.
+    parameters: dict[str, Any] | None = None  # Only a piece of no acquisition has its `rx_jsonpara` values here.
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True):
@@ -221,6 +290,13 @@ class PieceBatch(msgspec.Struct, frozen=True, array_like=True):
 BATCH_DECODER = msgspec.msgpack.Decoder(PieceBatch)
 
 
+def select_route(routes: dict[int, Route], piece: Piece) -> tuple[Piece, Route]:
+    """Return `piece`, which is late if its acquisition is closed, and its route."""
+    if piece.side_reason is None and piece.acquisition.number not in routes:
+        piece = msgspec.structs.replace(piece, side_reason=LATE_REASON)
+    return piece, routes[SIDE_NUMBER if piece.side_reason else piece.acquisition.number]
+
+
 def select_assembler(route: Route, image_id: int) -> str:
-    names = next(names for first_id, names in reversed(route) if first_id <= image_id)
+    names = next(names for first_id, names in reversed(route) if first_id <= max(image_id, 0))
     return names[image_id // STRIPE_SIZE % len(names)]

@@ -54,15 +54,19 @@ class _Port:
         return not self.is_running and self.held is not None and self.held.first_frame_number == self.held.origin
 
     def is_successor(self, start: SegmentStarted) -> bool:
-        has_next_number = start.first_frame_number == self.last_frame_number + 1
-        return has_next_number and self.previous is not None and have_same_source(self.previous, start)
+        return (
+            start.follows(self.last_frame_number)
+            and self.previous is not None
+            and have_same_source(self.previous, start)
+        )
 
     def contradicts_held(self, held: SegmentStarted, start: SegmentStarted) -> bool:
         """Return whether `start` leaves no position for `held` but that of the image which was expected instead."""
         if not (self.is_running and self.previous):
             is_first_image = have_same_source(held, start) and held.first_frame_number == held.origin
             return start.first_frame_number == start.origin + 1 and not is_first_image
-        return have_same_source(self.previous, start) and 1 <= start.first_frame_number - self.last_frame_number <= 2
+        distance = start.first_frame_number - start.padded_count - self.last_frame_number
+        return have_same_source(self.previous, start) and 1 <= distance <= 2
 
     def find_contradiction(self, held: SegmentStarted) -> str | None:
         """Return how the previous image contradicts `held`, if no end message or disconnection lies between them."""
@@ -85,7 +89,7 @@ class _Port:
 
 
 class OutlierFilter:
-    """Calls `on_event` with the events of each port in their order, or `on_reject` in place of a `SegmentStarted`."""
+    """Calls `on_event` with each event and its arrival time, or `on_reject` in place of a `SegmentStarted`."""
 
     def __init__(
         self,
@@ -111,7 +115,7 @@ class OutlierFilter:
         if port.second:
             if isinstance(event, SegmentAdvanced):
                 self._reject_segment(endpoint, port, _describe_successor(port.second))
-            self._release_segment(endpoint, port, now)
+            self._release_segment(endpoint, port)
         if port.held and isinstance(event, SegmentStarted) and port.contradicts_held(port.held, event):
             if port.holds_first_image:
                 port.second = event
@@ -120,11 +124,11 @@ class OutlierFilter:
         if not isinstance(event, SegmentAdvanced) and (cause := self._find_contradiction(port)):
             self._reject_segment(endpoint, port, cause)
             event = PortEnded(follows_image=False) if isinstance(event, PortEnded) else event
-        self._release_segment(endpoint, port, now)
+        self._release_segment(endpoint, port)
         if isinstance(event, SegmentStarted):
             port.held, port.arrival_time, port.witness_time = event, now, None
             if port.is_successor(event):
-                self._release_segment(endpoint, port, now)
+                self._release_segment(endpoint, port)
             return
         if isinstance(event, SegmentAdvanced):
             port.last_frame_number, port.last_timestamp = event.last_frame_number, event.last_timestamp
@@ -146,10 +150,8 @@ class OutlierFilter:
         holding_ports = [(endpoint, port, port.held) for endpoint, port in self._ports.items() if port.held]
         due_endpoints = {endpoint for endpoint, port, held in holding_ports if self._is_due(port, held, now)}
         for endpoint, port, _ in holding_ports:
-            if endpoint in due_endpoints:
-                self._release_segment(endpoint, port, now)
-            elif now - port.arrival_time >= self._silence_timeout:  # The silence of its run counts from its arrival.
-                self._release_segment(endpoint, port, port.arrival_time)
+            if endpoint in due_endpoints or now - port.arrival_time >= self._silence_timeout:
+                self._release_segment(endpoint, port)
 
     def _find_contradiction(self, port: _Port) -> str | None:
         """Return why the header that `port` holds is wrong, if that is known without the port's next image."""
@@ -187,12 +189,12 @@ class OutlierFilter:
             error = f"the header with {_describe_fields(held)} does not fit between its neighbors; {cause}"
             self._on_reject(endpoint, RejectSegment(held.index, error))
 
-    def _release_segment(self, endpoint: str, port: _Port, now: float) -> None:
+    def _release_segment(self, endpoint: str, port: _Port) -> None:
         """Release the held segment, if there is one, and hold `second` in its place."""
         if start := port.held:
             port.previous, port.last_frame_number = start, start.first_frame_number
             port.held, port.is_running, port.last_timestamp = None, True, start.timestamp
-            self._on_event(endpoint, start, now)
+            self._on_event(endpoint, start, port.arrival_time)
         port.held, port.second, port.witness_time = port.second, None, None
 
 

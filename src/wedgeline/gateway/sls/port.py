@@ -4,6 +4,7 @@ Rules:
 - Only the leader decides to which acquisition a segment belongs. Its images wait for that, and those of other segments
   do not.
 - Pieces are compressed by several threads, and so leave out of order. A watermark covers only those that have left.
+- slsReceiver's padding gives no piece. Its number only shows that no message is lost.
 """
 
 import itertools
@@ -12,12 +13,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wedgeline.gateway.messages import ConnectionEnded
 from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.exposures import PortClock
 from wedgeline.gateway.sls.header import Header, ImageReceived
 from wedgeline.gateway.sls.shedding import LoadShedder
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import Payload
+
+RANGE_REASON = "its frameNumber is below that of frame 0 of its run, or past the limit of a run"
 
 
 @dataclass(slots=True, eq=False)
@@ -30,8 +36,7 @@ class Segment:
     has_ended: bool = False
     last_timestamp: int = 0
     last_bunch_id: int = 0
-    queued_timestamp: int | None = None  # This is the timestamp of the latest image that has left `waiting_images`.
-    monotonic_first_id: int = 0  # `messages.Piece` describes it.
+    side_reason: str | None = None
 
 
 class AssignedImage(NamedTuple):
@@ -40,14 +45,22 @@ class AssignedImage(NamedTuple):
     image_id: int
     header: Header
     pixels: Payload
-    monotonic_first_id: int
-    first_timestamp: int | None
+    clock: messages.ClockState
+    side_reason: str | None
+
+    def complete_piece(self, piece: messages.Piece) -> messages.Piece:
+        """Return the encoded `piece` of this image, with what only the port knows."""
+        parameters = self.header.add_json_header if self.acquisition.number == messages.SIDE_NUMBER else None
+        origin_id = self.header.origin - self.acquisition.first_frame_number
+        return replace(
+            piece, origin_id=origin_id, clock=self.clock, side_reason=self.side_reason, parameters=parameters
+        )
 
 
 class PortState:
     """`send_event` gets the events for the leader."""
 
-    def __init__(self, send_event: Callable[[messages.PortEvent | messages.PiecesDiscarded], None]) -> None:
+    def __init__(self, send_event: Callable[[messages.PortEvent], None]) -> None:
         self._send_event = send_event
         self._segments: dict[int, Segment] = {}  # The oldest segment is first.
         self._indexes = itertools.count()
@@ -55,8 +68,8 @@ class PortState:
         self._reported_frame_number = 0
         self._watermarks: dict[int, messages.Watermark] = {}  # These are the latest ones, by acquisition number.
         self._ready_images: deque[AssignedImage] = deque()
-        self._first_timestamps: dict[int, int] = {}  # This has the latest image with id 0, by its acquisition number.
-        self.discarded_count = 0  # These pieces have not been reported yet.
+        self._clocks: dict[int, PortClock] = {}  # This has the latest acquisition, by its number.
+        self._padded_numbers = range(0)  # The latest messages were padding with these numbers.
         self.waiting_bytes = 0
         self.size_limit = 0  # The caller reads no further image while `waiting_bytes` exceeds it.
         self.shedder = LoadShedder()
@@ -75,12 +88,18 @@ class PortState:
 
     def add_image(self, image: ImageReceived) -> None:
         header, segment = image.header, self._current
-        skipped_count = header.frame_number - segment.last_frame_number - 1 if segment else 0
+        number, padded_numbers = header.frame_number, self._padded_numbers
+        padded_count = len(padded_numbers) if padded_numbers.stop == number else 0
+        if header.is_padding:
+            self._padded_numbers = range(number - padded_count, number + 1)
+            return
+        self._padded_numbers = range(0)
+        skipped_count = number - padded_count - segment.last_frame_number - 1 if segment else 0
         if segment is None or not _is_successor(header, segment):
             self.interrupt_segment()
             self._segments[index := next(self._indexes)] = self._current = segment = Segment(header, 0)
             self._reported_frame_number = header.frame_number
-            self._send_event(_describe_segment(index, header))
+            self._send_event(_describe_segment(index, header, padded_count))
         segment.last_frame_number = header.frame_number
         segment.last_timestamp, segment.last_bunch_id = header.timestamp, header.bunch_id
         if header.frame_number == segment.first_header.frame_number + 1:  # The leader may be holding the first image.
@@ -108,19 +127,16 @@ class PortState:
         if (segment := self._current) and segment.last_frame_number != self._reported_frame_number:
             self._reported_frame_number = number = segment.last_frame_number
             self._send_event(messages.SegmentAdvanced(number, segment.last_timestamp, segment.last_bunch_id))
-        if self.discarded_count:
-            self._send_event(messages.PiecesDiscarded(self.discarded_count))
-            self.discarded_count = 0
 
     def assign_segment(self, assignment: messages.AssignSegment) -> None:
         (segment := self._segments[assignment.index]).assignment = assignment
         self._queue_images(segment)
 
-    def remove_segment(self, index: int) -> int:
-        """Discard a segment that is not the latest one, and has no assignment. Return the size of its images."""
-        size = sum(len(image.pixels) for image in self._segments.pop(index).waiting_images)
-        self.waiting_bytes -= size
-        return size
+    def reject_segment(self, rejection: messages.RejectSegment) -> None:
+        """The pieces stay raw. Their image ids are their frame numbers."""
+        (segment := self._segments[rejection.index]).side_reason = rejection.reason
+        info = messages.AcquisitionInfo(messages.SIDE_NUMBER, 0, segment.first_header.layout)
+        self.assign_segment(messages.AssignSegment(rejection.index, info))
 
     def take_image(self) -> AssignedImage | None:
         """Call `release_image` once its piece has been sent or lost."""
@@ -141,8 +157,8 @@ class PortState:
                 continue
             info = segment.assignment.acquisition
             next_id = MAX_FRAME_COUNT if segment.has_ended else segment.last_frame_number + 1 - info.first_frame_number
-            if info.number not in held_numbers:
-                next_id = min(segment.unsent_ids, default=next_id)
+            if info.number not in held_numbers and not segment.side_reason:
+                next_id = min(max(min(segment.unsent_ids, default=next_id), 0), MAX_FRAME_COUNT)
                 watermarks[info.number] = messages.Watermark(info, segment.first_header.port_index, next_id)
             if segment.unsent_ids:
                 held_numbers.add(info.number)
@@ -160,22 +176,19 @@ class PortState:
             header, pixels = segment.waiting_images.popleft()
             info = segment.assignment.acquisition
             image_id = header.frame_number - info.first_frame_number
-            # Above a progress of 100, the detector has been started again, and each start resets the timestamps.
-            is_increasing = segment.queued_timestamp is not None and header.timestamp > segment.queued_timestamp
-            if not is_increasing or header.progress > 100:
-                segment.monotonic_first_id = image_id
-            segment.queued_timestamp = header.timestamp
-            if image_id == 0:
-                self._first_timestamps = {info.number: header.timestamp}
-            if header.frame_number < segment.assignment.min_frame_number or image_id >= MAX_FRAME_COUNT:
-                self.waiting_bytes -= len(pixels)
-                self.discarded_count += 1
-            elif self.shedder.shed_piece(info.number, image_id, self.occupancy):
+            side_reason = segment.side_reason or (None if 0 <= image_id < MAX_FRAME_COUNT else RANGE_REASON)
+            if side_reason:
+                clock, is_shed = messages.ClockState(), self.shedder.shed_side_piece(self.occupancy)
+            else:
+                if info.number not in self._clocks:
+                    self._clocks = {info.number: PortClock(info.armed_count)}
+                clock = self._clocks[info.number].record_image(image_id, header)
+                is_shed = self.shedder.shed_piece(info.number, image_id, self.occupancy)
+            if is_shed:
                 self.waiting_bytes -= len(pixels)
             else:
                 segment.unsent_ids.add(image_id)
-                timing = segment.monotonic_first_id, self._first_timestamps.get(info.number)
-                self._ready_images.append(AssignedImage(segment, info, image_id, header, pixels, *timing))
+                self._ready_images.append(AssignedImage(segment, info, image_id, header, pixels, clock, side_reason))
 
 
 def _is_successor(header: Header, segment: Segment) -> bool:
@@ -185,10 +198,11 @@ def _is_successor(header: Header, segment: Segment) -> bool:
         and header.origin == first.origin
         and (header.row, header.column, header.file_index) == (first.row, first.column, first.file_index)
         and (header.shape, header.detshape) == (first.shape, first.detshape)
+        and header.add_json_header == first.add_json_header
     )
 
 
-def _describe_segment(index: int, header: Header) -> messages.SegmentStarted:
+def _describe_segment(index: int, header: Header, padded_count: int) -> messages.SegmentStarted:
     return messages.SegmentStarted(
         index=index,
         first_frame_number=header.frame_number,
@@ -196,7 +210,8 @@ def _describe_segment(index: int, header: Header) -> messages.SegmentStarted:
         layout=header.layout,
         port_index=header.port_index,
         file_index=header.file_index,
-        armed_count=header.find_armed_count(),
+        padded_count=padded_count,
+        armed_counts=header.find_armed_counts(),
         timestamp=header.timestamp,
         bunch_id=header.bunch_id,
         daq_info=header.daq_info,

@@ -12,8 +12,6 @@ import time
 from collections import deque
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from wedgeline.config import Credential
 from wedgeline.gateway import link, zmtp
 from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
@@ -141,7 +139,8 @@ class Reader:
                     self._has_image.notify_all()
                     self._has_image_space.notify()
                 case messages.RejectSegment():
-                    self._leader.send_message(MessageRejected(self._port.remove_segment(message.index), message.error))
+                    self._port.reject_segment(message)
+                    self._has_image.notify_all()
                     self._has_image_space.notify()
                 case messages.PortsLate():
                     self._port.shedder.record_late_pieces()
@@ -156,8 +155,6 @@ class Reader:
         for part in parts:
             for event in self._parser.parse_part(part):
                 with self._lock:
-                    if isinstance(event, ImageReceived) and event.header.is_padding:
-                        continue
                     if isinstance(event, ImageReceived):
                         self._port.shedder.lag_meter.record_arrival(event.header, time.monotonic())
                         self._port.add_image(event)
@@ -195,30 +192,25 @@ class Reader:
                     self._has_piece_space.wait()
 
     def _encode_image(self, image: AssignedImage, scratch: memoryview) -> _OutgoingPiece:
-        segment, info, image_id, header, pixels, monotonic_first_id, first_timestamp = image
-        piece, blocks = self._encoder.encode_piece(info, image_id, header, pixels, scratch)
-        piece = replace(piece, monotonic_first_id=monotonic_first_id, first_timestamp=first_timestamp)
-        return _OutgoingPiece(segment, piece, blocks)
+        piece, blocks = self._encoder.encode_piece(
+            image.acquisition, image.image_id, image.header, image.pixels, scratch
+        )
+        return _OutgoingPiece(image.segment, image.complete_piece(piece), blocks)
 
     def _select_assembler(self, piece: messages.Piece) -> str | None:
         """Return the name of the assembler that gets `piece`, or None if its acquisition is closed."""
-        route = self._routes.get(piece.acquisition.number)
+        route = self._routes.get(messages.SIDE_NUMBER if piece.side_reason else piece.acquisition.number)
         return None if route is None else messages.select_assembler(route, piece.image_id)
 
     def _queue_piece(self, outgoing: _OutgoingPiece, may_exceed_limit: bool) -> bool:
         """Return False if the piece must wait for space, or for an assembler."""
-        piece = outgoing.piece
-        if (name := self._select_assembler(piece)) is None:
-            self._port.release_image(outgoing.segment, piece.image_id)
-            self._port.discarded_count += 1
-            return True
-        outlet = self._outlets[name]
-        route = self._routes[piece.acquisition.number]
+        piece, route = messages.select_route(self._routes, outgoing.piece)
+        outlet = self._outlets[name := messages.select_assembler(route, piece.image_id)]
         # An assembler that the route is leaving gets a bounded number of further pieces, and must stop no others.
         is_full = outlet.size > self._port.size_limit * QUEUE_SHARE and name in route[-1][1]
         if is_full and not may_exceed_limit:
             return False
-        outlet.pieces.append(outgoing)
+        outlet.pieces.append(outgoing._replace(piece=piece))
         outlet.size += piece.size
         if (piece.image_id + 1) % messages.STRIPE_SIZE == 0 or len(outlet.pieces) >= messages.STRIPE_SIZE:
             outlet.request_send()  # Other pieces wait for the rest of their stripe, or for `REPORT_INTERVAL`.

@@ -22,10 +22,10 @@ from wedgeline.gateway.service import REPORT_INTERVAL, GatewayService
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES, MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.calibration_store import CalibrationStore
-from wedgeline.gateway.sls.description import AcquisitionDescriber, find_earlier_run
+from wedgeline.gateway.sls.description import AcquisitionDescriber, describe_side_run, find_earlier_run
 from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
 from wedgeline.gateway.sls.shedding import compute_period_size
-from wedgeline.gateway.sls.tracker import AcquisitionTracker, compute_unresponsive_timeout
+from wedgeline.gateway.sls.tracker import AcquisitionTracker
 from wedgeline.gateway.source import parse_endpoint
 from wedgeline.protocol.limits import validate_range
 from wedgeline.protocol.records import format_ranges, iter_ranges
@@ -88,6 +88,7 @@ class LinkedProcess(RemoteProcess[messages.LinkMessage]):
         self.address: messages.AssemblerAddress | None = None
         self.host = "", 0  # These are the name and the default buffer size of an assembler's host.
         self.is_started = self.is_leaving = False
+        self.is_flushed: bool | None = None  # It is False between `FlushPieces` and its answer.
         self.port_index: int | None = None  # The latest segment of the reader has this port index.
         self.response_time = 0.0  # The process was last heard from at this time.
         self.overload_time = -math.inf  # The reader last sent `ReaderOverloaded` at this time.
@@ -124,11 +125,14 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             settings,
             self._buffer,
             self._describer.describe_acquisition,
+            describe_side_run,
             self._start_writer,
             self._send_routes,
             self._assign_segment,
             lambda endpoint, rejection: self._readers[endpoint].send_message(rejection),
+            self._reject_header,
         )
+        self._tracker.matcher.read_attachments = self._attachment_reader.start_read
         self._tracker.matcher.get_files = self._describer.get_files
         self._readers: dict[str, LinkedProcess] = {}  # The keys are endpoints.
         self._assemblers: dict[str, LinkedProcess] = {}  # The keys are names.
@@ -138,6 +142,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         self._lookup = threading.Thread(target=self._find_earlier_run, name="wedgeline-lookup", daemon=True)
         self._may_start_readers = False
         self._shed_piece_count = self._overloaded_reader_count = 0
+        self._reported_side_count, self._side_reason = 0, ""
         self._reported_discard_count, self._next_loss_report_time, self._next_announcement_time = 0, 0.0, 0.0
 
     def accept_link(self, link_socket: socket.socket) -> None:
@@ -154,7 +159,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         return metrics | {
             "gateway_incomplete_frames_total": self._tracker.incomplete_frame_count,
             "gateway_missing_rows_total": self._tracker.missing_row_count,
-            "gateway_late_pieces_total": self._tracker.discarded_piece_count,
+            "gateway_late_pieces_total": self._tracker.side_runs.piece_count,
+            "gateway_discarded_pieces_total": self._count_discarded_pieces(),
             "gateway_overloaded_readers": self._overloaded_reader_count,
             "gateway_shed_pieces_total": self._shed_piece_count,
             "gateway_skipped_frame_numbers_total": self._describer.skipped_number_count,
@@ -169,8 +175,15 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                     self._add_frames(process, message)
                     self._tracker.set_floors(process.address.name, message.floors)
                     process.send_message(link.OfferAnswered(True))
-                case messages.PiecesDiscarded():
-                    self._tracker.discarded_piece_count += message.count
+                case messages.ReserveSideIds() if process.address:
+                    self._side_reason = message.first_reason
+                    first_id = self._tracker.side_runs.reserve_ids(process.address.name, message, now)
+                    process.send_message(messages.SideIdsReserved(first_id))
+                case messages.SideImagesBuilt() if process.address:
+                    images: list[ImagePayload] = list(map(process.create_held_image, message.images))
+                    self._tracker.side_runs.add_images(process.address.name, message.format, images)
+                case messages.FlushPieces():
+                    process.is_flushed = True
                 case MessageRejected():
                     self._record_rejection(process.endpoint, message)
                 case messages.ReaderOverloaded():
@@ -259,18 +272,20 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
     def _start_process(self, process: LinkedProcess) -> None:
         lowest, highest = TRANSIT_RANGE
         transit_limit = min(max(int(self._settings.buffer_bytes * TRANSIT_SHARE), lowest), highest)
-        process.is_started, self._tracker.matcher.max_waiting_bytes = True, transit_limit // 2
+        process.is_started = True
         period_size = compute_period_size(self._settings.wedge_size)
         process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit, period_size))
 
     def _add_frames(self, process: LinkedProcess, message: messages.FramesAssembled) -> None:
         frames: dict[int, list[tuple[int, ImagePayload, int]]] = defaultdict(list)
-        for number, image_id, image, missing_row_count, conversion_error in message.frames:
-            frame = image_id, process.create_held_image(image), missing_row_count
-            if conversion_error is None:
-                frames[number].append(frame)
+        for each in message.frames:
+            if each.report:
+                self._tracker.record_report(each.acquisition_number, each.report)
+            frame = each.image_id, process.create_held_image(each.image), each.missing_row_count
+            if each.conversion_error is None:
+                frames[each.acquisition_number].append(frame)
             else:
-                self._tracker.add_unconverted_frame(number, *frame, conversion_error)
+                self._tracker.add_unconverted_frame(each.acquisition_number, *frame, each.conversion_error)
         for number, acquisition_frames in frames.items():
             self._tracker.add_frames(number, acquisition_frames)
         self._wake_writers()
@@ -282,11 +297,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 assembler.available_time = now
             has_timed_out = now - assembler.available_time >= self._settings.reorder_timeout
             availabilities[name] = not (assembler.is_leaving or has_timed_out)
-        deadline = now - compute_unresponsive_timeout(self._settings)
-        unresponsive_names = frozenset(
-            name for name, each in self._assemblers.items() if each.response_time <= deadline
-        )
-        self._tracker.set_assemblers(availabilities, unresponsive_names)
+        self._tracker.set_assemblers(availabilities)
 
     def _send_routes(self) -> None:
         addresses = [assembler.address for assembler in self._assemblers.values() if assembler.address]
@@ -303,6 +314,13 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 reader.calibration_key = key
                 reader.send_message(messages.SetCalibration(*key, calibration.module_payloads[key[1]]))
         reader.send_message(assignment)
+
+    def _reject_header(self, endpoint: str, rejection: messages.RejectSegment) -> None:
+        self._readers[endpoint].send_message(rejection)
+        self._record_rejection(endpoint, MessageRejected(None, rejection.reason))
+
+    def _count_discarded_pieces(self) -> int:
+        return self._tracker.discarded_piece_count + self._tracker.side_runs.discarded_count
 
     def _expire_timers(self, now: float) -> None:
         # The route of the first acquisition should have every assembler.
@@ -352,12 +370,14 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             fields = {"event": "lost_frames", "frame_count": len(image_ids), "frames": frames}
             logger.error("no port has delivered these frames", extra=fields | tracked.series.key._asdict())
         self._tracker.unreported_lost_ids.clear()
-        if count := self._tracker.discarded_piece_count - self._reported_discard_count:
+        if count := self._tracker.side_runs.piece_count - self._reported_side_count:
+            self._reported_side_count += count
+            fields = {"event": "late_pieces", "piece_count": count, "reason": self._side_reason}
+            logger.error("pieces have joined no frame, and go to a side run", extra=fields)
+        if count := self._count_discarded_pieces() - self._reported_discard_count:
             self._reported_discard_count += count
-            message = (
-                "pieces were not stored: they arrived after their frames were complete, or are of another exposure"
-            )
-            logger.error(message, extra={"event": "late_pieces", "piece_count": count})
+            message = "pieces that have joined no frame were not stored; the buffer may be over half full"
+            logger.error(message, extra={"event": "discarded_pieces", "piece_count": count})
 
     def _list_processes(self) -> list[LinkedProcess]:
         with self._lock:
@@ -367,6 +387,16 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         with self._lock:
             return bool(self._readers or self._tracker.has_unassembled_frames())
 
+    def _flush_assemblers(self) -> bool:
+        """Return whether an assembler that answers may still have pieces for a side run."""
+        with self._lock:
+            for assembler in self._assemblers.values():
+                if assembler.is_flushed is None:
+                    assembler.is_flushed = False
+                    assembler.send_message(messages.FlushPieces())
+            deadline = self._advance_clock() - max(self._settings.reorder_timeout, OVERLOAD_SECONDS)
+            return any(each.response_time > deadline and not each.is_flushed for each in self._assemblers.values())
+
     def _drain_sources(self, deadline: float) -> None:
         """An assembler that has had its own SIGTERM first is restarted, because the readers may still hold pieces."""
         for supervisor in self._reader_supervisors:
@@ -375,6 +405,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         for process in self._list_processes():
             process.send_message(link.StopReading())
         self._tick_while(self._has_unassembled_frames, deadline)
+        self._tick_while(self._flush_assemblers, deadline)
         self._handle_tick()
 
     def _close_links(self) -> None:

@@ -87,6 +87,12 @@ class LoadShedder:
         self._shed_count += self._is_in_prefix
         return self._is_in_prefix
 
+    def shed_side_piece(self, occupancy: float) -> bool:
+        """Return whether the caller must discard a piece that would join no frame."""
+        is_shed = self._is_shedding and (occupancy > BACKLOG_SHARE or self.lag_meter.lag > MAX_LAG)
+        self._shed_count += is_shed
+        return is_shed
+
     def collect_messages(
         self, occupancy: float, now: float
     ) -> list[messages.ReaderOverloaded | messages.StartShedding]:

@@ -5,8 +5,8 @@ Rules:
   is leaving or is silent, the route changes only `ROUTE_LEAD` frames after the highest one that a reader has reported.
 - The stripes of an assembler that has ended move at once. A frame that was under way can then be assembled twice, in
   parts. The first part is stored, with the rest masked.
-- So do those of an *unresponsive* assembler: one that the leader has not heard from for long, but whose link has not
-  ended. It may be paused, and keeps the frames that it has. So it keeps its floor too.
+- A silent assembler whose link has not ended may be paused, with some pieces of its frames. So it keeps its earlier
+  stripes, and no acquisition is finished while it has frames to assemble.
 - An absent frame is a gap once it is below the floor of every assembler that has had a stripe of its acquisition.
 - A port is *past* an acquisition when it has delivered an end message or a later acquisition. The frame count is
   declared when every port that has delivered a piece is past it. If only some are, it is declared after `timeout` of
@@ -40,8 +40,10 @@ from wedgeline.gateway.series import SILENCE_REASON_PREFIX, DetectorSeries, Fini
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.detector_files import LoadedCalibration
-from wedgeline.gateway.sls.matching import Acquisition, Port, Sequence, SequenceMatcher
+from wedgeline.gateway.sls.matching import SequenceMatcher
 from wedgeline.gateway.sls.outliers import OutlierFilter
+from wedgeline.gateway.sls.sequences import Acquisition, Port, Sequence
+from wedgeline.gateway.sls.side_runs import SideRuns
 from wedgeline.gateway.tracker import (
     END_REASON,
     MAX_UNDECLARED_SERIES_COUNT,
@@ -57,19 +59,12 @@ from wedgeline.units import format_duration
 STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
 ROUTE_LEAD = 1000  # This is 0.45 s at 2,200 frames/s. Readers report every 0.05 s.
 NO_ASSEMBLER = ""
-MAX_ORDER_WAIT_FACTOR = 3  # Within its limits, the matcher decides after this many times `reorder_timeout`.
+MAX_ORDER_WAIT_FACTOR = 3  # A sequence that is held, and then pending, is decided within this many `reorder_timeout`.
+KEPT_CALIBRATION_COUNT = 2  # A late piece that was converted with an older calibration is discarded.
 LOSS_REASON = (
     "no port delivered the frame to this run: slsReceiver dropped it while the gateway was slow, paused or not "
     "connected, or did not receive it"
 )
-
-
-def compute_unresponsive_timeout(settings: GatewaySettings) -> float:
-    """Return the silence after which an assembler is unresponsive, in seconds.
-
-    The pieces that were queued for it then have the other half of `silence_timeout` to be stored before a finish.
-    """
-    return max(settings.silence_timeout / 2, settings.reorder_timeout)
 
 
 class Description(NamedTuple):
@@ -130,22 +125,28 @@ class AcquisitionTracker:
         settings: GatewaySettings,
         buffer: ImageBuffer,
         describe: Callable[[Acquisition], Description],
+        describe_side_run: Callable[[messages.ReserveSideIds, LoadedCalibration | None], SeriesStart],
         on_ready: Callable[[DetectorSeries], None],
         send_routes: Callable[[], None],
         assign_segment: Callable[[str, int, messages.AssignSegment], None],
         reject_segment: Callable[[str, messages.RejectSegment], None],
+        reject_header: Callable[[str, messages.RejectSegment], None],
     ) -> None:
         self._settings, self._buffer, self._describe, self._on_ready = settings, buffer, describe, on_ready
-        self._send_routes, self._assign_segment = send_routes, assign_segment
+        self._send_routes, self._assign_segment, self._reject_segment = send_routes, assign_segment, reject_segment
+        self._describe_side_run = describe_side_run
         self.endpoints = list(settings.endpoints)
-        self.matcher = SequenceMatcher(settings.reorder_timeout, self._open_series, self._send_assignment)
+        self.matcher = SequenceMatcher(
+            settings.reorder_timeout, settings.silence_timeout, self._open_series, self._send_assignment
+        )
+        self.side_runs = SideRuns(settings, buffer, self._open_side_series)
+        self._calibrations: dict[int | None, LoadedCalibration] = {}  # The latest ones, by their checksum.
         self.outlier_filter = OutlierFilter(
-            settings.reorder_timeout, settings.silence_timeout, self.matcher.add_event, reject_segment
+            settings.reorder_timeout, settings.silence_timeout, self.matcher.add_event, reject_header
         )
         self.open_acquisitions: dict[int, TrackedAcquisition] = {}  # The keys are acquisition numbers.
         self._stop_number, self._series_numbers = 0, itertools.count()
         self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
-        self._unresponsive_names: frozenset[str] = frozenset()
         self._has_new_series = False
         self._now = 0.0  # This is the time of the latest call of `expire_timers`.
         # These incomplete frames have not been logged yet. The caller clears the map.
@@ -166,7 +167,8 @@ class AcquisitionTracker:
         return self._has_new_series
 
     def list_routes(self) -> dict[int, messages.Route]:
-        return {number: tracked.route for number, tracked in self.open_acquisitions.items()}
+        routes = {number: tracked.route for number, tracked in self.open_acquisitions.items()}
+        return routes | {messages.SIDE_NUMBER: [(0, self._list_assemblers(0) or [NO_ASSEMBLER])]}
 
     def describe_acquisitions(self, now: float) -> messages.SetAcquisitions:
         acquisitions = [
@@ -182,14 +184,21 @@ class AcquisitionTracker:
         self.outlier_filter.remove_reader(endpoint, now)
         self.matcher.remove_reader(endpoint)
 
-    def set_assemblers(self, assemblers: dict[str, bool], unresponsive_names: frozenset[str] = frozenset()) -> None:
+    def set_assemblers(self, assemblers: dict[str, bool]) -> None:
         """`assemblers` maps the name of each live assembler to whether it can take new frames."""
-        if (assemblers, unresponsive_names) == (self._assemblers, self._unresponsive_names):
+        if assemblers == self._assemblers:
             return
-        self._assemblers, self._unresponsive_names = assemblers, unresponsive_names
+        for name in self._assemblers.keys() - assemblers.keys():
+            self.side_runs.remove_assembler(name)
+        self._assemblers = assemblers
         for tracked in self.open_acquisitions.values():
             self._update_route(tracked)
         self._send_routes()
+
+    def record_report(self, number: int, report: messages.ExposureReport) -> None:
+        """Call before the frame of `report` is added."""
+        if tracked := self.open_acquisitions.get(number):
+            tracked.acquisition.doubts.record_report(report)
 
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
         """Each frame has its image id, its image, and the number of its missing rows."""
@@ -255,6 +264,7 @@ class AcquisitionTracker:
         undeclared = [tracked for tracked in self.open_acquisitions.values() if tracked.series.finish]
         for tracked in undeclared[:-MAX_UNDECLARED_SERIES_COUNT]:
             self._close_series(tracked, tracked.series.finish)
+        self.side_runs.expire_timers(now, is_idle=len(undeclared) >= len(self.open_acquisitions))
 
     def close_all(self) -> None:
         """Call when every reader has ended. An acquisition that no port is past is left to the next gateway."""
@@ -268,6 +278,7 @@ class AcquisitionTracker:
             elif any(member.is_over for member in members):
                 finish = finish or _create_finish(tracked, FrameCount.UNDECLARED, f"{END_REASON} on only some ports")
             self._close_series(tracked, finish)
+        self.side_runs.close_all()
 
     def _list_awaited_ports(self, acquisition: Acquisition, now: float) -> list[int]:
         """A port that delivers to its reader is not silent, even if the connection to one assembler has stalled."""
@@ -301,9 +312,21 @@ class AcquisitionTracker:
         assert tracked.describe_unconverted_part is not None
         start = tracked.describe_unconverted_part(conversion_error)
         tracked.unconverted_series = series = self._create_series(start.message.series, start, None)
+        series.pause, series.attachment_reads = tracked.series.pause, tracked.series.attachment_reads
         tracked.series.redirection_reason, series.redirection_reason = UNCONVERTED_GAP_REASON, CONVERTED_GAP_REASON
         if tracked.order_metadata is not None:
             self._announce_series(tracked, series)
+        return series
+
+    def _open_side_series(self, request: messages.ReserveSideIds) -> DetectorSeries | None:
+        calibrations = {each.info.calibration_id: each.calibration for each in self.open_acquisitions.values()}
+        calibration = (calibrations | self._calibrations).get(request.format.calibration_id)
+        if calibration is None and request.format.calibration_id is not None:
+            return None
+        start = self._describe_side_run(request, calibration)
+        series = self._create_series(start.message.series, start, None)
+        series.first_message_time = -math.inf  # So it takes no settings of `PUT /next-run`.
+        self._on_ready(series)
         return series
 
     def _announce_acquisitions(self, timeout: float) -> None:
@@ -336,7 +359,12 @@ class AcquisitionTracker:
     def _open_series(self, acquisition: Acquisition) -> None:
         info, key, start, armed_count, calibration, describe_unconverted_part = self._describe(acquisition)
         series = self._create_series(key, start, armed_count)
-        series.first_message_time = min(member.arrival_time for member in acquisition.members.values())
+        first_member = min(acquisition.members.values(), key=lambda member: member.arrival_time)
+        series.first_message_time, series.attachment_reads = first_member.arrival_time, first_member.attachment_reads
+        series.pause = acquisition.doubts.pause
+        if calibration:
+            earlier_entries = [entry for entry in self._calibrations.items() if entry[0] != calibration.checksum]
+            self._calibrations = dict([*earlier_entries, (calibration.checksum, calibration)][-KEPT_CALIBRATION_COUNT:])
         self._has_new_series |= start is not None
         names = self._list_assemblers(acquisition.number) or [NO_ASSEMBLER]
         floors = {name: 0 for name in names if name != NO_ASSEMBLER}
@@ -348,21 +376,17 @@ class AcquisitionTracker:
         self.open_acquisitions[acquisition.number], self._stop_number = tracked, acquisition.number + 1
         self._send_routes()
 
-    def _send_assignment(self, sequence: Sequence, acquisition: Acquisition, index: int) -> None:
-        if tracked := self.open_acquisitions.get(acquisition.number):
-            info = tracked.info
-        else:  # The reader has no route for it, and so discards the pieces.
-            info = messages.AcquisitionInfo(acquisition.number, acquisition.first_frame_number, acquisition.layout)
-        assignment = messages.AssignSegment(index, info, sequence.min_frame_number)
-        self._assign_segment(sequence.port.endpoint, sequence.start.port_index, assignment)
+    def _send_assignment(self, sequence: Sequence, index: int) -> None:
+        if sequence.acquisition and (tracked := self.open_acquisitions.get(sequence.acquisition.number)):
+            assignment = messages.AssignSegment(index, tracked.info)
+            self._assign_segment(sequence.port.endpoint, sequence.start.port_index, assignment)
+        else:
+            rejection = messages.RejectSegment(index, sequence.side_reason or messages.LATE_REASON)
+            self._reject_segment(sequence.port.endpoint, rejection)
 
     def _list_assemblers(self, number: int) -> list[str]:
         """Return the turns for new frames. Each acquisition starts at another assembler, so that short ones use all."""
-        names = (
-            [name for name, is_available in self._assemblers.items() if is_available]
-            or [name for name in self._assemblers if name not in self._unresponsive_names]
-            or [*self._assemblers]
-        )
+        names = [name for name, is_available in self._assemblers.items() if is_available] or [*self._assemblers]
         first_index = number % max(len(names), 1)
         return (names[first_index:] + names[:first_index]) * STRIPES_PER_ASSEMBLER
 
@@ -373,10 +397,8 @@ class AcquisitionTracker:
         tracked.floors = dict.fromkeys(names, 0) | tracked.floors
         successors, first_id = itertools.cycle(names), tracked.extent + ROUTE_LEAD
         first_id -= first_id % messages.STRIPE_SIZE
-        # An unresponsive assembler keeps its stripes while no other one can take them.
-        owner_names = self._assemblers.keys() - self._unresponsive_names.difference(names)
         route = [
-            (earlier_id, [name if name in owner_names else next(successors) for name in earlier_names])
+            (earlier_id, [name if name in self._assemblers else next(successors) for name in earlier_names])
             for earlier_id, earlier_names in tracked.route
             if earlier_id < first_id
         ]
@@ -386,12 +408,12 @@ class AcquisitionTracker:
         members = tracked.acquisition.members.values()
         silent_seconds = now - max(member.activity_time for member in members)
         carriers = [member for member in members if not member.is_over]
-        if any(self.outlier_filter.is_holding(member.port.endpoint) for member in carriers):
+        if not tracked.is_assembled or any(map(self._has_undecided_image, carriers)):
             return None
-        if not carriers and tracked.is_assembled:
+        if not carriers:
             return self._create_declaration(tracked)
         timeout = self._settings.silence_timeout
-        if len(carriers) < len(members) and tracked.is_assembled:
+        if len(carriers) < len(members):
             timeout = self._settings.reorder_timeout
             is_exhausted = tracked.extent == tracked.series.armed_count or all(each.is_interrupted for each in carriers)
             if is_exhausted and silent_seconds >= timeout:
@@ -404,13 +426,16 @@ class AcquisitionTracker:
             reason = f"{END_REASON}, but {reason} from {endpoints or 'an assembler'}"
         return _create_finish(tracked, FrameCount.UNDECLARED, reason)
 
+    def _has_undecided_image(self, member: Sequence) -> bool:
+        return bool(member.port.pending) or self.outlier_filter.is_holding(member.port.endpoint)
+
     def _create_declaration(self, tracked: TrackedAcquisition) -> Finish:
         members, next_number = tracked.acquisition.members.values(), tracked.acquisition.last_frame_number + 1
         reason = END_REASON if any(member.has_ended for member in members) else NEW_START_REASON
         if (
             any(member.is_tail_known for member in members)
             or tracked.extent == tracked.series.armed_count
-            or any(member.successor and member.successor.start.origin == next_number for member in members)
+            or any(member.next_origin == next_number for member in members)
         ):
             return _create_finish(tracked, FrameCount.RECEIVED, reason)
         suffix = f"; {TRUNCATION_REASON}" if reason == END_REASON else ""
@@ -444,6 +469,8 @@ class AcquisitionTracker:
     def _close_series(self, tracked: TrackedAcquisition, finish: Finish | None) -> None:
         if finish and finish.frame_count is FrameCount.ARMED:
             self._record_gaps(tracked, tracked.series.armed_count or 0)
+        if finish and finish.frame_count is not FrameCount.UNDECLARED:
+            tracked.acquisition.doubts.record_end(*tracked.acquisition.compare_counters())
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
         tracked.series.incomplete_frame_count = len(tracked.kept_incomplete_ids)

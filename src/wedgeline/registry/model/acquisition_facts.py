@@ -10,6 +10,7 @@ class AcquisitionFacts(msgspec.Struct, frozen=True):
     geometry_error: str | None = None
     attachment_error: str | None = None
     settings_error: str | None = None
+    initial_pause_reason: str | None = None  # A run that a gateway starts from a grant is created paused for it.
     calibration_run: str | None = None  # The run with this name holds the calibration, in place of an attachment.
 
 

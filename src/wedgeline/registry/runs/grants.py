@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.formats.series_finish import SeriesFinish
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT
+from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
@@ -161,6 +161,9 @@ class GrantIssuer:
                 run.record.needs_descriptor = True
                 state.undescribed_run_ids.add(run.run_id)
                 state.batches.put_record(run.record)
+        if reason := (run := state.runs[info.run_id]).acquisition_facts.initial_pause_reason:
+            run.record.is_paused, run.record.pause_reason = True, reason[:MAX_TEXT_LENGTH]
+            state.batches.put_record(run.record)
         frame_set.record.has_unordered_frames = bool(has_unordered_frames)
         frame_set.record.is_order_unknown = has_unordered_frames is None
         frame_set.record.finish_id = record.grant.finish_id

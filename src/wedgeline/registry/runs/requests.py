@@ -183,6 +183,8 @@ class RunRequests:
 
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
         run = self._state.get_run(request.run_id)
+        if not request.is_paused and request.reason not in (None, run.record.pause_reason):
+            return control.Done()
         run.record.is_paused = request.is_paused
         run.record.pause_reason = (request.reason or run.record.pause_reason) if request.is_paused else None
         run.idle_start_time = self._state.clock.service

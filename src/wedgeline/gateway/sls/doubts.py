@@ -1,0 +1,63 @@
+"""The reasons why the frames of an acquisition may have pieces of several exposures. Any of them pauses its run."""
+
+from wedgeline.gateway.run_pause import RunPause
+from wedgeline.gateway.sls.messages import ExposureReport
+from wedgeline.protocol.records import format_numbers
+
+REPEAT_REMEDY = "let frameNumber continue, give each acquisition its own rx_jsonpara value, or supply bunch ids"
+REPEAT_REASON = (
+    "frameNumber was set back, and another acquisition has the same headers, so only the order of each port has joined "
+    f"the pieces; that is right unless a port has missed an acquisition or lags by one; to avoid this, {REPEAT_REMEDY}"
+)
+UNEQUAL_COUNTS_REASON = (
+    "frameNumber was set back, and the ports have delivered different numbers of acquisitions with the same headers, "
+    f"so frames probably have pieces of two acquisitions; do not resume this run; to avoid this, {REPEAT_REMEDY}"
+)
+SHIFT_REASON = (
+    "the timestamps of the ports {} disagree with those of the others, as after a missed trigger, so frames that name "
+    "a port in other_exposure_ports probably have pieces of two exposures; exclude those frames"
+)
+OFFSET_REASON = (
+    "the ports {} have started at another frameNumber than the others, so they have lost their first frames or count "
+    "differently; in the second case, each frame has pieces of two exposures"
+)
+
+
+class Doubts:
+    def __init__(self) -> None:
+        self.pause = RunPause()
+        self.is_repeated = self._has_unequal_counts = False
+        self._shifted_ports: set[int] = set()
+        # These ports have another origin than the acquisition. The verified ones are known to count like the others.
+        self._offset_ports: set[int] = set()
+        self._verified_ports: set[int] = set()
+
+    def record_repeat(self, has_unequal_counts: bool) -> None:
+        self.is_repeated, self._has_unequal_counts = True, has_unequal_counts
+        self._update_pause()
+
+    def record_report(self, report: ExposureReport) -> None:
+        """Call before the frame of `report` reaches its writer."""
+        self._shifted_ports.update(report.shifted_ports)
+        self._offset_ports.update(report.unverified_ports)
+        self._verified_ports.update(report.verified_ports)
+        self._update_pause()
+
+    def record_end(self, aligned_ports: set[int], offset_ports: set[int]) -> None:
+        """The last numbers have shown that `aligned_ports` count like the others, and that `offset_ports` do not."""
+        self._verified_ports = (self._verified_ports | aligned_ports) - offset_ports
+        self._offset_ports |= offset_ports
+        self._update_pause()
+
+    def _update_pause(self) -> None:
+        reason = None
+        if self._has_unequal_counts:
+            reason = UNEQUAL_COUNTS_REASON
+        elif self._shifted_ports:
+            reason = SHIFT_REASON.format(format_numbers(sorted(self._shifted_ports)))
+        elif ports := self._offset_ports - self._verified_ports:
+            reason = OFFSET_REASON.format(format_numbers(sorted(ports)))
+        elif self.is_repeated:
+            reason = REPEAT_REASON
+        if reason != self.pause.reason:
+            self.pause.set_reason(reason)

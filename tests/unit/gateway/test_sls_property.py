@@ -1,0 +1,151 @@
+"""The promises of a JUNGFRAU's gateway under seeded schedules, on its real readers, matching and assembly.
+
+A frame that reaches its writer while the run is not paused counts as granted at once.
+"""
+
+import os
+import random
+
+import pytest
+
+from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
+from tests.unit.gateway.test_sls_schedules import (
+    assert_every_frame_is_accounted_for,
+    assert_every_piece_is_stored,
+    list_stored_pieces,
+)
+from wedgeline.gateway.series import FrameCount
+
+SEED_COUNT = int(os.environ.get("WEDGELINE_SLS_SEED_COUNT", "150"))
+NAMINGS = ("continuing numbers", "parameters", "bunch ids", "equal headers")  # The last three set the numbers back.
+FAULTS = ("losses", "lag", "missed trigger", "missed acquisition", "offset", "reboot", "wrong header", "late gateway")
+
+
+def create_simulation(generator, seed):
+    """The modules start up to 30 ms apart, and their oscillators differ by up to 200 ppm."""
+    port_count = generator.choice([2, 3, 4])
+    simulation = Simulation(port_count, generator.randint(1, 3), seed, generator.choice([0.001, 0.05, 0.3]))
+    max_offset = generator.choice([0, 300_000])
+    simulation.clocks = [
+        (1000 + generator.randint(0, max_offset), 1 + generator.uniform(-1e-4, 1e-4)) for _ in range(port_count)
+    ]
+    return simulation, port_count
+
+
+def create_acquisitions(generator, port_count, naming):
+    acquisitions, next_number = [], generator.choice([1, 4000])
+    frame_count, start_count = generator.choice([6, 25, 80]), generator.choice([1, 1, 3])
+    for index in range(generator.randint(2, 5)):
+        acquisitions.append(
+            TrueAcquisition(
+                next_number if naming == "continuing numbers" else 1,
+                frame_count * start_count,
+                pause=generator.choice([0.1, 0.3, 3]),
+                period=generator.choice([0.001, 0.01]),
+                armed_count=frame_count,
+                sample=str(index) if naming == "parameters" else "",
+                first_bunch_id=9000 + 1000 * index if naming == "bunch ids" else 0,
+                start_frame_count=frame_count,
+                start_offsets={
+                    (port, start): generator.randint(0, 30_000) for port in range(port_count) for start in (1, 2)
+                },
+            )
+        )
+        next_number += frame_count * start_count
+    return acquisitions
+
+
+def inject_fault(generator, simulation, acquisitions, port, fault):
+    """Each fault keeps within the limits that docs/guarantees.md names."""
+    acquisition = generator.choice(acquisitions)
+    count = acquisition.frame_count
+    if fault == "losses":
+        for each in acquisitions:
+            for losses in (each.omitted, each.dropped, each.padded):
+                first_index, lossy_port = generator.randrange(count + 1), generator.randrange(len(simulation.lags))
+                stop_index = min(first_index + generator.choice([1, 2, 12]), first_index + count // 4)
+                losses |= {(lossy_port, index) for index in range(first_index, stop_index)}
+            each.end_counts[port] = generator.choice([0, 1, 1, 2])
+    elif fault == "lag":
+        simulation.lags[port] = generator.uniform(0.5, 6)
+    elif fault == "missed trigger":
+        acquisition.missed_triggers[port] = generator.randrange(1, acquisition.start_frame_count)
+    elif fault == "missed acquisition":
+        acquisition.omitted |= {(port, index) for index in range(count)}
+        acquisition.end_counts[port] = generator.choice([0, 1])
+    elif fault == "offset":
+        acquisition.number_offsets[port] = generator.choice([1, 2])
+    elif fault == "reboot":
+        for each in acquisitions:
+            each.first_frame_number += 10**6
+        for each in acquisitions[acquisitions.index(acquisition) :]:
+            each.number_offsets[port] = 1 - acquisition.first_frame_number
+    elif fault == "wrong header":
+        index = generator.randrange(count)
+        number = acquisition.first_frame_number + index + 9000
+        acquisition.header_changes[port, index] = generator.choice(
+            [{"frame_number": number}, {"frame_number": number, "frame_index": index + 9000}, {"timestamp": 10**12}]
+        )
+    elif fault == "late gateway":
+        first_index = generator.randrange(count)
+        acquisitions[0].dropped |= {
+            (each, index) for each in range(len(simulation.lags)) for index in range(first_index)
+        }
+
+
+@pytest.mark.parametrize("naming", NAMINGS)
+def test_stream_without_faults_gives_whole_runs_that_only_equal_headers_pause(naming):
+    for seed in range(SEED_COUNT // 3):
+        print("seed", seed)
+        simulation, port_count = create_simulation(generator := random.Random(seed), seed)
+        simulation.add_acquisitions(acquisitions := create_acquisitions(generator, port_count, naming))
+        runs = simulation.run()
+        assert [run.acquisition_indexes for run in runs] == [{index} for index in range(len(acquisitions))]
+        assert len(list_stored_pieces(runs)) == port_count * sum(each.frame_count for each in acquisitions)
+        assert not any(run.mixed_ids or run.series.skipped_ids for run in runs)
+        assert {run.series.finish.frame_count for run in runs} == {FrameCount.RECEIVED}
+        if naming != "equal headers":
+            assert all(run.unpaused_ids == run.frames.keys() and not run.is_paused for run in runs)
+        else:
+            assert all(run.is_paused for run in runs) and not any(run.unpaused_ids for run in runs[1:])
+
+
+def run_faulty_schedule(seed, naming):
+    simulation, port_count = create_simulation(generator := random.Random(seed), seed)
+    acquisitions = create_acquisitions(generator, port_count, naming)
+    faults = generator.sample(FAULTS, generator.randint(1, 2))
+    if "missed trigger" in faults and naming != "bunch ids":
+        # The clocks need a frame before the missed trigger and one after it, within one start of the detector.
+        has_several_starts = acquisitions[0].start_frame_count < acquisitions[0].frame_count
+        hiding_faults = ("late gateway", "losses", "wrong header") if has_several_starts else ("late gateway",)
+        faults = [fault for fault in faults if fault not in hiding_faults]
+    for fault in faults:
+        inject_fault(generator, simulation, acquisitions, generator.randrange(port_count), fault)
+    print("seed", seed, faults)
+    simulation.add_acquisitions(acquisitions)
+    simulation.run(duration=20)
+    return simulation
+
+
+@pytest.mark.parametrize("naming", NAMINGS)
+def test_every_piece_is_stored_once_and_no_frame_of_two_exposures_is_granted(naming):
+    for seed in range(SEED_COUNT):
+        check_schedule(run_faulty_schedule(seed, naming), naming)
+
+
+def has_two_exposures(truths):
+    """A piece with a wrong header has "changed" in place of the index of its acquisition."""
+    indexes, numbers = map(set, zip(*truths, strict=True))
+    return len(numbers) > 1 or len(indexes - {"changed"}) > 1
+
+
+def check_schedule(simulation, naming):
+    assert_every_frame_is_accounted_for(simulation)
+    assert_every_piece_is_stored(simulation)
+    assert len(list_stored_pieces(simulation.runs)) + len(simulation.side_pieces) == len(simulation.delivered)
+    for run in simulation.runs:
+        mixed_ids = {image_id for image_id in run.mixed_ids if has_two_exposures(run.frames[image_id].values())}
+        assert run.is_paused or not mixed_ids
+        # Nothing shows that the headers of a scan's first acquisition will repeat.
+        if naming != "equal headers" or run.acquisition_indexes - {"changed"} != {0, 1}:
+            assert not mixed_ids & run.unpaused_ids
