@@ -119,7 +119,7 @@ def _supports_hard_link(create_link: Callable[[], None]) -> bool:
 def _create_marker(directory: Path) -> None:
     def write_marker(staging: Staging) -> None:
         if not read_marker(directory):  # Another archiver may have written the marker meanwhile.
-            staging.get_temporary_path(path).write_text(f"{secrets.token_hex(16)}\n")
+            write_staged_file(path, f"{secrets.token_hex(16)}\n".encode(), staging)
             staging.publish_file(path)
 
     path = directory / MARKER_NAME
@@ -190,7 +190,7 @@ class Destination:
         """Return the run's directory, and whether `sources` show that the registry has recorded it for the run."""
         recorded_names = [get_layout(each).path.name for each in sources if each.run_id == info.run_id]
         name = info.archive_name
-        directory = choose_run_directory(self.path, descriptor, name, name in recorded_names)
+        directory = choose_run_directory(self.path, descriptor, name, name in recorded_names, has_registry=True)
         return directory, directory.path.name != name or name in recorded_names
 
     def claim_directory(self, directory: RunDirectory, is_recorded: bool) -> None:
@@ -227,7 +227,7 @@ class ExportDestination(Destination):
         descriptor: RunDescriptor,
         sources: Sequence[control.FrameLocation],
     ) -> tuple[RunDirectory, bool]:
-        return RunDirectory(self.path, descriptor, self.data_name, self.wedge_size), True
+        return RunDirectory(self.path, descriptor, self.data_name, self.wedge_size, has_registry=True), True
 
     def claim_directory(self, directory: RunDirectory, is_recorded: bool) -> None:
         if not directory.is_claimed():

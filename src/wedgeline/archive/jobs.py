@@ -238,7 +238,7 @@ class Slot:
             stub_frames=derived.stub_frames.serialize(),
             corrupt_frames=derived.corrupt_frames.serialize(),
             objects=results.objects if results else [],
-            is_complete=results is None or (results.is_complete and has_added_metadata),
+            is_complete=results is None or (results.is_complete and has_added_metadata and derived.has_all_objects),
         )
 
     @contextlib.contextmanager

@@ -4,25 +4,28 @@ import contextlib
 import logging
 import secrets
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.archive.result_versions import has_indexed_bytes
+from wedgeline.archive.write_once import write_staged_file
+from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.read_errors import has_content, read_unless_damaged
 from wedgeline.formats.result_batch import ResultBatches, add_later_exclusions
 from wedgeline.formats.result_file import (
     SUPERSEDED_INFIX,
     ExportedResult,
     ResultIndex,
     find_expected_wedges,
-    format_checksum,
     get_index_path,
     read_index,
 )
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
-from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 
 logger = logging.getLogger(__name__)
@@ -57,27 +60,31 @@ def _create_index(manifest: Manifest, entries: list[ExportedResult]) -> ResultIn
 
 def _has_intact_files(layout: ExportLayout, index: ResultIndex) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        if get_index_path(layout.results_path).read_bytes() == encode_with_checksum(index):
-            evict_file(layout.results_path)
-            with layout.results_path.open("rb") as file:
-                is_intact = all(format_checksum(file.read(part.size)) == part.checksum for part in index.results)
-                return is_intact and not file.read(1)
+        if has_content(get_index_path(layout.results_path), encode_with_checksum(index)):
+            return bool(read_unless_damaged(lambda: has_indexed_bytes(layout.results_path, index)))
     return False
 
 
-def _has_other_results(old: ResultIndex, new: ResultIndex) -> bool:
-    """Return whether the old file is a stream that a user exported, or lists a result that no batch has."""
+def _may_have_other_results(path: Path, new: ResultIndex) -> bool:
+    """Return whether the old file `path` is a stream that a user exported, or may have a result that no batch has."""
+    if (indexes := read_unless_damaged(lambda: [read_index(path)])) is None:
+        return bool(new.lost_wedges)
+    if (old := indexes[0]) is None:
+        return False
     old_keys, new_keys = ({(part.wedge_index, part.token) for part in index.results} for index in (old, new))
     return not old_keys <= new_keys or (old.generation is None and old.format != "raw")
 
 
 def update_joined_results(
     layout: ExportLayout, manifest: Manifest, batches: ResultBatches, validate_lease: Callable[[], None]
-) -> None:
-    """Replace both files unless they are intact and current. The index never describes another file's bytes."""
+) -> bool:
+    """Replace both files unless they are intact and current. Return whether they have every accepted result.
+
+    The index never describes another file's bytes.
+    """
     path, index_path = layout.results_path, get_index_path(layout.results_path)
 
-    def replace_files(staging: Staging) -> None:
+    def replace_files(staging: Staging) -> ResultIndex:
         validate_lease()
         entries = []
         with staging.get_temporary_path(path).open("xb") as file:
@@ -85,8 +92,10 @@ def update_joined_results(
                 entries.append(entry)
                 file.write(payload)
         index = _create_index(manifest, entries)
-        staging.get_temporary_path(index_path).write_bytes(encode_with_checksum(index))
-        if (old_index := read_index(path)) and _has_other_results(old_index, index):
+        if not has_indexed_bytes(staging.get_temporary_path(path), index):
+            raise StorageError(f"{path} differs from what was written to it; check the file system")
+        write_staged_file(index_path, encode_with_checksum(index), staging)
+        if _may_have_other_results(path, index):
             kept_path = path.with_name(f"{path.name}{SUPERSEDED_INFIX}{secrets.token_hex(4)}")
             staging.link_file(path, kept_path)
             staging.link_file(index_path, get_index_path(kept_path))
@@ -94,6 +103,8 @@ def update_joined_results(
         staging.remove_file(index_path)
         staging.publish_file(path)
         staging.publish_file(index_path)
+        return index
 
-    if not _has_intact_files(layout, _create_index(manifest, batches.list_entries())):
-        update_file(path, replace_files)
+    if not _has_intact_files(layout, index := _create_index(manifest, batches.list_entries())):
+        index = update_file(path, replace_files)
+    return not index.lost_wedges

@@ -5,12 +5,12 @@ split export. It names only primary paths, which stay valid when a wedge gets an
 """
 
 import contextlib
+import io
 import os
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -24,6 +24,7 @@ from wedgeline.archive.virtual_dataset import (
     write_virtual_dataset,
 )
 from wedgeline.archive.wedge_union import WedgeSummary
+from wedgeline.archive.write_once import write_staged_file
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import append_checksum
 from wedgeline.formats.frame_metadata import METADATA_PATH, write_metadata
@@ -42,7 +43,7 @@ from wedgeline.protocol.status import DISCARDED_REASON, Gap
 from wedgeline.storage.disk_reader import evict_file
 from wedgeline.storage.fenced_file import Staging, update_file
 
-LAYOUT_VERSION = 2  # A master file of another layout is not current, so the next job replaces it.
+LAYOUT_VERSION = 3  # A master file of another layout is not current, so the next job replaces it.
 GAP_DTYPE = np.dtype([("first_frame", "<u4"), ("last_frame", "<u4"), ("reason", h5py.string_dtype())])
 WEDGE_CHECKSUM_DTYPE = np.dtype([("wedge_index", "<u4"), ("checksum", "<u8")])
 
@@ -96,11 +97,12 @@ class MasterWriter:
         return update_file(self.layout.master_path, replace_master)
 
     def _replace_master(self, staging: Staging) -> MasterContents:
-        contents, temporary_path = self.describe_contents(), staging.get_temporary_path(self.layout.master_path)
-        with create_entry_file(temporary_path, contents.channels, self.start, is_master=True) as file:
+        """The file is built in memory, so that its checksum covers the intended bytes, and those can be read back."""
+        contents, buffer = self.describe_contents(), io.BytesIO()
+        with create_entry_file(buffer, contents.channels, self.start, is_master=True) as file:
             self._link_wedge_files(create_group(file, WEDGES_PATH, "NXcollection"))
-        self._write_images(temporary_path, contents)
-        with create_file(temporary_path, "r+") as file:
+        self._write_images(buffer, contents)
+        with create_file(buffer, "r+") as file:
             if contents.channels:
                 self._describe_images(file, contents)
             self._write_metadata(file, contents)
@@ -117,18 +119,21 @@ class MasterWriter:
                 has_start_message=int(self.start is not None),
                 is_frame_count_uncertain=int(self.manifest.is_frame_count_uncertain),
             )
-        append_checksum(temporary_path)
+        append_checksum(buffer)
+        write_staged_file(self.layout.master_path, buffer.getvalue(), staging)
         staging.publish_file(self.layout.master_path)
         return contents
 
-    def _write_images(self, path: Path, contents: MasterContents) -> None:
+    def _write_images(self, buffer: io.BytesIO, contents: MasterContents) -> None:
         wedge_frames, master_name = self._list_image_wedges(contents), self.layout.master_path.name
         masked_frames = get_gap_frames(contents.gaps) | contents.unexported_frames | contents.other_format_frames
         masked_frames |= contents.discarded_frames
         # A wedge file masks its own absent frames, but dxtbx must find the first one to count the available images.
         masked_frames = masked_frames[:1] | self.corrupt_frames
         for index, channel in enumerate(contents.channels):
-            write_virtual_dataset(path, master_name, index, channel, contents.frame_count, wedge_frames, masked_frames)
+            write_virtual_dataset(
+                buffer, master_name, index, channel, contents.frame_count, wedge_frames, masked_frames
+            )
 
     def _describe_images(self, file: h5py.File, contents: MasterContents) -> None:
         """Write the times and the NeXus classes that the image datasets need, and add to `contents.warnings`."""

@@ -40,7 +40,7 @@ from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_f
 VERSION_SUFFIX = ".version"  # With the suffix of the file, a recursive search for `*.stream` would find both.
 
 
-def _has_indexed_bytes(path: Path, index: ResultIndex) -> bool:
+def has_indexed_bytes(path: Path, index: ResultIndex) -> bool:
     """Return whether the disk has exactly the bytes that `index` describes at `path`."""
     evict_file(path)
     with path.open("rb") as file:
@@ -53,7 +53,7 @@ def _read_verified_index(path: Path) -> ResultIndex | None:
     with contextlib.suppress(FileNotFoundError):
         if (index := read_index(path)) and index.generation is None:
             has_intact_index = ResultFile(path, index.creation_time).has_intact_index()
-            return index if has_intact_index and _has_indexed_bytes(path, index) else None
+            return index if has_intact_index and has_indexed_bytes(path, index) else None
     return None
 
 
@@ -78,7 +78,7 @@ def _find_covering_version(path: Path, index: ResultIndex) -> tuple[Path, Result
 def _stage_copy(source_path: Path, index: ResultIndex, path: Path, staging: Staging) -> Path:
     """Copy `source_path` to the temporary file of `path`, read it back from the disk, and return it."""
     temporary_path = shutil.copyfile(source_path, staging.get_temporary_path(path))
-    if not _has_indexed_bytes(temporary_path, index):
+    if not has_indexed_bytes(temporary_path, index):
         raise StorageError(f"{path} differs from what was written to it; check the file system")
     return temporary_path
 

@@ -31,6 +31,7 @@ from pyroaring import BitMap
 from wedgeline.archive.group_selection import GroupSelection, detect_format
 from wedgeline.archive.losses import OUTAGE_MESSAGE, LostRecords, iter_readable
 from wedgeline.archive.result_versions import restore_result_file, save_result_version
+from wedgeline.archive.write_once import write_staged_file
 from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.archive_reader import NoResultsError
 from wedgeline.client.client import Client
@@ -409,7 +410,7 @@ class ResultExporter:
         written_wedges = BitMap(part.wedge_index for part in self._index.results)
         self._describe_run(status, written_wedges, allow_incomplete)
         self._index.chunk_count = self._joiner.chunk_count if self._format == "crystfel" else None
-        staging.get_temporary_path(get_index_path(self._path)).write_bytes(encode_with_checksum(self._index))
+        write_staged_file(get_index_path(self._path), encode_with_checksum(self._index), staging)
         return written_wedges
 
     def _describe_last_copies(self, old_index: ResultIndex | None) -> tuple[str | None, control.RunInfo | None]:

@@ -50,6 +50,7 @@ from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, iter_manifests, read_manifest
 from wedgeline.formats.metadata_csv import format_csv
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.read_errors import has_content, read_unless_damaged
 from wedgeline.formats.result_batch import ResultBatches, write_batch
 from wedgeline.formats.result_file import ExportedResult
 from wedgeline.formats.run_descriptor import RunDescriptor, encode_descriptor
@@ -71,6 +72,7 @@ class DerivedFiles:
     frames: BitMap
     stub_frames: BitMap
     corrupt_frames: BitMap  # This is the subset of `frames` that the master file masks.
+    has_all_objects: bool  # The joined results and the table of added metadata have all that the manifest lists.
 
 
 class RunDirectory:
@@ -81,8 +83,13 @@ class RunDirectory:
         data_name: str | None = None,
         file_wedge_size: int | None = None,
         run_name: str | None = None,
+        has_registry: bool = False,
     ) -> None:
-        """The wedge files have the name and the size of the original run, and the others the run's name, by default."""
+        """The wedge files have the name and the size of the original run, and the others the run's name, by default.
+
+        With `has_registry`, the caller can write the manifest again, so an unreadable one counts as damaged.
+        """
+        self._has_registry = has_registry
         descriptor.validate_names()
         self.descriptor = descriptor
         self._info = info = descriptor.to_run_info()
@@ -109,12 +116,8 @@ class RunDirectory:
     @property
     def wedges(self) -> WedgeStore:
         """The store of the wedge files. They embed the start message once that attachment is in the directory."""
-        if self._store.start is None and (pointer := self._info.attachments.get(START_ATTACHMENT)):
-            with name_path_in_errors("read", self.layout.attachment_directory):
-                payload = read_attachment(self.layout.attachment_directory / START_ATTACHMENT, pointer)
-            if payload is not None:
-                self._store.start = load_start_message({START_ATTACHMENT: payload}, self._info.metadata_json)
-                self._store.record_start = self._store.record_start or self._store.start
+        if self._store.start is None and START_ATTACHMENT in self._info.attachments:
+            self._read_attachment(START_ATTACHMENT)
         return self._store
 
     # The claim
@@ -141,7 +144,7 @@ class RunDirectory:
         paths = (layout.description_path, layout.master_path, layout.attachment_directory, layout.batch_directory)
         if not (any(map(os.path.lexists, paths)) or own_layout.list_wedge_indexes() or layout.list_manifest_paths()):
             return False
-        if manifest := read_manifest(layout):  # Another writer may have claimed the directory meanwhile.
+        for _, manifest in iter_manifests(layout, self._has_registry):  # Another writer may have just claimed it.
             return not manifest.describes_run(self.descriptor)
         identity = layout.read_identity()
         if identity and identity.creation_time == self.descriptor.creation_time:
@@ -212,13 +215,15 @@ class RunDirectory:
             write_staged_file(path, payload, staging)
             staging.publish_file(path)
 
-        if not (path.is_file() and path.read_bytes() == payload):
+        if not has_content(path, payload):
             update_file(path, write_description)
 
     # Manifests
 
     def _iter_manifests(self) -> Iterator[tuple[Path, Manifest]]:
-        return (pair for pair in iter_manifests(self.layout) if pair[1].describes_run(self.descriptor))
+        return (
+            pair for pair in iter_manifests(self.layout, self._has_registry) if pair[1].describes_run(self.descriptor)
+        )
 
     def read_manifest(self) -> Manifest | None:
         """Return the newest intact manifest of this run."""
@@ -244,6 +249,10 @@ class RunDirectory:
             for old_path, old in old_manifests:
                 if old.generation <= new.generation:
                     staging.remove_file(old_path)
+            for old_path in self.layout.list_manifest_paths() if self._has_registry and new.generation else ():
+                is_earlier = old_path != path and old_path.name.partition("-")[0] <= path.name.partition("-")[0]
+                if is_earlier and read_unless_damaged(old_path.read_bytes) is None:  # It would fail every reader.
+                    staging.remove_file(old_path)
 
         update_file(self.layout.manifest_directory, publish_manifest)
 
@@ -251,12 +260,20 @@ class RunDirectory:
 
     def read_attachments(self) -> dict[str, bytes]:
         """Return the attachments of which the disk has an intact copy."""
+        return {name: data for name in self._info.attachments if (data := self._read_attachment(name)) is not None}
+
+    def _read_attachment(self, name: str) -> bytes | None:
         with name_path_in_errors("read", self.layout.attachment_directory):
-            return {
-                name: payload
-                for name, pointer in self._info.attachments.items()
-                if (payload := read_attachment(self.layout.attachment_directory / name, pointer)) is not None
-            }
+            payload = read_attachment(self.layout.attachment_directory / name, self._info.attachments[name])
+        if payload is not None:
+            self._keep_start_message(name, payload)
+        return payload
+
+    def _keep_start_message(self, name: str, payload: bytes) -> None:
+        """Once the start message is known to be in the directory, no later read error keeps it out of a file."""
+        if name == START_ATTACHMENT and self._store.start is None:
+            self._store.start = load_start_message({name: payload}, self._info.metadata_json)
+            self._store.record_start = self._store.record_start or self._store.start
 
     def add_attachment(self, name: str, payload: bytes) -> None:
         """A name only ever gets the bytes that the descriptor has for it, so a damaged file is simply removed."""
@@ -273,6 +290,7 @@ class RunDirectory:
         with name_path_in_errors("write to", self.path):
             create_subdirectory(self.path, path.parent)
         update_file(path, publish_attachment)
+        self._keep_start_message(name, payload)
 
     # Added metadata
 
@@ -297,8 +315,8 @@ class RunDirectory:
                 create_subdirectory(self.path, directory)
             update_file(directory, publish_file)
 
-    def _update_metadata_table(self, manifest: Manifest, validate_lease: Callable[[], None]) -> None:
-        """Derive `RUN_frame_metadata.csv`. It stays as it is if record files are lost, because it may have more."""
+    def _update_metadata_table(self, manifest: Manifest, validate_lease: Callable[[], None]) -> bool:
+        """Derive `RUN_frame_metadata.csv`. If record files are damaged, leave it as it is, and return False."""
         path = self.layout.added_metadata_path
 
         def write_table(staging: Staging) -> None:
@@ -309,10 +327,11 @@ class RunDirectory:
         try:
             metadata = read_added_metadata(self.layout, manifest)
         except StorageError:
-            return
+            return False
         payload = format_csv(metadata)
-        if metadata.keys and not (path.is_file() and path.read_bytes() == payload):
+        if metadata.keys and not has_content(path, payload):
             update_file(path, write_table)
+        return True
 
     # Frames
 
@@ -428,14 +447,14 @@ class RunDirectory:
             corrupt_frames = corrupt_frames.union(*(each.frames & conflicting_frames for each in summaries.values()))
             writer = MasterWriter(self.layout, store.start, manifest, summaries, corrupt_frames)
             master = writer.describe_contents() if writer.is_master_current() else writer.write_master(validate_lease)
-            self._update_metadata_table(manifest, validate_lease)
+            has_all_objects = self._update_metadata_table(manifest, validate_lease)
             if self.layout.batch_directory.is_dir():
                 batches = ResultBatches(self.layout.list_batch_paths(), self.descriptor.creation_time)
-                update_joined_results(self.layout, manifest, batches, validate_lease)
+                has_all_objects &= update_joined_results(self.layout, manifest, batches, validate_lease)
             for directory in (self.path, self.layout.manifest_directory, self.layout.batch_directory):
                 remove_unpublished_files(directory)
             remove_unpublished_files(self.layout.added_metadata_directory)
-        return DerivedFiles(master, writer.list_frames(), writer.list_stub_frames(), corrupt_frames)
+        return DerivedFiles(master, writer.list_frames(), writer.list_stub_frames(), corrupt_frames, has_all_objects)
 
 
 def choose_run_directory(
@@ -443,6 +462,7 @@ def choose_run_directory(
     descriptor: RunDescriptor,
     run_name: str | None = None,
     is_recorded: bool = False,
+    has_registry: bool = False,
 ) -> RunDirectory:
     """Return `RUN`, or `RUN@ID` if that name belongs to another run. No run has "@" in its name. Creates nothing.
 
@@ -451,11 +471,11 @@ def choose_run_directory(
     """
     name = run_name or descriptor.name
     unique_path = archive_path / f"{name}@{descriptor.run_id}-{descriptor.creation_time:.0f}"
-    named = RunDirectory(archive_path / name, descriptor, run_name=name)
+    named = RunDirectory(archive_path / name, descriptor, run_name=name, has_registry=has_registry)
     with name_path_in_errors("read", named.path):
         is_taken = unique_path.exists() or named.has_foreign_files(is_recorded)
         if is_taken or not (is_recorded or named.is_claimed() or _is_name_free(archive_path, name, descriptor)):
-            return RunDirectory(unique_path, descriptor, run_name=name)
+            return RunDirectory(unique_path, descriptor, run_name=name, has_registry=has_registry)
     return named
 
 

@@ -25,6 +25,7 @@ from wedgeline.errors import RunNotFoundError
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.result_batch import create_entry
 from wedgeline.formats.result_file import ExportedResult, ResultFile
 from wedgeline.formats.run_descriptor import RunDescriptor
@@ -262,10 +263,11 @@ class RunFiles:
 
     def _fetch_results(self, entries: list[control.AcceptedResult]) -> Iterator[tuple[ExportedResult, bytes]]:
         """The joined file comes first, because it can have a result whose batch is lost. Its checksum is compared."""
-        joined_file = ResultFile(self.directory.layout.results_path, self.directory.descriptor.creation_time)
+        path, creation_time = self.directory.layout.results_path, self.directory.descriptor.creation_time
+        joined_file = read_unless_damaged(lambda: ResultFile(path, creation_time))
         remaining_entries, reader = [], self._create_object_reader(self.run.info)
         for entry in entries:
-            if (payload := joined_file.read_part(entry)) is None:
+            if joined_file is None or (payload := joined_file.read_part(entry)) is None:
                 remaining_entries.append(entry)
             else:
                 yield create_entry(entry), payload

@@ -31,7 +31,7 @@ link to the same images.
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
-from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 from pyroaring import BitMap
@@ -63,7 +63,7 @@ def get_link_path(wedge_index: int) -> str:
 
 
 def write_virtual_dataset(
-    path: Path,
+    target: BinaryIO,
     master_name: str,
     channel_index: int,
     channel: Channel,
@@ -71,7 +71,7 @@ def write_virtual_dataset(
     wedge_frames: Mapping[int, range],
     masked_frames: BitMap,
 ) -> None:
-    """Add the channel's dataset to the closed file `path`, which has the links in `WEDGES_PATH`.
+    """Add the channel's dataset to the closed HDF5 file in `target`, which has the links in `WEDGES_PATH`.
 
     `wedge_frames` has, by wedge index, the numbers of the frames to map from the start of that wedge's dataset. Frames
     outside it, and `masked_frames`, read as the mask value.
@@ -84,7 +84,7 @@ def write_virtual_dataset(
 
     # Reopening the file starts a new global heap collection. A collection has no checksum, so one flipped bit can hide
     # several of its objects, or give one the index of another, such as that of another channel.
-    with create_file(path, "r+") as file:
+    with create_file(target, "r+") as file:
         if SOURCES_PATH not in file:
             for index in range(DENSE_LINK_COUNT):
                 file[f"{SOURCES_PATH}/padding_{index}"] = h5py.SoftLink(no_op_path)
@@ -102,7 +102,7 @@ def write_virtual_dataset(
                 file_name = file.get(get_link_path(wedge_index), getlink=True).filename
                 links[name] = h5py.ExternalLink(file_name, channel_path)
 
-    with create_file(path, "r+") as file:
+    with create_file(target, "r+") as file:
         file.require_group(GUARDS_PATH)
         for name, group in groups.items():
             guard_mapping = _Mapping(range(frame_count), f"{SOURCES_PATH}/{name}%%", frame_count)

@@ -40,13 +40,15 @@ from wedgeline.archive.write_once import (
     link_or_copy_file,
     publish_once,
     remove_unpublished_files,
+    write_staged_file,
 )
 from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import WEDGE_SUFFIX, ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState, verify_checksum
 from wedgeline.formats.file_version import require_present_format
-from wedgeline.formats.link_file import write_geometry_link_file, write_link_file
+from wedgeline.formats.link_file import encode_geometry_link_file, encode_link_file
 from wedgeline.formats.link_stamp import list_record_paths, read_stamp
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import (
     FileOrigin,
@@ -346,12 +348,8 @@ class WedgeStore:
             return
         history.record_links([summary.frame_numbers])
         path, target_name = self.layout.get_wedge_path(wedge_index), summary.path.relative_to(self.layout.path)
-        write_link_file(
-            staging.get_temporary_path(path),
-            os.fspath(target_name),
-            summary.root_path,
-            _compute_source_checksum(summary),
-        )
+        payload = encode_link_file(os.fspath(target_name), summary.root_path, _compute_source_checksum(summary))
+        write_staged_file(path, payload, staging)
         if path not in superseded_paths:
             _vacate_primary_path(self.layout, wedge_index)
         staging.publish_file(path)
@@ -362,8 +360,7 @@ class WedgeStore:
         path, checksum = layout.get_wedge_path(wedge_index), _compute_source_checksum(summary, self.start is not None)
 
         def write_link(staging: Staging) -> None:
-            write_geometry_link_file(
-                staging.get_temporary_path(path),
+            payload = encode_geometry_link_file(
                 layout.run_name,
                 self.start,
                 target_name=self.layout.get_wedge_path(wedge_index).name,
@@ -371,8 +368,10 @@ class WedgeStore:
                 record_path=summary.path,
                 frame_numbers=summary.frame_numbers,
                 channels=summary.channels,
+                has_metadata=bool(summary.metadata.columns or summary.metadata.omitted_keys),
                 source_checksum=checksum,
             )
+            write_staged_file(path, payload, staging)
             _vacate_primary_path(layout, wedge_index)
             staging.publish_file(path)
 
@@ -419,7 +418,7 @@ class WedgeStore:
     def _read_summary(self, wedge_index: int, frame_numbers: range, history: LinkHistory) -> WedgeSummary | None:
         versions = self._list_versions(wedge_index)
         scanned_versions, summary = self._scans.get(wedge_index, ({}, None))
-        if versions == scanned_versions:
+        if summary and versions == scanned_versions:  # The read that found no intact file may succeed now.
             return summary
         summary = None
         if len(versions) == 1:
@@ -460,7 +459,9 @@ def _compute_source_checksum(summary: WedgeSummary, has_own_start: bool = False)
 
 
 def _is_current_link(path: Path, source_checksum: int, verifies: bool) -> bool:
-    return read_stamp(path) == source_checksum and (not verifies or verify_checksum(path) is ChecksumState.VALID)
+    if read_stamp(path) != source_checksum:
+        return False
+    return not verifies or read_unless_damaged(partial(verify_checksum, path)) is ChecksumState.VALID
 
 
 def _vacate_primary_path(layout: ExportLayout, wedge_index: int) -> None:

@@ -38,6 +38,7 @@ from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, read_manifest
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.nxmx import load_start_message
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ResultFile, get_version_directory, list_result_files
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
@@ -81,8 +82,8 @@ def read_attachment(path: Path, pointer: ObjectPointer) -> bytes | None:
     if not (path.is_file() and path.stat().st_size == pointer.size):
         return None
     evict_file(path)
-    payload = path.read_bytes()
-    return payload if ObjectPointer.create(pointer.collection_id, pointer.object_id, payload) == pointer else None
+    payload = read_unless_damaged(path.read_bytes)
+    return payload if payload is not None and pointer.matches_payload(payload) else None
 
 
 def _read_rows_or_error(layout: ExportLayout, requires_start: bool, wedge_index: int) -> set[Row] | str:

@@ -12,6 +12,7 @@ import xxhash
 from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.protocol.added_metadata import AddedMetadata, decode_chunk
 from wedgeline.protocol.gaps import get_interval_numbers
 
@@ -32,7 +33,7 @@ def encode_chunk_file(creation_time: float, payloads: dict[int, bytes]) -> bytes
 def _read_chunk_file(path: Path) -> _ChunkFile | None:
     """Return None for a file that is absent or damaged."""
     with contextlib.suppress(FileNotFoundError):
-        data = memoryview(path.read_bytes())
+        data = memoryview(read_unless_damaged(path.read_bytes) or b"")
         if data[: len(MAGIC)] == MAGIC and xxhash.xxh3_64_digest(data[:-CHECKSUM_SIZE]) == data[-CHECKSUM_SIZE:]:
             return msgspec.msgpack.decode(data[len(MAGIC) : -CHECKSUM_SIZE], type=_ChunkFile)
     return None

@@ -3,7 +3,7 @@
 import functools
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any, BinaryIO
 from urllib.parse import quote
@@ -13,6 +13,7 @@ import hdf5plugin
 import numpy as np
 
 from wedgeline.errors import StorageError
+from wedgeline.formats.checked_file import open_checked_file
 
 # hdf5plugin skips a filter that HDF5 finds in HDF5_PLUGIN_PATH. That copy is not linked to h5py's HDF5 library, and
 # creating a dataset with it fails.
@@ -39,10 +40,12 @@ def create_file(path: Path | BinaryIO, mode: str = "w", content: bytes = b"") ->
     With `content` and the mode "r+", the file is new, and starts as a copy of that HDF5 file.
     """
     try:
-        if content:
-            (path.write_bytes if isinstance(path, Path) else path.write)(content)
-        with h5py.File(path, mode, libver=LIBRARY_VERSIONS, rdcc_nbytes=0, locking=False) as file:
-            yield file
+        is_new = bool(content) or mode == "w"
+        with open_checked_file(path, is_new) if isinstance(path, Path) else nullcontext(path) as target:
+            if content:
+                target.write(content)
+            with h5py.File(target, mode, libver=LIBRARY_VERSIONS, rdcc_nbytes=0, locking=False) as file:
+                yield file
     except (OSError, RuntimeError) as error:
         errno = getattr(error, "errno", None)  # HDF5's own message for it has several lines of internal values.
         reason = os.strerror(errno) if errno else " ".join(str(error).split())

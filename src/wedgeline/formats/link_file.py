@@ -6,6 +6,7 @@ HDF5 also looks for the target of an external link in the working directory, whe
 name. So a link to a primary path leads through `root_path`, a group that only the files of the same frames have.
 """
 
+import io
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -17,17 +18,17 @@ from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.formats.wedge_file import FRAMES_PATH
 
 
-def write_link_file(path: Path, target_name: str, root_path: str, source_checksum: int) -> None:
-    """Write a file that shows all of the wedge file `target_name`, which is relative to its final directory."""
-    with create_file(path) as file:
+def encode_link_file(target_name: str, root_path: str, source_checksum: int) -> bytes:
+    """Return a file that shows all of the wedge file `target_name`, which is relative to its final directory."""
+    with create_file(buffer := io.BytesIO()) as file:
         file["entry"] = h5py.ExternalLink(target_name, "/entry")
         if root_path != "/":
             file[f"{root_path}/entry"] = h5py.SoftLink("/entry")
-    append_stamp(path, source_checksum)
+    append_stamp(buffer, source_checksum)
+    return buffer.getvalue()
 
 
-def write_geometry_link_file(
-    path: Path,
+def encode_geometry_link_file(
     run_name: str,
     start: StartMessage | None,
     *,
@@ -36,13 +37,12 @@ def write_geometry_link_file(
     record_path: Path,
     frame_numbers: range,
     channels: list[Channel],
+    has_metadata: bool,
     source_checksum: int,
-) -> None:
-    """Write a file with the geometry in `start`, and the frames of `target_name`, which leads to `record_path`."""
-    with h5py.File(record_path, "r", locking=False) as file:
-        has_metadata = METADATA_PATH in file
+) -> bytes:
+    """Return a file with the geometry in `start`, and the frames of `target_name`, which leads to `record_path`."""
     channel_paths = list(map(get_channel_path, range(len(channels))))
-    with create_entry_file(path, channels, start) as file:
+    with create_entry_file(buffer := io.BytesIO(), channels, start) as file:
         for channel_path in channel_paths:  # `write_entry` must not set attributes through the links.
             file.create_group(channel_path)
         write_entry(file, run_name, channels, start)
@@ -52,4 +52,5 @@ def write_geometry_link_file(
             del file[channel_path]
         for link_path in (*channel_paths, FRAMES_PATH, *([METADATA_PATH] if has_metadata else [])):
             file[link_path] = h5py.ExternalLink(target_name, root_path.rstrip("/") + link_path)
-    append_stamp(path, source_checksum)
+    append_stamp(buffer, source_checksum)
+    return buffer.getvalue()

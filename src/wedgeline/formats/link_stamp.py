@@ -7,23 +7,32 @@ what the file was derived from, so a writer can tell whether the file is current
 import os
 import struct
 from pathlib import Path
+from typing import BinaryIO
 
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import FOOTER, RANGE_BOUNDS, append_checksum
+from wedgeline.formats.read_errors import read_unless_damaged
 
 MAGIC = b"WDGLLINK"
 STAMP = struct.Struct("<8sQ")  # `MAGIC`, and the checksum of the file's sources.
 TAIL_SIZE = STAMP.size + RANGE_BOUNDS.size + FOOTER.size
 
 
-def append_stamp(path: Path, source_checksum: int) -> None:
-    with path.open("ab") as file:
-        file.write(STAMP.pack(MAGIC, source_checksum))
-    append_checksum(path)
+def append_stamp(file: BinaryIO, source_checksum: int) -> None:
+    file.seek(0, os.SEEK_END)
+    file.write(STAMP.pack(MAGIC, source_checksum))
+    append_checksum(file)
 
 
 def read_stamp(path: Path) -> int | None:
-    """Return the source checksum of a link file, or None if `path` is absent or is any other file."""
+    """Return the source checksum of a link file, or None if `path` is absent, unreadable or any other file.
+
+    An unreadable file may hold frames, so it must count as a damaged record file.
+    """
+    return read_unless_damaged(lambda: _read_stamp(path))
+
+
+def _read_stamp(path: Path) -> int | None:
     try:
         with path.open("rb", buffering=0) as file:
             file.seek(max(0, file.seek(0, os.SEEK_END) - TAIL_SIZE))

@@ -14,6 +14,7 @@ from wedgeline.errors import StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import verify_json_checksum
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import validate_name
@@ -81,18 +82,21 @@ class _Versioned(msgspec.Struct):
     format_version: int
 
 
-def iter_manifests(layout: ExportLayout) -> Iterator[tuple[Path, Manifest]]:
-    """Yield the intact manifests, highest generation first."""
+def iter_manifests(layout: ExportLayout, skips_unreadable: bool = False) -> Iterator[tuple[Path, Manifest]]:
+    """Yield the intact manifests, highest generation first.
+
+    Only a caller that has the run's state from a registry may pass `skips_unreadable`: the next manifest is outdated.
+    """
     seen_paths: set[Path] = set()
     paths = layout.list_manifest_paths()
     while paths:
         seen_paths.add(path := paths.pop(0))
         try:
-            payload = path.read_bytes()
+            payload = read_unless_damaged(path.read_bytes) if skips_unreadable else path.read_bytes()
         except FileNotFoundError:  # A writer has published a successor since the listing.
             paths = [each for each in layout.list_manifest_paths() if each not in seen_paths]
             continue
-        if verify_json_checksum(payload) is ChecksumState.VALID:
+        if payload and verify_json_checksum(payload) is ChecksumState.VALID:
             yield path, _decode_manifest(path, payload)
 
 

@@ -5,6 +5,8 @@ import weakref
 from pathlib import Path
 from typing import BinaryIO
 
+from wedgeline.formats.read_errors import read_unless_damaged
+
 
 class PartReader:
     """Keeps the file of the last read open, until another file is read or the reader is collected. Not thread-safe."""
@@ -16,6 +18,9 @@ class PartReader:
 
     def read_part(self, path: Path, offset: int, size: int) -> bytes | None:
         """Return None unless the file has all of the `size` bytes at `offset`, which may be any numbers."""
+        return read_unless_damaged(lambda: self._read_part(path, offset, size))
+
+    def _read_part(self, path: Path, offset: int, size: int) -> bytes | None:
         if (file := self._files.get(path)) is None:
             _close_files(self._files)
             file = self._files[path] = path.open("rb")

@@ -5,6 +5,7 @@ import os
 import struct
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -15,6 +16,7 @@ from wedgeline.formats.file_checksum import ChecksumState
 from wedgeline.formats.json_checksum import encode_with_checksum, verify_json_checksum
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.part_reader import PartReader
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.result_file import ExportedResult, format_checksum
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
@@ -102,7 +104,7 @@ class ResultBatches:
         # The copies are keyed by wedge index.
         self._copies: defaultdict[int, list[tuple[Path, ExportedResult]]] = defaultdict(list)
         for path in paths:
-            for entry in _read_entries(path, creation_time):
+            for entry in read_unless_damaged(partial(_read_entries, path, creation_time)) or ():
                 self._copies[entry.wedge_index].append((path, entry))
 
     def _iter_intact_copies(self, wedge_index: int) -> Iterator[tuple[ExportedResult, bytes]]:

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.jungfrau.attachments import list_calibration_parts
 from wedgeline.protocol.records import compute_checksum
@@ -18,4 +19,5 @@ def has_calibration_checksum(payload: bytes, descriptor: RunDescriptor) -> bool:
 
 
 def read_intact_calibration(path: Path, descriptor: RunDescriptor) -> bytes | None:
-    return payload if path.is_file() and has_calibration_checksum(payload := path.read_bytes(), descriptor) else None
+    payload = read_unless_damaged(path.read_bytes) if path.is_file() else None
+    return payload if payload and has_calibration_checksum(payload, descriptor) else None

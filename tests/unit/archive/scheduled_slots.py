@@ -66,7 +66,9 @@ class HarnessClient:
                 raise UnavailableError("the coordinator was replaced")
         return outcome.get_reply()
 
-    def iter_records(self, collection_id, _origin, table, _size, _primaries, _priority, _timeout, check_missing, *_):
+    def iter_records(
+        self, collection_id, _origin, table, _size, _primaries, _priority=0, timeout=0, check_missing=None, *_
+    ):
         for row in unpack_rows(table):
             yield_to_scheduler()
             inventories = (item for receiver in self._harness.receivers for item in receiver.rows.items())
