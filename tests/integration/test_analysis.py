@@ -169,6 +169,20 @@ def test_export_has_results_once_a_file_is_written_into_it(client, tmp_path):
     assert list(follow_runs(archive, [stage.name], Merger("P43212"), follow=False)) == [expected_statistics]
 
 
+def test_group_export_from_a_directory_does_not_replace_the_last_copy_of_its_results(client, tmp_path):
+    (stage,) = create_run(client, "last-copy").list_stages()
+    export_frames(client, stage, tmp_path)
+    ResultExporter(client, stage, path := tmp_path / "all.stream", "crystfel").replace_file()
+    stream, archive = path.read_bytes(), wedgeline.open_archive(tmp_path)
+    with pytest.raises(wedgeline.PreconditionError, match="that the archive cannot supply again"):
+        ResultExporter(archive, archive.get_run(stage.name), path, group="True").replace_file()
+    assert path.read_bytes() == stream
+    shutil.copy(path, tmp_path / "copy.stream")
+    shutil.copy(f"{path}.index.json", tmp_path / "copy.stream.index.json")
+    ResultExporter(archive, archive.get_run(stage.name), path, group="True").replace_file()
+    assert len(path.read_bytes()) < len(stream)
+
+
 def test_table_of_a_cluster_reads_a_frame_whole_only_without_two_equal_headers(client, monkeypatch):
     def corrupt_header(request, timeout, connection):
         headers = exchange_request(request, timeout, connection)

@@ -268,3 +268,27 @@ def test_result_export_with_exclusions_past_the_frame_count_permits_the_deletion
     run.finish(3)
     export(run)
     run.delete()
+
+
+def test_export_from_before_a_lower_frame_count_blocks_the_deletion(client, export):
+    run = create_run(client, frame_count=None, expected_frame_count=12)
+    run.finish()
+    export(run, "--allow-incomplete", expected_status=3)
+    run.finish(stopped_early=True)
+    with pytest.raises(PreconditionError, match="out of date"):
+        run.delete()
+    export(run)
+    run.delete()
+
+
+@pytest.mark.parametrize("suffix", ["data_000001.h5", "frame_metadata.csv"])
+def test_damaged_derived_file_of_a_reprocessed_run_blocks_its_deletion(client, export, tmp_path, suffix):
+    original = create_run(client)
+    original.add_frame_metadata(0, {"delay": [1.5]})
+    export(run := original.reprocess(f"{original.name}-2"))
+    original.delete(force=True)
+    flip_bit(path := tmp_path / f"{run.name}_{suffix}", 10)
+    with pytest.raises(PreconditionError, match=f"{path} is absent, damaged"):
+        run.delete()
+    export(run)
+    run.delete()

@@ -10,6 +10,8 @@ After a transient error, a stage's master file masked ten intact images for good
 **Fix.** One function retries a read, and then treats `EIO` like a wrong checksum: for the stamp of a link file, attachments, calibrations, batches, added metadata and
 derived files. An unreadable manifest counts as damaged only for a writer that has a registry, because a reader would take an outdated one for the truth.
 A scan without an intact file is not cached. A run job is incomplete if its derived files lack a result or a chunk, whatever its earlier reads found.
+The test of every call then found one more fault: an error in the directory of a stage or a reprocessed run was only logged, so that run was never
+archived and status had no error. The commit now carries that error.
 
 **Cost.** An unreadable record file stays beside its replacement, until a successor is known to hold all that it may have.
 

@@ -9,6 +9,7 @@
 
 **Fix.** The commit says whether `is_complete` is the processor's declaration or the worker's inference, and only a declaration permits a discard.
 Status warns at the first undeclared wedge. A result with `hit_frames` whose processor read nothing is not complete at all.
+Nor is an undeclared one in a run that has declared results: a second tester's processor declared each frame that it examined, and examined none of one wedge.
 A stage's selection is no evidence either, because it would outlive the forced deletion of the undeclared parent.
 
 Removing the inference altogether was the first plan. Every undeclared hit finder would then have passed all frames to its stages, lost

@@ -43,14 +43,16 @@ def _format_reason(text: str) -> str:
 
 
 @contextlib.contextmanager
-def _log_errors_of_other_run() -> Iterator[None]:
-    """A job never fails for the directory of another run over the same frames. That run's own jobs report it."""
+def _log_errors_of_other_run(errors: list[str] | None = None) -> Iterator[None]:
+    """A job never fails for the directory of another run over the same frames. `errors` collects the reasons."""
     try:
         yield
     except StaleTokenError:
         raise
     except (WedgelineError, OSError) as error:
         logger.warning("will retry the directory of another run: %s", error, extra={"event": "failed"})
+        if errors is not None:
+            errors.append(_format_reason(str(error)))
 
 
 class Slot:
@@ -203,8 +205,9 @@ class Slot:
         )
         files.add_outcome(outcome)
         run_files = [files]
+        errors: list[str] = []
         for run_id in job.run_ids[1:]:
-            with _log_errors_of_other_run():
+            with _log_errors_of_other_run(errors):
                 other = self.open_run_files(run_id, job.sources)
                 if current_file:
                     share_wedge_file(files.directory, current_file, other.directory, job.wedge_index, numbers, history)
@@ -215,6 +218,7 @@ class Slot:
             stub_frames=outcome.stub_frames.serialize(),
             is_complete=not outcome.skipped_frames,
             has_written_wedge=outcome.written_bytes > 0,
+            directory_error=next(iter(errors), ""),
         )
         return commit, outcome
 

@@ -11,6 +11,7 @@ Rules:
 """
 
 import contextlib
+import operator
 import shutil
 from pathlib import Path
 
@@ -59,12 +60,8 @@ def _read_verified_index(path: Path) -> ResultIndex | None:
 
 def _covers_file(index: ResultIndex, other: ResultIndex) -> bool:
     keys, other_keys = ({(part.wedge_index, part.token) for part in each.results} for each in (index, other))
-    is_same_export = (index.creation_time, index.format, index.group) == (
-        other.creation_time,
-        other.format,
-        other.group,
-    )
-    return is_same_export and keys >= other_keys
+    get_identity = operator.attrgetter("creation_time", "format", "group", "group_by")
+    return get_identity(index) == get_identity(other) and keys >= other_keys
 
 
 def _find_covering_version(path: Path, index: ResultIndex) -> tuple[Path, ResultIndex] | None:

@@ -34,6 +34,7 @@ from wedgeline.archive.result_versions import restore_result_file, save_result_v
 from wedgeline.archive.write_once import write_staged_file
 from wedgeline.audit.export_audit import create_host_path
 from wedgeline.client.archive_reader import NoResultsError
+from wedgeline.client.archived_run import ArchivedRun
 from wedgeline.client.client import Client
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.client.sources import RunSource
@@ -442,11 +443,11 @@ class ResultExporter:
             run = self._client.get_run(index.run_name)
             if index.creation_time != run.get_status(0).creation_time:
                 return set(), None
-            lost_records = LostRecords(self._client, run.info.run_id)
-            entries = [entry for entry in run.list_accepted_results() if not lost_records.has_object(entry.pointer)]
-            if not isinstance(self._client, Client):  # Only a read finds the losses of an archive.
-                pairs = iter_readable(self._client, run.info.run_id, entries, run.read_payloads, lambda *_: False)
-                entries = [entry for entry, _ in pairs]
+            if isinstance(run, ArchivedRun):  # The directory can read its results from the file that is replaced.
+                entries = run.list_results_outside(self._path)
+            else:
+                lost_records = LostRecords(self._client, run.info.run_id)
+                entries = [entry for entry in run.list_accepted_results() if not lost_records.has_object(entry.pointer)]
         except (RunNotFoundError, InvalidRequestError, NoResultsError):
             return set(), None
         return {(entry.wedge_index, entry.pointer.object_id) for entry in entries}, run.info

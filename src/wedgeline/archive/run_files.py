@@ -181,7 +181,9 @@ class RunFiles:
         if is_verification:
             return self.directory.regenerate_derived_files(history, validate_lease)
         self.directory.write_manifest(manifest := self._create_manifest(old_manifest, results), job.generation)
-        derived = self.directory.regenerate_derived_files(history, validate_lease, verifies_links=False)
+        # The scrub verifies the link files of an archive. An export has none, so only `--follow` omits that.
+        verifies_links = results is None and not self._awaits_receivers
+        derived = self.directory.regenerate_derived_files(history, validate_lease, verifies_links)
         has_pending_frames = manifest.is_finished and manifest.pending_frames
         if has_pending_frames and manifest.get_pending_frames() <= derived.frames | derived.stub_frames:
             # Other slots have written the last wedge files meanwhile. The master file lists them, so no job follows.

@@ -12,6 +12,8 @@ from pathlib import Path
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.audit.derived_files import list_damaged_derived_files
+from wedgeline.audit.former_paths import omit_former_copies
 from wedgeline.client.archive_reader import (
     can_confirm_loss,
     describe_unmigrated_directory,
@@ -113,12 +115,12 @@ def _is_hard_link(path: Path, other_path: Path) -> bool:
 def _find_unlinked_frames(
     frames: BitMap, location: control.FrameLocation, others: list[control.FrameLocation]
 ) -> BitMap:
-    """Return those of `frames` for which `location` has a record file without a hard link at any of `others`."""
+    """Return those of `frames` for which `location` has no record file, or one without a hard link at `others`."""
     unlinked_frames, size = BitMap(), location.wedge_size
     for index in find_wedges(frames, size):
         paths = list_record_paths(get_layout(location), index)
         other_paths = [path for each in others for path in list_record_paths(get_layout(each), index)]
-        if not all(any(_is_hard_link(path, other_path) for other_path in other_paths) for path in paths):
+        if not paths or not all(any(_is_hard_link(path, other_path) for other_path in other_paths) for path in paths):
             unlinked_frames.add_range(index * size, (index + 1) * size)
     return frames & unlinked_frames
 
@@ -141,6 +143,7 @@ class ExportAudit:
         self._map_files = map_files
         self._problems: list[str] = []
         self._requested_frames = BitMap()
+        self._verified_locations: list[control.FrameLocation] = []  # Each of these has all `_requested_frames`.
         self._is_metadata_requested = False
         self._are_chunks_requested = False
 
@@ -160,11 +163,21 @@ class ExportAudit:
 
     def verify_contents(self) -> control.RunContents:
         """Return the part of what a deletion would remove that has a whole copy at a recorded location."""
-        self._requested_frames = decode_bitmap(self._plan_deletion().frames)
+        try:
+            return self._verify_contents()
+        except OSError as error:
+            raise PreconditionError(f"run {self._run.name} is not deleted without --force: {error}") from None
+
+    def _verify_contents(self) -> control.RunContents:
+        first_contents = self._plan_deletion()
+        self._requested_frames = decode_bitmap(first_contents.frames)
         exports = self._registry.call(control.GetExports(self._run.run_id), control.ExportList, self._timeout)
+        exports = omit_former_copies(exports)
         frames = self._verify_directories(self._requested_frames.copy(), exports)
         self._require_shared_files(exports)
         self._require_no_outdated_master(exports)
+        if frames == self._requested_frames:  # Otherwise the registry refuses, and names the frames.
+            self._require_intact_directory(exports)
         if frames:
             self._require_shared_calibration(exports)
         # The plan is fetched again, because reading the frames can take hours, and a takeover invalidates its id.
@@ -189,6 +202,7 @@ class ExportAudit:
             contents.has_metadata and any(map(self._verify_metadata, exports.frame_locations)),
             contents.verification_id,
             self._verify_added_metadata(exports.frame_locations) if contents.metadata_chunk_count else 0,
+            first_contents.state_checksum,
         )
 
     def _verify_added_metadata(self, locations: list[control.FrameLocation]) -> int:
@@ -244,6 +258,32 @@ class ExportAudit:
                         f"run {self._run.name} is not deleted without --force: {layout.master_path} is out of date; "
                         f"an archiver writes it again, and so does `wedgeline migrate {layout.path}`"
                     )
+
+    def _require_intact_directory(self, exports: control.ExportList) -> None:
+        """Raise if the run's directory in the present archive has lost a file, since no job repairs it afterwards.
+
+        This holds even if the deletion removes no frame, or if another directory has them all.
+        """
+        locations = [each for each in exports.frame_locations if each.marker_id == exports.present_marker_id]
+        own_locations = (each for each in locations if each.run_id == self._run.run_id and is_mounted(each))
+        if exports.own_frames is None or (location := next(own_locations, None)) is None:
+            return
+        layout, frames = get_layout(location), decode_bitmap(exports.own_frames)
+        if location in self._verified_locations:
+            return
+        # A hard link to a file of another run needs no read, because the jobs of that run go on checking it.
+        others = [each for each in locations if each.run_id != self._run.run_id and self._has_run(each.run_id)]
+        unread_frames = _find_unlinked_frames(frames, location, others)
+        absent_wedges = find_wedges(unread_frames - self.verify_frames(unread_frames, [location]), location.wedge_size)
+        damaged_paths = [
+            *map(layout.get_wedge_path, absent_wedges),
+            *list_damaged_derived_files(layout, location.wedge_size),
+        ]
+        if damaged_paths:
+            raise PreconditionError(
+                f"run {self._run.name} is not deleted without --force: {damaged_paths[0]} is absent or damaged; "
+                "an archiver writes it again"
+            )
 
     def _require_shared_calibration(self, exports: control.ExportList) -> None:
         """Raise if the run names a `calibration_run`, and no directory has that calibration.
@@ -314,6 +354,9 @@ class ExportAudit:
         has_current_directory = bool(frames and exports.earlier_frames) and any(
             self._read_current_manifest(each) for each in locations if each.marker_id and each.run_id == run.run_id
         )
+        own = [each for each in locations if (each.marker_id, each.run_id) == (exports.present_marker_id, run.run_id)]
+        if own and exports.present_marker_id:  # Another run's directory in that archive is no substitute.
+            locations = own + [each for each in locations if each.marker_id != exports.present_marker_id]
         for location in locations:
             layout = get_layout(location)
             has_result_names = (location.data_name, location.wedge_size) == (run.file_run_name, run.file_wedge_size)
@@ -328,6 +371,8 @@ class ExportAudit:
             )
             if found_frames and not (has_current_directory and location.directory_id in exports.earlier_frames):
                 found_frames = self._select_derived_frames(found_frames, location, requires_start)
+            if frames and found_frames == frames:
+                self._verified_locations.append(location)
             verified_frames |= found_frames
         return verified_frames
 
@@ -362,7 +407,8 @@ class ExportAudit:
             return manifest
         status = self._reader.get_status(timeout=self._timeout)
         is_current = (
-            manifest.frame_count >= (status.frame_count or 0)
+            status.frame_count in (None, manifest.frame_count)
+            and (manifest.pause_reason is None) == (status.pause_reason is None)
             and get_gap_frames(manifest.excluded_frames) == get_gap_frames(status.excluded_frames)
             and (manifest.is_finished or not status.is_finished)
             and (manifest.is_frame_count_uncertain == status.is_frame_count_uncertain or not status.is_finished)
@@ -387,6 +433,10 @@ class ExportAudit:
             if unlinked_frames := wedge_frames - BitMap(row[0] for row in (contents.rows if contents else ())):
                 self._problems.append(f"{path} is absent, damaged or out of date")
                 frames -= unlinked_frames
+        is_own = frames and location.run_id == self._run.run_id
+        if is_own and (paths := list_damaged_derived_files(layout, location.wedge_size)):
+            self._problems.append(f"{paths[0]} is absent, damaged or out of date")
+            return BitMap()
         return frames
 
     def _verify_metadata(self, location: control.FrameLocation) -> bool:

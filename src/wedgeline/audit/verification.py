@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.audit.export_audit import ExportAudit
+from wedgeline.audit.former_paths import list_former_copies, omit_former_copies
 from wedgeline.client.archive_reader import send_reports
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -55,7 +56,8 @@ class _ReceiverScan:
 
 
 def _omit_exports(archived: control.ArchivedObjects, exports: control.ExportList) -> control.ArchivedObjects:
-    locations = [each for each in exports.frame_locations if each.directory_id not in exports.export_ids]
+    locations = omit_former_copies(exports).frame_locations
+    locations = [each for each in locations if each.directory_id not in exports.export_ids]
     paths = {location.directory.path for location in locations}
     files = [file for file in archived.result_files if os.path.dirname(file.path) in paths]
     return replace(archived, locations=locations, result_files=files)
@@ -130,6 +132,8 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         send_reports(client.registry, [replace(report, read_position=read_position)])
     # A released record that only an export holds is not lost, but under-replicated: the user may remove the export.
     export_locations = [each for each in exports.frame_locations if each.directory_id in exports.export_ids]
+    # So is one at a former path of the archive. Without a marker id, the registry gets no report of what is there.
+    export_locations += [replace(each, marker_id="") for each in list_former_copies(exports)]
     export_audit = ExportAudit(run, DEFAULT_TIMEOUT, map)
     exported_frames = export_audit.verify_frames(absent_frames, export_locations)
     single_frames |= absent_frames & exported_frames

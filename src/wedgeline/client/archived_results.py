@@ -93,9 +93,16 @@ class ArchivedResults:
                 )
         return payload
 
-    def _iter_copies(self, entry: AcceptedResult) -> Iterator[bytes | None]:
+    def list_entries_outside(self, path: Path) -> list[AcceptedResult]:
+        """Return the entries whose result can be read without the file `path`."""
+        with self._lock, name_path_in_errors("read the results in", self._layout.path):
+            files = [file for file in self._files if file.path.resolve() != path.resolve()]
+            entries = self.entries.values()
+            return [entry for entry in entries if any(each is not None for each in self._iter_copies(entry, files))]
+
+    def _iter_copies(self, entry: AcceptedResult, files: list[ResultFile] | None = None) -> Iterator[bytes | None]:
         yield self._batches.read_result(entry)
-        for file in self._files:
+        for file in self._files if files is None else files:
             assert file.index is not None
             part = file.read_part(entry)
             if part is None or file.index.format == "raw":

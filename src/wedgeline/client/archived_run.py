@@ -226,6 +226,10 @@ class ArchivedRun(ReadableRun):
         cached = self._snapshot.results
         return map((cached[1] if cached else self._require_results()).read_payload, entries)
 
+    def list_results_outside(self, path: Path) -> list[control.AcceptedResult]:
+        """Return the accepted results that the directory can supply without the file `path`."""
+        return self._require_results().list_entries_outside(path)
+
     def _describe_lost_results(self, wedge_indexes: Iterable[int]) -> str:
         return (
             f"the results of wedges {format_numbers(wedge_indexes)} of run {self.name} are in no intact file of "

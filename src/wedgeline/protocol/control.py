@@ -681,6 +681,10 @@ class ExportList(Message, frozen=True):
     # This maps a directory id to the released frames that the directory holds and the present archive lacks.
     earlier_frames: dict[int, bytes]
     export_ids: list[int] = []  # These are the directory ids of the `frame_locations` that belong to no archive.
+    marker_inodes: dict[str, int] = {}  # This maps the marker id of each archive to the inode of its marker, or to 0.
+    present_marker_id: str = ""  # This is the marker id of the archive that archivers write to, if there is one.
+    # The run's own directory in that archive had these frames. The bitmap is None until it has had a master file.
+    own_frames: bytes | None = None
 
 
 class GetLostRecords(Message, frozen=True):
@@ -712,6 +716,8 @@ class RunContents(Message, frozen=True):
     has_metadata: bool = False  # This flag refers to the metadata of the run, not to that of its frames.
     verification_id: int = 0  # This id comes from the `PlanDeletion` that preceded the reads of the results.
     metadata_chunk_count: int = 0  # This counts the first chunks of the frame set's added metadata.
+    # This checksum of what the run's manifest must show comes from the `PlanDeletion` that preceded every read.
+    state_checksum: int | None = None
 
 
 class DeleteRun(Message, frozen=True):
@@ -859,6 +865,7 @@ class CommitArchiveJob(Message, frozen=True):
     has_written_wedge: bool = False
     # A run job reports these frames, which a wedge file lists but the master file masks.
     corrupt_frames: bytes = EMPTY_BITMAP
+    directory_error: Text = ""  # This error has kept a wedge job from updating the directory of a further run.
 
 
 class ArchivedFrames(msgspec.Struct, frozen=True):

@@ -8,7 +8,8 @@ Rules:
   traced, no other process or hidden handler could have taken a signal (see interruption.py), and the processor did
   not stop reading frames before the last one.
 - A processor can read a frame and yet not examine it, so that inference only selects the frames of stages and of
-  `reprocess --hits-only`, which destroys nothing. `archive --keep hits` needs a declaration.
+  `reprocess --hits-only`, which destroys nothing. `archive --keep hits` needs a declaration. The registry ignores the
+  inference in a run that has a declared result, because the processor has then examined no frame of this wedge.
 """
 
 from pyroaring import BitMap

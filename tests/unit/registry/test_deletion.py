@@ -62,3 +62,29 @@ def test_locations_are_bounded_and_survive_a_takeover(harness, admin, run):
     record_export(admin, run, b"/1", [0, 1])
     harness.restart_coordinator()
     assert not admin.get_status(run).is_exported
+
+
+@pytest.mark.parametrize("change", ["label", "exclusion", "frame count"])
+def test_change_of_the_manifest_during_the_verification_blocks_the_deletion(admin, run, change):
+    admin.save_frames(run, range(10))
+    record_export(admin, run, b"/export", range(10))
+    verified = admin.call(control.PlanDeletion(run.run_id))
+    if change == "label":
+        admin.call(control.SetLabels(run.run_id, {"sample": "thaumatin"}))
+    elif change == "exclusion":
+        admin.call(control.ExcludeFrames(run.run_id, BitMap([3]).serialize(), "ice"))
+    else:
+        admin.finish_run(run, 12)
+    with pytest.raises(PreconditionError, match="have changed during the verification"):
+        admin.call(control.DeleteRun(run.run_id, False, verified))
+    admin.call(control.DeleteRun(run.run_id, False, admin.call(control.PlanDeletion(run.run_id))))
+
+
+def test_deletion_of_the_original_makes_no_gap_optional_for_a_sibling(admin):
+    run = admin.create_run(processor=None)
+    admin.save_frames(run, set(range(10)) - {5})
+    admin.finish_run(run)
+    preview, final = (admin.create_run(name, source=run) for name in ("preview", "final"))
+    admin.wait_for_reply(control.ExcludeFrames(preview.run_id, None, "only a preview"))
+    admin.wait_for_reply(control.DeleteRun(run.run_id, force=True))
+    assert [admin.get_status(each).backlog_wedge_count for each in (preview, final)] == [1, 0]

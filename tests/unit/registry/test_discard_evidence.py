@@ -79,3 +79,12 @@ def test_text_of_an_exclusion_reason_permits_no_discard(harness, admin, run, has
     admin.wait_for_reply(control.ExcludeFrames(run.run_id, BitMap([5]).serialize(), control.NON_HIT_REASON))
     commit_marks(admin, [3])
     assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [[3, 5]]
+
+
+def test_result_without_a_declaration_is_incomplete_if_its_processor_declares_other_wedges(admin):
+    run = admin.create_run("longer")
+    admin.save_frames(run, range(20))
+    for is_inferred in (False, True):
+        admin.commit_result(admin.claim_wedge(), hit_frames=BitMap().serialize(), is_inferred=is_inferred)
+    results = admin.call(control.ListResults(run.run_id, 0)).results
+    assert [result.is_complete for result in results] == [True, False]

@@ -86,3 +86,12 @@ def test_change_makes_the_archive_files_due_even_if_it_is_reverted(harness, admi
     assert [admin.get_status(each).is_archived for each in (run, again)] == [False, False]
     complete_all_jobs(harness, archiver)
     assert [admin.get_status(each).is_archived for each in (run, again)] == [True, True]
+
+
+def test_run_that_reprocesses_a_stage_keeps_its_labels_after_the_deletion_of_that_stage(admin):
+    run = admin.call(admin.format_staged_run(labels={"sample": "wrong"}))
+    admin.create_run("again", source=(stage := admin.call(control.GetRun("run.index"))))
+    admin.wait_for_reply(control.DeleteRun(stage.run_id, force=True))
+    assert get_all_labels(admin)["again"] == {"sample": "wrong"}
+    set_labels(admin, run, sample="lysozyme")
+    assert get_all_labels(admin)["again"] == {"sample": "lysozyme"}

@@ -1,5 +1,6 @@
 """What may leave the receivers, and when: releases, discards, repeats and deletions. Wedges have 10 frames."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import msgspec
@@ -416,6 +417,16 @@ def test_quarantined_repeat_of_a_discarded_frame_is_saved_when_it_becomes_readab
     harness.store_frames(run, series.origin, [3], holders=[0])
     harness.advance_time(10)
     assert (len(harness.list_holders(series, 3)), admin.get_status(run).released_frame_count) == (2, 9)
+
+
+@pytest.mark.parametrize("keeps_only_hits", [False, True])
+def test_quarantined_repeat_blocks_a_deletion_unless_a_file_has_the_frame(harness, admin, run, keeps_only_hits):
+    series, _ = release_open_session(harness, admin, run, keeps_only_hits)
+    quarantine_repeat(harness, series)
+    harness.advance_time(2 * QUARANTINE_TIMEOUT)
+    admin.finish_run(run, 10, force=True)
+    with pytest.raises(PreconditionError, match="frames 3 may have been sent") if keeps_only_hits else nullcontext():
+        delete_run(admin, run)
 
 
 def test_drain_reports_the_quarantined_repeat_of_a_discarded_frame(harness, admin, run):

@@ -242,6 +242,8 @@ class Destinations:
     def get_exports(self, _: PendingCall, request: control.GetExports) -> control.Reply:
         run = self._state.get_run(request.run_id)
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        archive = self._state.copies.archive
+        own = copies.find_directory(run.info, archive.archive_id) if archive else None
         return control.ExportList(
             copies.list_locations(),
             self._state.copies.list_result_files(run.info),
@@ -250,6 +252,9 @@ class Destinations:
             bitmaps.serialize_bitmap(copies.find_released_stubs()),
             {key: bitmaps.serialize_bitmap(frames) for key, frames in copies.find_earlier_frames().items()},
             [key for key, directory in copies.directories.items() if directory.archive_id is None],
+            {each.marker_id: each.marker_inode for each in self._state.copies.archives.values()},
+            archive.marker_id if archive else "",
+            bitmaps.serialize_bitmap(copies.get_frames(own)) if own and own.generation else None,
         )
 
     def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:

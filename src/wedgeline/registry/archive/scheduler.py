@@ -58,6 +58,7 @@ class JobFailure(NamedTuple):
     retry_time: float
     # The error is None for a job of an export, and for a job that succeeded but had to skip lost records.
     error: str | None
+    directory_error: str = ""  # The job succeeded, but could not update the directory of a further run.
 
 
 @dataclass
@@ -355,7 +356,7 @@ class ArchiveScheduler:
             self._failures.pop(job.key, None)
         else:
             pause_factor = 0 if request.has_written_wedge else RETRY_PAUSE_FACTOR
-            self._record_failure(job.key, None, pause_factor * (now - job.start_time))
+            self._record_failure(job.key, None, pause_factor * (now - job.start_time), request.directory_error)
         if slot.options:
             self._progress_time = now
         return control.Done()
@@ -376,13 +377,15 @@ class ArchiveScheduler:
             self._state.batches.put_record(archive)
             self._state.batches.end_group()
 
-    def _record_failure(self, key: JobKey, error: str | None, minimum_delay: float = 0.0) -> None:
+    def _record_failure(
+        self, key: JobKey, error: str | None, minimum_delay: float = 0.0, directory_error: str = ""
+    ) -> None:
         failure_count = self._failures.pop(key).failure_count + 1 if key in self._failures else 1
         delay = max(
             compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF),
             minimum_delay if key.wedge_index is not None else 0,
         )
-        self._failures[key] = JobFailure(failure_count, self._state.clock.service + delay, error)
+        self._failures[key] = JobFailure(failure_count, self._state.clock.service + delay, error, directory_error)
 
     def expire_slots(self) -> None:
         state = self._state
@@ -430,7 +433,8 @@ class ArchiveScheduler:
     def _get_error(self) -> str | None:
         if conflict := self._get_marker_conflict():
             return f"{conflict}. Nothing is released until that archiver sees the marker or is stopped"
-        return next((failure.error for failure in reversed(self._failures.values()) if failure.error), None)
+        errors = (failure.error or failure.directory_error for failure in reversed(self._failures.values()))
+        return next(filter(None, errors), None)
 
     def describe_archive(self) -> ArchiveStatus | None:
         archive = self._state.copies.archive

@@ -2,7 +2,7 @@
 
 An *optional* frame is a gap for which no wedge waits. A gap is optional for a run in each of these cases:
 - An operator has made it optional for that run, or for one of its *ancestors*: its parent, the run that it reprocesses,
-  the oldest run over its frames, and the ancestors of those.
+  the original run of its frames, and the ancestors of those.
 - An ancestor excludes it, and it has had a sender, which is no longer expected to save it.
 - The run has `on_gap="exclude"`, and a sender has reported the gap. Once the run is finished, so is a gap that is not
   pending, if the finish states `stopped_early`, or if the count is declared and the last writer has sent all it had,

@@ -164,10 +164,12 @@ class Run:
         return self._runs[min(self.frame_set.run_ids)]
 
     def list_ancestors(self) -> list["Run"]:
-        """Return its parent, the run that it reprocesses, its owner, and the ancestors of those."""
-        ancestors = [self]
+        """Return its parent, the run that it reprocesses, the original run, and the ancestors of those."""
+        ancestors, oldest = [self], self._runs.get(min(self.frame_set.run_ids))
+        # After the deletion of the original run, the oldest one is only a sibling of the others.
+        original_id = oldest.run_id if oldest and oldest.info.original_run is None else None
         for run in ancestors:
-            for run_id in (run.info.parent_run_id, run.record.source_run_id, min(self.frame_set.run_ids)):
+            for run_id in (run.info.parent_run_id, run.record.source_run_id, original_id):
                 if (other := self._runs.get(run_id or 0)) and other not in ancestors:
                     ancestors.append(other)
         return ancestors[1:]

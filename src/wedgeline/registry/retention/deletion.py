@@ -12,6 +12,7 @@ of every deletion that may have read the old file. The ids are not persisted, so
 
 import itertools
 
+import msgspec
 from pyroaring import BitMap
 
 from wedgeline.errors import PreconditionError
@@ -21,17 +22,19 @@ from wedgeline.protocol.records import (
     CALIBRATION_ATTACHMENT,
     CALIBRATION_RUN_PREFIX,
     ID_COUNTER_BITS,
+    compute_checksum,
     decode_bitmap,
     format_numbers,
 )
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.model.copies import compute_bitmap_checksum
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import INVENTORY_TOPIC, PendingCall, Topic, TopicKind
 from wedgeline.registry.retention.discards import DiscardPolicy
 from wedgeline.registry.retention.last_copy import Evidence, LastCopyGuard
 from wedgeline.registry.runs.exclusion import transfer_exclusions
-from wedgeline.registry.runs.labels import transfer_labels
+from wedgeline.registry.runs.labels import get_labels, transfer_labels
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.state import State
 
@@ -97,7 +100,22 @@ class Deleter:
             self._has_last_metadata(run),
             self._verification_ids.setdefault(run.run_id, verification_id),
             _count_last_chunks(run),
+            self._compute_state_checksum(run),
         )
+
+    def _compute_state_checksum(self, run: Run) -> int:
+        """Cover the facts that only a manifest keeps, and that can change without a new frame or result."""
+        frame_set = run.frame_set
+        facts = (
+            sorted(get_labels(self._state, run).items()),
+            frame_set.is_finished,
+            frame_set.frame_count,
+            frame_set.is_frame_count_uncertain,
+            compute_bitmap_checksum(run.find_omitted_frames()),
+            run.record.pause_reason is not None,
+            len(frame_set.chunks.entries),
+        )
+        return compute_checksum(msgspec.msgpack.encode(facts))
 
     def withdraw_result_export(self, _: PendingCall, request: control.WithdrawResultExport) -> control.Reply:
         self._verification_ids.pop(self._state.get_run(request.run_id).run_id, None)
@@ -183,6 +201,13 @@ class Deleter:
             raise PreconditionError(
                 f"run {run.info.name} is not deleted without --force: no verified export holds {' and '.join(phrases)}"
             )
+        directories = self._state.copies.get_frame_copies(run.info.frame_set_id).directories.values()
+        has_manifest = any(each.run_id == run.run_id and each.generation for each in directories)
+        if has_manifest and verified.state_checksum not in (None, self._compute_state_checksum(run)):
+            raise PreconditionError(
+                f"run {run.info.name} is not deleted without --force: its labels, frame count, exclusions, pause or "
+                "added frame metadata have changed during the verification; repeat the deletion"
+            )
         has_result_exports = run.completed and self._state.copies.result_files.get(run.run_id)
         if has_result_exports and verified.verification_id != self._verification_ids.get(run.run_id):
             raise PreconditionError(
@@ -206,8 +231,8 @@ class Deleter:
         transfer_exclusions(state, run)
         transfer_labels(state, run)
         for other in state.list_runs(frame_set):
-            if other.record.source_run_id == run.run_id:  # It still inherits from the sources of `run`.
-                other.record.source_run_id = run.record.source_run_id
+            if other.record.source_run_id == run.run_id:  # It still inherits from the parent or the source of `run`.
+                other.record.source_run_id = run.parent.run_id if run.parent else run.record.source_run_id
                 state.batches.put_record(other.record)
                 state.batches.end_group()
         self._scheduler.forget_run(run)

@@ -15,6 +15,7 @@ from pyroaring import BitMap
 
 from wedgeline.migration.restored_frames import describe_leftover_frames
 from wedgeline.protocol.records import format_numbers
+from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.inventory import Receiver
@@ -67,6 +68,11 @@ class LastCopyGuard:
             return None
         if obstacle := describe_leftover_frames(self._state, frame_set.frame_set_id):
             return obstacle
+        if frames := self._find_unreadable_repeats(frame_set):
+            return (
+                f"the discarded frames {format_numbers(frames)} may have been sent again, and a receiver cannot read "
+                "those copies; repair its disk"
+            )
         is_final = frame_set.is_closed and frame_set.record.frame_count is not None
         if frame_set.active_sessions or (frame_set.awaited_sessions and not is_final):
             return "it has an open sender, whose frames may be unreported; close it, or see `wedgeline status`"
@@ -76,6 +82,17 @@ class LastCopyGuard:
                 "repair any with read errors, or run `wedgeline receiver accept-disks NAME` if a disk is gone"
             )
         return None
+
+    def _find_unreadable_repeats(self, frame_set: FrameSet) -> BitMap:
+        """Return the frames that no file holds, and that have a quarantined copy which may be an acknowledged one."""
+        locations, copies = self._state.locations, self._state.copies.get_frame_copies(frame_set.frame_set_id)
+        frames = copies.discarded.numbers & copies.released.numbers
+        return bitmaps.compute_union(
+            (frames & numbers) - locations.get_droppable_records(series)
+            for receiver in locations.receivers.values()
+            for series, numbers in receiver.quarantined.items()
+            if series.collection_id == frame_set.frame_set_id and series.holds_frames
+        )
 
     def _list_possible_holders(self, frame_set: FrameSet) -> list[Receiver]:
         """Return the absent receivers that may hold acknowledged frames of `frame_set` which are not saved.

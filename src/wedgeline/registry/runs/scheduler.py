@@ -245,18 +245,21 @@ class Scheduler:
         self._state.record_unpacked_change(run.run_id)
         now = self._state.clock.service
         has_own_duration = lease.claim_size > 1 and request.attempt_seconds > 0  # The comparison is False for NaN.
+        is_inferred = request.is_inferred and request.is_complete and hit_frames is not None
+        # A processor that has declared the frames of other wedges has examined no frame of this one.
+        lacks_declaration = is_inferred and run.marked_wedge_count > run.inferred_result_count
         wedge.result = StoredResult(
             len(run.completed) + 1,
             lease.terms.worker_id,
             pointer,
             request.counters,
             hit_frames,
-            request.is_complete,
+            request.is_complete and not lacks_declaration,
             groups,
             payload,
             min(request.attempt_seconds, now - lease.start_time) if has_own_duration else None,
             unclassified_frames,
-            request.is_inferred and request.is_complete and hit_frames is not None,
+            is_inferred and not lacks_declaration,
         )
         wedge.failure_reason = ""
         self._save_event(lease, "committed")

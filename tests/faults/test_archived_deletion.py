@@ -1,0 +1,57 @@
+"""`run delete` and `verify` accept only the files that stay: those of the run's own directory, at the present path."""
+
+import shutil
+
+import pytest
+
+from tests.faults import test_archive
+from tests.faults.test_archive_files import (
+    commit_wedges,
+    create_image_run,
+    release_run,
+    stop_archiver,
+    wait_until_archived,
+)
+from tests.support import run_cli, wait_until
+from wedgeline.errors import PreconditionError
+
+archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
+start_archiver = test_archive.start_archiver
+
+
+def test_whole_directory_of_another_run_is_no_substitute(client, archive, start_archiver):
+    archiver, original = start_archiver(), commit_wedges(client, create_image_run(client, "original"))
+    again = commit_wedges(client, original.reprocess("again"))
+    for run in (original, again):
+        wait_until_archived(run)
+    stop_archiver(client, archiver)
+    names = "master.h5", "data_000001.h5"
+    cases = [(run, archive / run.name / f"{run.name}_{name}") for run in (original, again) for name in names]
+    for run, path in [*cases, (again, archive / "again/original_data_000002.h5")]:
+        moved_path = path.rename(archive / "moved")
+        with pytest.raises(PreconditionError, match=str(path)):
+            run.delete()
+        moved_path.rename(path)
+    start_archiver()
+    for run in (original, again):
+        wait_until_archived(run)
+    original.delete()
+    again.delete()
+
+
+def test_copy_at_a_former_path_is_read_but_is_no_evidence(cluster, client, archive, start_archiver):
+    archiver, run = start_archiver("--release"), commit_wedges(client, create_image_run(client, "run"))
+    release_run(client, run)
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    moved = shutil.copytree(archive, archive.with_name("moved"))
+    (moved / "run/run_data_000001.h5").unlink()
+    start_archiver("--release", directory=moved)
+    wait_until(lambda: run.get_status().lost_frame_count)
+    assert run.read_images([5])[0][0, 0] == 5
+    run_cli("verify", "run", cluster=cluster, expected_status=1)
+    with pytest.raises(PreconditionError, match=f"{moved}/run/run_data_000001.h5 does not exist"):
+        run.delete()
+    shutil.copy(archive / "run/run_data_000001.h5", moved / "run")
+    wait_until_archived(run)
+    run.delete()
