@@ -3,11 +3,13 @@
 It has a process of its own and takes no job, because the usual reason to leave an archive is that it hangs.
 """
 
+import contextlib
 import logging
 import random
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from functools import partial
 from typing import NoReturn
 
@@ -18,7 +20,7 @@ from wedgeline.client.archive_reader import get_layout, is_mounted
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import WedgelineError
+from wedgeline.errors import RunNotFoundError, WedgelineError
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.observability import configure_logging
 from wedgeline.protocol import control
@@ -37,14 +39,28 @@ def scrub_earlier_archives(config: ClusterConfig, name: str) -> NoReturn:
     configure_logging(name)
     client = Client(config)
     while True:
-        try:
-            for run in client.list_runs():
-                start_time = time.monotonic()
-                _scrub_run(run)
-                time.sleep(min(SCRUB_PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PAUSE_SECONDS))
-        except WedgelineError as error:
-            logger.warning("will retry the scrub of earlier archives: %s", error, extra={"event": "failed"})
+        with _log_errors():
+            _scrub_runs(client.list_runs())
         time.sleep(CYCLE_INTERVAL)
+
+
+@contextlib.contextmanager
+def _log_errors() -> Iterator[None]:
+    try:
+        yield
+    except RunNotFoundError:
+        pass
+    except WedgelineError as error:
+        logger.warning("will retry the scrub of earlier archives: %s", error, extra={"event": "failed"})
+
+
+def _scrub_runs(runs: list[Run]) -> None:
+    """An error in one run keeps no later run from being checked."""
+    for run in runs:
+        with _log_errors():
+            start_time = time.monotonic()
+            _scrub_run(run)
+            time.sleep(min(SCRUB_PAUSE_FACTOR * (time.monotonic() - start_time), MAX_PAUSE_SECONDS))
 
 
 def _scrub_run(run: Run) -> None:

@@ -42,7 +42,8 @@ def archive_runs(
         While a receiver is over half full, remove archived frames and results from the receivers, processed wedges
         first. Reads and workers then use the archive.
     keep
-        hits: discard the frames that every run with hits marks as no hit. With --release this cannot be undone.
+        hits: discard each frame that every run over it has examined and declared to be no hit. A run without any hit
+        is kept whole. With --release this cannot be undone.
     forget
         Archive nothing: tell the cluster that this archive has ended, so that status no longer warns about it.
     """

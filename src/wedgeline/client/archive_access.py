@@ -15,19 +15,26 @@ from wedgeline.rpc.futures import InterruptSafeFuture, start_thread
 
 PROBE_TIMEOUT = 5.0  # A file system that hangs for this long counts as unreadable.
 PROBE_INTERVAL = 2.0
+HUNG_PROBE_INTERVAL = 30.0  # The interval doubles while probes hang, because each one keeps a thread.
 
 
 class MountProbe:
     """Runs on a daemon thread, because a hung mount must block neither a claim nor the exit of the process."""
 
-    def __init__(self, locations: list[control.FrameLocation]) -> None:
+    def __init__(self, locations: list[control.FrameLocation], previous: "MountProbe | None" = None) -> None:
         self.locations = locations
+        self._hang_count: int = previous._hang_count + 1 if previous and not previous.outcome.done() else 0
         self.start_time = time.monotonic()
         self.outcome: Future[control.FrameLocation | None] = InterruptSafeFuture()
         start_thread(threading.Thread(target=self._run_probe, name="archive-probe", daemon=True))
 
     def _run_probe(self) -> None:
         self.outcome.set_result(next(filter(is_mounted, self.locations), None))
+
+    def is_repeat_due(self, interval: float) -> bool:
+        """A probe that hangs is repeated too, because it can stay in an old mount after a new one has replaced that."""
+        interval = interval if self.outcome.done() else HUNG_PROBE_INTERVAL * 2**self._hang_count
+        return time.monotonic() - self.start_time >= interval
 
     def wait_for_location(self, timeout: float) -> control.FrameLocation | None:
         try:
@@ -71,6 +78,6 @@ class ArchiveAccess:
             for run_id, probe in list(self._failed_probes.items()):
                 if probe.wait_for_location(0):
                     del self._failed_probes[run_id]
-                elif probe.outcome.done() and time.monotonic() - probe.start_time >= PROBE_INTERVAL:
-                    self._failed_probes[run_id] = MountProbe(probe.locations)
+                elif probe.is_repeat_due(PROBE_INTERVAL):
+                    self._failed_probes[run_id] = MountProbe(probe.locations, probe)
             return tuple(sorted(self._failed_probes))

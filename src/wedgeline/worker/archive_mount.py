@@ -59,7 +59,7 @@ class ArchiveMount:
             self.draft_error = "the archive is not mounted on this host or hangs, or the processor read no frame"
 
     def _find_location(self, offer: control.ArchiveOffer) -> control.FrameLocation | None:
-        if self._probe and not self._probe.outcome.done():
+        if self._probe and not self._probe.is_repeat_due(0):
             return None
-        self._probe = MountProbe(offer.locations)
+        self._probe = MountProbe(offer.locations, self._probe)
         return self._probe.wait_for_location(PROBE_TIMEOUT)
