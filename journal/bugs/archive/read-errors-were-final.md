@@ -12,6 +12,7 @@ derived files. An unreadable manifest counts as damaged only for a writer that h
 A scan without an intact file is not cached. A run job is incomplete if its derived files lack a result or a chunk, whatever its earlier reads found.
 The test of every call then found one more fault: an error in the directory of a stage or a reprocessed run was only logged, so that run was never
 archived and status had no error. The commit now carries that error.
+A shift with random errors in HDF5's own reads found another: a failed read of a file's stubs counted as "no stubs", so an update could remove their only copy.
 
 **Cost.** An unreadable record file stays beside its replacement, until a successor is known to hold all that it may have.
 

@@ -131,9 +131,10 @@ def read_metadata(file: h5py.File) -> MetadataTable:
     if METADATA_PATH not in file:
         return MetadataTable()
     presence_group = file[PRESENCE_PATH]
+    datasets = {key: file[METADATA_PATH][key] for key in file[METADATA_PATH]}  # `items` gives None after a read error.
     columns = {
         key: Column((dataset.asstr() if dataset.dtype.kind == "O" else dataset)[()], presence_group[key][()])
-        for key, dataset in file[METADATA_PATH].items()
+        for key, dataset in datasets.items()
     }
     return MetadataTable(columns, frozenset(presence_group.attrs["omitted_keys"].split()))
 

@@ -432,16 +432,20 @@ def _read_contents(file: h5py.File) -> WedgeContents:
         read_field(file, f"{FRAMES_PATH}/index", INDEX_DTYPE),
         read_metadata(file),
         FileOrigin(attributes["registry_id"], int(attributes["frame_set_id"])) if has_origin else None,
-        read_file_stubs(file),
+        _read_stubs_dataset(file),  # A file that seemed to have no stubs could be replaced by one without them.
         bool(attributes["has_start_message"]),
     )
 
 
 def read_file_stubs(file: h5py.File) -> dict[int, FrameStub]:
     try:
-        return _decode_stubs(file[STUBS_PATH][()].tobytes())
-    except (*CORRUPTION_ERRORS, cbor2.CBORDecodeError):  # The dataset is absent, or fails its checksum.
+        return _read_stubs_dataset(file)
+    except (*CORRUPTION_ERRORS, cbor2.CBORDecodeError):  # The dataset fails its checksum.
         return {}
+
+
+def _read_stubs_dataset(file: h5py.File) -> dict[int, FrameStub]:
+    return _decode_stubs(file[STUBS_PATH][()].tobytes()) if STUBS_PATH in file else {}
 
 
 def _decode_stubs(encoded_stubs: bytes) -> dict[int, FrameStub]:

@@ -176,3 +176,18 @@ def test_scan_finds_a_file_again_after_a_transient_read_error(tmp_path, monkeypa
         patch.setattr(wedge_file, "verify_checksum", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
         assert list(directory.regenerate_derived_files().frames) == []
     assert list(directory.regenerate_derived_files().frames) == list(range(WEDGE_SIZE))
+
+
+def test_read_error_in_the_stubs_does_not_get_their_file_replaced(tmp_path, monkeypatch):
+    def read_dataset(dataset, selection, read=h5py.Dataset.__getitem__):
+        if dataset.name == wedge_file.STUBS_PATH:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(dataset, selection)
+
+    stub = wedge_file.FrameStub.create(1, create_frame(1))
+    add_frames(directory := create_directory(tmp_path / "run"), [0], stubs=[stub])
+    with monkeypatch.context() as patch:
+        patch.setattr(h5py.Dataset, "__getitem__", read_dataset)
+        add_frames(directory, [2])
+    wedge = directory.read_wedge(0)
+    assert (list(wedge.frames), list(wedge.stub_frames)) == ([0, 2], [1])
