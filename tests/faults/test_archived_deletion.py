@@ -9,11 +9,13 @@ from tests.faults.test_archive_files import (
     commit_wedges,
     create_image_run,
     release_run,
+    send_images,
     stop_archiver,
     wait_until_archived,
 )
 from tests.support import run_cli, wait_until
 from wedgeline.errors import PreconditionError
+from wedgeline.formats.link_stamp import read_stamp
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver = test_archive.start_archiver
@@ -55,3 +57,24 @@ def test_copy_at_a_former_path_is_read_but_is_no_evidence(cluster, client, archi
     shutil.copy(archive / "run/run_data_000001.h5", moved / "run")
     wait_until_archived(run)
     run.delete()
+
+
+def test_frames_that_another_backup_can_replace_stay_listed_as_lost(cluster, client, archive, start_archiver):
+    archiver, run = start_archiver("--release"), commit_wedges(client, create_image_run(client, "run"))
+    release_run(client, run)
+    wait_until_archived(run)
+    whole_file = (path := archive / "run/run_data_000001.h5").rename(archive.with_name("whole"))
+    run_cli("verify", "run", cluster=cluster, expected_status=1)
+    send_images(run, [5])
+    wait_until(lambda: read_stamp(path) is not None and run.get_status().lost_frame_count == 4)
+    stop_archiver(client, archiver)
+    link_file = path.read_bytes()
+    whole_file.replace(path)
+    run_cli("verify", "run", cluster=cluster)
+    assert run.get_status().lost_frame_count == 4
+    archiver = start_archiver("--release")
+    wait_until(lambda: not run.get_status().lost_frame_count)
+    stop_archiver(client, archiver)
+    path.unlink()
+    path.write_bytes(link_file)
+    assert [image[0, 0] for image in run.read_images(range(12))] == list(range(12))

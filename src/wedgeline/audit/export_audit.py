@@ -125,6 +125,15 @@ def _find_unlinked_frames(
     return frames & unlinked_frames
 
 
+def _find_replaceable_frames(frames: BitMap, location: control.FrameLocation, linked_frames: BitMap) -> BitMap:
+    """Return those of `frames` whose wedge has a record file at a path where another backup can have a link file."""
+    layout, size, replaceable_frames = get_layout(location), location.wedge_size, BitMap()
+    for index in find_wedges(frames, size) & find_wedges(linked_frames, size):
+        if layout.get_wedge_path(index) in list_wedge_files(location, index):
+            replaceable_frames.add_range(index * size, (index + 1) * size)
+    return frames & replaceable_frames
+
+
 def _is_stream_part(part: bytes | None, result: bytes) -> bool:
     try:
         stream = parse_stream(result)
@@ -523,6 +532,8 @@ class ExportAudit:
                     if can_confirm_loss(location, *list_wedge_files(location, index)):
                         absent_frames |= wedge_frames - found_frames
             verified_frames |= found_frames
+            if location.marker_id == exports.present_marker_id:  # They stay lost until an archiver has copied them.
+                found_frames -= _find_replaceable_frames(found_frames, location, decode_bitmap(exports.linked_frames))
             if location.marker_id and is_mounted(location) and (found_frames or absent_frames):
                 bitmaps = found_frames.serialize(), absent_frames.serialize()
                 report = control.ReportFiles(

@@ -685,6 +685,7 @@ class ExportList(Message, frozen=True):
     present_marker_id: str = ""  # This is the marker id of the archive that archivers write to, if there is one.
     # The run's own directory in that archive had these frames. The bitmap is None until it has had a master file.
     own_frames: bytes | None = None
+    linked_frames: bytes = EMPTY_BITMAP  # This bitmap has a frame of each wedge that may ever have had a link file.
 
 
 class GetLostRecords(Message, frozen=True):

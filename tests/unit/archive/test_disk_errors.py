@@ -82,23 +82,21 @@ class Shift:
         return all(self.admin.get_status(run).is_archived for run in runs)
 
     def run_jobs(self, stops_at_error):
-        """Return True once every run is archived, or False once `other` is and a job has failed three times."""
-        failure_count = 0
+        """Return True once every run is archived, or False once `other` is and status has kept an error."""
+        error_count = 0
         for _ in range(MAX_STEP_COUNT):
             job = self._client.call_any(control.ClaimArchiveJob(self._settings, 0))
             if isinstance(job, control.Done):
                 if self.is_archived([*self.runs, self.other]):
                     return True
-                if stops_at_error and failure_count > 2 and self.is_archived([self.other]):
-                    assert self.admin.get_cluster_status().archive.error
+                error_count = error_count + 1 if self.admin.get_cluster_status().archive.error else 0
+                if stops_at_error and error_count > 2 and self.is_archived([self.other]):
                     return False
                 self.harness.advance_time(2)
                 continue
-            failure_count += 1
             with contextlib.suppress(WedgelineError):
                 list(self._slot._run_job(job))
-                failure_count -= 1
-        pytest.fail("the runs are not archived, and no job fails")
+        pytest.fail("the runs are not archived, and status has no error")
 
     def change_label(self):
         self.admin.wait_for_reply(control.SetLabels(self.run.run_id, {"sample": "thaumatin"}))

@@ -255,6 +255,7 @@ class Destinations:
             {each.marker_id: each.marker_inode for each in self._state.copies.archives.values()},
             archive.marker_id if archive else "",
             bitmaps.serialize_bitmap(copies.get_frames(own)) if own and own.generation else None,
+            bitmaps.serialize_bitmap(copies.links.numbers),
         )
 
     def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:
