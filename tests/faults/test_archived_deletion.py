@@ -29,7 +29,8 @@ def test_whole_directory_of_another_run_is_no_substitute(client, archive, start_
     stop_archiver(client, archiver)
     names = "master.h5", "data_000001.h5"
     cases = [(run, archive / run.name / f"{run.name}_{name}") for run in (original, again) for name in names]
-    for run, path in [*cases, (again, archive / "again/original_data_000002.h5")]:
+    cases += [(again, archive / "again" / name) for name in ("original_data_000002.h5", "again_manifests")]
+    for run, path in cases:
         moved_path = path.rename(archive / "moved")
         with pytest.raises(PreconditionError, match=str(path)):
             run.delete()

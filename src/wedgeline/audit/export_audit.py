@@ -275,7 +275,7 @@ class ExportAudit:
         """
         locations = [each for each in exports.frame_locations if each.marker_id == exports.present_marker_id]
         own_locations = (each for each in locations if each.run_id == self._run.run_id and is_mounted(each))
-        if exports.own_frames is None or (location := next(own_locations, None)) is None:
+        if not exports.own_generation or (location := next(own_locations, None)) is None:
             return
         layout, frames = get_layout(location), decode_bitmap(exports.own_frames)
         if location in self._verified_locations:
@@ -288,10 +288,12 @@ class ExportAudit:
             *map(layout.get_wedge_path, absent_wedges),
             *list_damaged_derived_files(layout, location.wedge_size),
         ]
+        if (manifest := self._read_manifest(location)) is None or manifest.generation < exports.own_generation:
+            damaged_paths.append(layout.manifest_directory)
         if damaged_paths:
             raise PreconditionError(
-                f"run {self._run.name} is not deleted without --force: {damaged_paths[0]} is absent or damaged; "
-                "an archiver writes it again"
+                f"run {self._run.name} is not deleted without --force: {damaged_paths[0]} is absent, damaged or out of "
+                "date; an archiver writes it again"
             )
 
     def _require_shared_calibration(self, exports: control.ExportList) -> None:

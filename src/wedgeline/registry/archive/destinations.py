@@ -254,7 +254,8 @@ class Destinations:
             [key for key, directory in copies.directories.items() if directory.archive_id is None],
             {each.marker_id: each.marker_inode for each in self._state.copies.archives.values()},
             archive.marker_id if archive else "",
-            bitmaps.serialize_bitmap(copies.get_frames(own)) if own and own.generation else None,
+            bitmaps.serialize_bitmap(copies.get_frames(own)),
+            own.generation if own else 0,
             bitmaps.serialize_bitmap(copies.links.numbers),
         )
 
