@@ -57,7 +57,7 @@ A name must be equal for a copy of the code in another directory, or two checkou
 | The module, with a set of digests that may grow | After `{A, B}` is pinned, both versions pass, even if B came from a switched link or an edit has copied B over A |
 | The module, and a number for each further file | **Chosen.** The first file of a name is always compared. Its error is a refusal: steps whose order varies are refused if their modules share a name |
 
-That refusal is an open problem (`test_alternative_steps_may_have_modules_of_one_name`).
+That refusal [became a mark](../bugs/workers/packages-and-programs-mixed-results.md), with which packages and programs are compared too.
 
 ## What the second review found
 

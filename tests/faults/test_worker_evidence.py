@@ -51,10 +51,10 @@ def start_script(pool, script, *options, **keywords):
     return pool.start_worker("--command", command, "--scratch", pool.directory / "scratch", *options, **keywords)
 
 
-def start_declaring_script(pool, script, *options):
+def start_declaring_script(pool, script, *options, **keywords):
     """The script declares its two frames, so that its results are committed without a delay."""
     report = """printf '{"processed_frames": [%d, %d]}' {first_frame} $(({first_frame} + 1)) > {report}"""
-    return start_script(pool, f"{report}; {script}", *options)
+    return start_script(pool, f"{report}; {script}", *options, **keywords)
 
 
 def append_to_processor(pool, source):
@@ -155,6 +155,24 @@ def test_script_that_is_edited_during_an_attempt_has_no_result_under_the_old_dig
     run.wait_until_complete(120)
     assert "step.sh has changed" in worker.list_events("failed")[0]["reason"]
     assert bytes(run.get_result(0).payload) == b"edited\n"
+
+
+def test_program_on_path_that_is_replaced_during_a_run_marks_it(pool):
+    run = pool.create_run(1, is_finished=False)
+    (program_path := pool.directory / "bin" / "index-wedge").parent.mkdir()
+    program_path.write_text("#!/bin/sh\necho old\n")
+    program_path.chmod(0o755)
+    launcher = ["env", f"PATH={program_path.parent}:{os.environ['PATH']}"]
+    start_declaring_script(pool, "index-wedge", launcher=launcher).wait_for_events("commit_accepted")
+    assert run.get_status().code_difference is None
+    program_path.write_text("#!/bin/sh\necho newer\n")
+    with run.open_sender() as sender:
+        sender.send_frames(WEDGE_SIZE, [b"frame"] * WEDGE_SIZE)
+    run.finish()
+    status = run.wait_until_complete(120)
+    assert [bytes(result.payload) for result in run.iter_results()] == [b"old\n", b"newer\n"]
+    assert status.code_difference == "results among wedges 1 differ from earlier ones in the program index-wedge"
+    assert "Mixed code" in [finding.title for finding in status.findings]
 
 
 def test_slots_exceed_the_soft_descriptor_limit_and_their_programs_keep_it(pool):

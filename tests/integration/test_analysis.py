@@ -1,15 +1,17 @@
 """A cluster, its archive and an export give the same answers."""
 
+import functools
 import itertools
 import json
 import re
 import shutil
 import subprocess
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
@@ -19,6 +21,7 @@ from wedgeline.archive.results import ResultExporter
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import RunFiles, fetch_descriptor
 from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.client.commits import Commit
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.merging import Merger, follow_runs
@@ -325,6 +328,24 @@ def test_late_frames_and_a_pause_are_reported_by_every_reader(client, tmp_path):
         for warnings in (statistics.warnings, source.get_run("late").get_frame_table().warnings):
             assert "1 late frame," in warnings[-2] or "frames 3 of run late are late" in warnings[-2]
             assert warnings[-1] == "run late is paused: it may hold two series"
+
+
+def test_merge_of_a_cluster_and_of_an_export_names_differing_code(client, tmp_path):
+    def create_commit(digest, request, *arguments):  # Only a worker reports digests.
+        return Commit(replace(request, observed_digests={"program indexamajig": digest}), *arguments)
+
+    run = client.create_run("mixed", "mixed", 1)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 2)
+    run.finish()
+    for index in range(2):
+        with patch("wedgeline.client.lease.Commit", functools.partial(create_commit, bytes([index]))):
+            client.claim_wedge("mixed", timeout=60).commit(encode_stream(create_random_crystals([index])))
+    export_frames(client, run, tmp_path)
+    ResultExporter(client, run, tmp_path / "mixed.stream", "raw").replace_file(False)
+    for source in (client, wedgeline.open_archive(tmp_path)):
+        (statistics,) = follow_runs(source, ["mixed"], Merger("P43212"), follow=False)
+        assert statistics.warnings[-1].endswith("wedges 1 differ from earlier ones in the program indexamajig")
 
 
 def test_directory_may_hold_a_copy_of_an_archive_and_runs_of_any_name(client, tmp_path):

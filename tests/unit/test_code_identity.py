@@ -75,9 +75,17 @@ def load_slot(settings):
     slot_state.update(tracker=tracker, processor=processor)
 
 
+class Digests(dict):
+    """The digests that refuse a result. Those that only mark the run are in `observed`."""
+
+    def __init__(self, digests, tracker):
+        super().__init__(digests)
+        self.observed = tracker.observed_digests
+
+
 def run_attempt(run_name):
     result, digests = slot_state["tracker"].track_attempt(run_name, lambda: slot_state["processor"](create_wedge()))
-    return result, {name: code.digest for name, code in digests.items()}
+    return result, Digests({name: code.digest for name, code in digests.items()}, slot_state["tracker"])
 
 
 @contextlib.contextmanager
@@ -269,7 +277,6 @@ def test_optional_later_step_may_have_modules_and_a_script_with_the_names_of_the
             assert has_conflict(digests, digests := process()[1]), name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Files with one name are told apart only by their order")
 def test_alternative_steps_may_have_modules_of_one_name():
     with start_slot(create_two_steps("if [ -e hit ]; then cd index; else cd hits; fi; python -m main")) as process:
         _, digests = process()
@@ -277,7 +284,19 @@ def test_alternative_steps_may_have_modules_of_one_name():
         assert not has_conflict(digests, process()[1])
 
 
-def test_switch_to_another_version_between_attempts_conflicts():
+@pytest.mark.parametrize("steps", ["python hits/main.py; $optional", "$optional; python hits/main.py"])
+def test_optional_step_may_load_a_module_that_another_step_does_not_find(steps):
+    settings = create_two_steps(f"[ ! -e hit ] || optional='python index/main.py'; {steps}")
+    Path("hits/main.py").write_text(OPTIONAL_IMPORT)
+    Path("index/main.py").write_text(OPTIONAL_IMPORT)
+    Path("index/local_settings.py").touch()
+    with start_slot(settings) as process:
+        _, digests = process()
+        Path("hit").touch()
+        assert not has_conflict(digests, process()[1])
+
+
+def test_switch_to_another_version_between_attempts_marks_the_run():
     """Up to the names of its directories, this is the program of the test above."""
     settings = create_two_steps("if [ -e hit ]; then cd v2; else cd v1; fi; python -m main")
     Path("hits").rename("v1")
@@ -285,12 +304,12 @@ def test_switch_to_another_version_between_attempts_conflicts():
     with start_slot(settings) as process:
         _, digests = process()
         Path("hit").touch()
-        assert has_conflict(digests, process()[1])
+        assert has_conflict(digests.observed, process()[1].observed)
 
 
 def test_switch_of_directories_within_an_attempt_counts_only_as_a_dependency():
     settings = create_two_steps("for step in index hits; do ln -sfn $step current; (cd current; python -m main); done")
-    assert "module utils (file 2 of that name)" in process_wedge(settings)[1]
+    assert "module utils (file 2 of that name)" in process_wedge(settings)[1].observed
     Path("current").unlink()
     Path("current").symlink_to("index")
     with pytest.raises(ChangedCodeError, match="dependency current"):
@@ -345,7 +364,13 @@ def test_modules_of_the_forks_and_subprocesses_of_a_processor_count():
         "    return subprocess.check_output(['python', 'pipeline/main.py'])\n"
     )
     _, digests = process_wedge(FunctionProcessor("parallel:process"))
-    assert digests.keys() == {"module parallel", "module cutoffs", "script main.py", "module helper"}
+    expected_names = {
+        "module parallel",
+        "module cutoffs",
+        "script main.py (in pipeline)",
+        "module helper (in pipeline)",
+    }
+    assert digests.keys() == expected_names
 
 
 @pytest.mark.parametrize("path", ["{scratch}/job-{wedge}.py", "work/{wedge}/job.py", "../{first_frame}.py"])
@@ -359,12 +384,6 @@ def test_generated_script_that_the_command_names_with_its_wedge_has_no_digest(pa
 def test_other_generated_script_counts_as_code_unless_python_ignores_its_environment(option, is_refused):
     with start_slot(create_shell(f"date +#%N > {{scratch}}/a.py; python {option} {{scratch}}/a.py")) as process:
         assert has_conflict(process()[1], process()[1]) == is_refused
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each name counts towards the size limit of a run")
-def test_generated_scripts_with_random_names_add_no_name_to_the_run():
-    with start_slot(create_shell("python $(mktemp)")) as process:
-        assert process()[1].keys() == process()[1].keys()
 
 
 def test_move_between_named_directories_conflicts_in_the_same_working_directory():

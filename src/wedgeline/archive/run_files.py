@@ -225,6 +225,7 @@ class RunFiles:
             accepted_wedges=list_intervals(results.accepted_wedges) if results else old.accepted_wedges,
             earlier_wedges=list_intervals(results.earlier_wedges) if results else old.earlier_wedges,
             pause_reason=status.pause_reason,
+            code_difference=status.code_difference or old.code_difference,
             metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
             label_version=status.label_version,

@@ -47,6 +47,7 @@ class ArchivedRunStatus:
         self.late_frames = [Gap(first, last, LATE_REASON) for first, last in manifest.late_frames]
         self.late_frame_count = len(get_gap_frames(self.late_frames))
         self.pause_reason = manifest.pause_reason
+        self.code_difference = manifest.code_difference or None
         self.missing_frame_count = len(gap_frames)
         self.saved_frame_count = manifest.frame_count - len(gap_frames)
         self.blocking_frame_count = len(

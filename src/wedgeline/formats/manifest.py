@@ -56,6 +56,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     lost_metadata_frames: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
     # These saved frames have never been in a wedge file of the directory, so their absence from it is not a loss.
     pending_frames: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
+    code_difference: str | msgspec.UnsetType = msgspec.UNSET  # It is that of the run's status, if that has one.
 
     def get_labels(self) -> dict[str, str]:
         return self.descriptor.initial_labels if self.labels is None else self.labels

@@ -50,6 +50,15 @@ def check_classification(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
         yield Finding(Health.WARNING, "Unclassified frames", detail)
 
 
+def check_code(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
+    if run.code_difference:
+        detail = (
+            f"{run.code_difference}; if that can affect the results, give every worker the same code, and use "
+            f"`{format_reprocess_command(run)}`"
+        )
+        yield Finding(Health.WARNING, "Mixed code", detail)
+
+
 def check_groups(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     keys = list_group_keys(run.group_by)
     if run.group_problem:

@@ -16,7 +16,13 @@ from wedgeline.health.findings import (
     sort_findings,
 )
 from wedgeline.health.gateway_rules import check_series
-from wedgeline.health.result_rules import check_classification, check_groups, check_indexing, check_integration
+from wedgeline.health.result_rules import (
+    check_classification,
+    check_code,
+    check_groups,
+    check_indexing,
+    check_integration,
+)
 from wedgeline.health.retention_rules import check_archive_access, check_hits
 from wedgeline.health.space import (
     describe_storage_remedy,
@@ -477,6 +483,7 @@ RULES = (
     check_archive,
     check_indexing,
     check_classification,
+    check_code,
     check_groups,
     check_hits,
     check_series,

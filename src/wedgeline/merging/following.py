@@ -65,6 +65,7 @@ class _RunCursor:
         self._is_frame_count_uncertain = False
         self._late_frame_count = 0
         self._pause_reason: str | None = None
+        self._code_difference: str | None = None
         self._status: RunStatus | ArchivedRunStatus | None = None  # This is the status of the last `poll_run`.
 
     def get_progress(self) -> RunProgress:
@@ -77,6 +78,7 @@ class _RunCursor:
             self._grouper.chunk_count,
             self._late_frame_count,
             self._pause_reason,
+            self._code_difference,
         )
 
     def poll_run(self) -> None:
@@ -100,6 +102,7 @@ class _RunCursor:
         """`status` lists no gap. A drained run gets no new gap, so its gaps are read only if their size has changed."""
         self._is_frame_count_uncertain = status.is_frame_count_uncertain
         self._late_frame_count, self._pause_reason = status.late_frame_count, status.pause_reason
+        self._code_difference = status.code_difference
         if not status.blocking_frame_count or status.processor is None:
             self._blocked_wedges, self._blocking_frame_count = BitMap(), 0
         elif not self._is_drained or status.blocking_frame_count != self._blocking_frame_count:
@@ -359,6 +362,8 @@ def _iter_run_warnings(name: str, progress: RunProgress) -> Iterator[str]:
         )
     if progress.pause_reason:
         yield f"run {name} is paused: {progress.pause_reason}"
+    if progress.code_difference:
+        yield f"run {name} may mix the results of two programs: {progress.code_difference}"
 
 
 class _Reporter:

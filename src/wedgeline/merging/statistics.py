@@ -55,6 +55,7 @@ class RunProgress(msgspec.Struct, frozen=True):
     metadata_chunk_count: int = 0  # The groups follow from this many chunks of added metadata.
     late_frame_count: int = 0  # These frames were saved after their wedge was processed, so no result has them.
     pause_reason: str | None = None  # The reason says why an operator must check the run.
+    code_difference: str | None = None  # This names the packages and programs in which the run's results differ.
 
 
 class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):

@@ -1136,6 +1136,8 @@ class CommitResult(Message, frozen=True):
     # This roaring bitmap holds the frames that are neither hits nor non-hits. It is ignored without `hit_frames`.
     unclassified_frames: bytes | None = None
     is_inferred: bool = False  # The worker has inferred `is_complete`, because the processor declared no frames.
+    # This maps the name of each package, program or other code whose difference only marks the run to its digest.
+    observed_digests: dict[str, bytes] = {}
 
 
 class CodeMismatch(Message, frozen=True):

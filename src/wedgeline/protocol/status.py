@@ -105,6 +105,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     name: str
     processor: str | None  # The processor is None for a run that is only stored.
     fingerprint: str | None  # The first accepted result pins the fingerprint.
+    code_difference: str | None = None  # This names the packages and programs in which the run's results differ.
     priority: int
     labels: dict[str, str] = {}  # These include the labels that the run inherits from its parent or its source.
     label_version: int = 0  # It rises with each change of `labels`.

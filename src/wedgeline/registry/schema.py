@@ -447,6 +447,10 @@ class RunRecord(Record):
     pause_reason: str | None = None
     labels: dict[str, str | None] = {}  # These are its own labels. See runs/labels.py.
     label_version: int = 0  # This id was allocated at the last change of `labels`.
+    observed_digests: dict[str, bytes] = {}  # See runs/code_identity.py, also for the next three fields.
+    differing_code_names: list[str] = []
+    differing_wedges: bytes | None = None  # This is a roaring bitmap.
+    has_uncompared_code: bool = False
 
 
 class ExclusionRecord(Record):

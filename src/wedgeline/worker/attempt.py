@@ -63,6 +63,7 @@ class Attempt:
             attempt_seconds=output.end_time - output.start_time,
             unclassified_frames=output.unclassified_frames,
             is_inferred=not output.is_declared,
+            observed_digests=output.observed_digests,
         )
         self.commit = Commit(request, output.result)
         return self.commit

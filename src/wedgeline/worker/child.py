@@ -308,7 +308,7 @@ class JobServer:
         if self._code_tracker is None:
             return self._runner.run_job(job)
         (reply, result), digests = self._code_tracker.track_attempt(job.run.name, lambda: self._runner.run_job(job))
-        return replace(reply, code_digests=digests), result
+        return replace(reply, code_digests=digests, observed_digests=self._code_tracker.observed_digests), result
 
     def _has_lost_scratch(self) -> bool:
         return self._setup.scratch_directory is not None and not os.path.isdir(self._setup.scratch_directory)

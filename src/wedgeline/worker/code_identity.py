@@ -36,7 +36,9 @@ class CodeTracker:
         self._first_signatures = self._import_observer.start_observation().signatures.copy()
         self._changed_names: set[str] = set()  # These names have changed while this process could read their files.
         package = self._target and self._target.partition(":")[0].partition(".")[0]
-        self._modules = LoadedModules(scratch_directory, None if package == "wedgeline" else package)
+        self._modules = LoadedModules(scratch_directory, None if package == "wedgeline" else package, bool(package))
+        # The last successful attempt had these digests, of code in which a difference only marks the run.
+        self.observed_digests: dict[str, bytes] = {}
 
     def finish_import(self) -> None:
         self._modules.finish_import()
@@ -71,6 +73,10 @@ class CodeTracker:
         for name, path in modules.paths_to_verify.items():
             if self._cache.compute_current_digest(path) != modules.digests[name].digest:
                 raise create_change_error(name)
+        installed_digests = self._modules.installed_code.list_digests()
+        self.observed_digests = modules.observed_digests | {
+            escape_name(name): digest for name, digest in installed_digests.items()
+        }
         return result, last_snapshot.digests | modules.digests
 
     def _finish_observation(self, observer: FileObserver) -> tuple[FileSnapshot, dict[str, WedgelineError]]:

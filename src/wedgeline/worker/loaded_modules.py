@@ -13,6 +13,9 @@ Rules:
   during its own attempts.
 - A name has no directory, so that a copy of the code elsewhere is compared with the original. Several files with one
   name are numbered in the order of their first loads.
+- A program may choose between directories that have modules of one name, and the worker cannot tell two steps from two
+  versions. So what a subprocess loads or misses outside the worker's own search path has its directory in its name.
+  Its digest without that directory is only *observed*: a difference marks the run, and refuses no result.
 - A module that a failed attempt has loaded may or may not be in memory, so its file must keep that content.
 """
 
@@ -22,10 +25,12 @@ import os
 import re
 import shlex
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from wedgeline.worker.file_digests import StaleCodeError
+from wedgeline.worker.installed_code import InstalledCode, Use
 from wedgeline.worker.messages import CodeDigest, FileSet
 from wedgeline.worker.named_files import CommandFiles
 from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
@@ -51,6 +56,7 @@ _ResidentLoads = dict[tuple[int, str], list[_Load]]  # The loads are keyed by th
 class ModuleDigests(NamedTuple):
     digests: dict[str, CodeDigest]  # The digests are keyed by their escaped names.
     paths_to_verify: dict[str, bytes]  # The files of these names are not in memory, so they must keep their content.
+    observed_digests: dict[str, bytes]
 
 
 def escape_name(name: str) -> str:
@@ -75,8 +81,12 @@ def keep_hook_on_python_path(command: str) -> str:
 class LoadedModules:
     """Changes the import system and the environment of this process, so create only one, before the first import."""
 
-    def __init__(self, scratch_directory: Path, own_package: str | None) -> None:
+    def __init__(self, scratch_directory: Path, own_package: str | None, runs_user_code: bool = True) -> None:
+        self.installed_code = InstalledCode()
         self._pid = os.getpid()
+        self._working_directory = os.getcwd()
+        self._scratch_prefixes = f"{scratch_directory}/", f"{scratch_directory.resolve()}/"
+        self._search_path = {*map(os.path.abspath, ["", *os.environ.get("PYTHONPATH", "").split(os.pathsep)])}
         self._report_path = str(scratch_directory / REPORT_NAME)
         self._own_loads: list[_Load] = []
         self._resident_loads: _ResidentLoads = {}
@@ -84,13 +94,14 @@ class LoadedModules:
         self._other_pids: set[int] = set()  # The other processes that have an entry in those tables.
         # The digests of a run's last attempt, with the loads that it added. Any change of the tables clears this.
         self._cache: dict[str, tuple[list[_Load], ModuleDigests]] = {}
-        recorder.install_recorder(self._add_record, own_package)
+        recorder.install_recorder(self._add_record, own_package, records_packages=runs_user_code)
         os.environ[recorder.REPORT_VARIABLE] = self._report_path
         os.environ[recorder.PACKAGE_VARIABLE] = own_package or ""
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [HOOK_DIRECTORY, os.environ.get("PYTHONPATH")]))
 
     def remove_exited_processes(self) -> None:
         """Call this before an attempt, because a process that exits during one may have contributed to it."""
+        self.installed_code.start_attempt()
         if self._other_pids and (exited_pids := self._other_pids - _select_live_pids(self._other_pids)):
             self._other_pids -= exited_pids
             self._cache.clear()
@@ -109,7 +120,7 @@ class LoadedModules:
 
     def finish_attempt(self, run_name: str, command_files: CommandFiles | None) -> ModuleDigests:
         """Return the digests of the loads that count for the attempt. Raises `StaleCodeError` if they conflict."""
-        loads = self._take_loads()
+        loads = self._take_loads(command_files)
         if (cached := self._cache.get(run_name)) and cached[0] == loads:
             return cached[1]
         live_pids = _select_live_pids({self._pid, *self._other_pids, *(load.pid for load in loads)})
@@ -117,11 +128,47 @@ class LoadedModules:
         tables = self._resident_loads | self._loads_by_run.get(run_name, {})
         all_loads = [load for key, old_loads in tables.items() if key not in new_keys for load in old_loads] + loads
         self._add_loads(run_name, [load for load in loads if load.pid in live_pids])
-        digests = _create_module_digests(all_loads, live_pids, command_files)
+        digests = self._create_digests(all_loads, live_pids, command_files)
         if len(self._cache) >= CACHED_RUN_COUNT:
             self._cache.clear()
         self._cache[run_name] = loads, digests
         return digests
+
+    def _create_digests(
+        self, loads: list[_Load], live_pids: set[int], command_files: CommandFiles | None
+    ) -> ModuleDigests:
+        plain = _create_module_digests(loads, live_pids, command_files, lambda load: load.name)
+        own_names = {load.name for load in loads if load.pid == self._pid}
+        directories = {load: self._find_chosen_directory(load) for load in loads if load.name not in own_names}
+        if not any(directories.values()):
+            return plain
+
+        def get_name(load: _Load) -> str:
+            return f"{load.name} (in {directory})" if (directory := directories.get(load)) else load.name
+
+        located = _create_module_digests(loads, live_pids, command_files, get_name)
+        for name, code in plain.digests.items():
+            if located.digests.get(name) != code:
+                located.observed_digests[name] = code.digest
+        return located
+
+    def _find_chosen_directory(self, load: _Load) -> str | None:
+        """Return the directory of `load`'s top-level module, unless that is temporary or on the worker's search path.
+
+        It is relative if it lies in the working directory. An absence counts for the first directory of its search.
+        """
+        path, is_module = os.fsdecode(load.path), load.name.startswith("module ")
+        depth = load.name.count(".") if is_module else 0
+        if not load.digest:
+            directory = [*path.split(recorder.SEARCH_SEPARATOR), self._working_directory][1]
+        else:
+            directory = os.path.dirname(path)
+            depth += is_module and os.path.basename(path).startswith("__init__.")
+        directory = os.path.normpath(directory + "/.." * depth)
+        is_temporary = f"{directory}/".startswith(self._scratch_prefixes) or not os.path.isdir(directory)
+        if is_temporary or directory in self._search_path or recorder.is_installed(f"{directory}/"):
+            return None
+        return directory.removeprefix(f"{self._working_directory}/")
 
     def _add_loads(self, run_name: str | None, loads: list[_Load]) -> None:
         if not loads:
@@ -140,7 +187,17 @@ class LoadedModules:
         else:  # A fork.
             recorder.append_record(self._report_path, name, path, digest)
 
-    def _take_loads(self) -> list[_Load]:
+    def _take_loads(self, command_files: CommandFiles | None = None) -> list[_Load]:
+        """Return the new loads, and pass the new uses of installed code to `installed_code`."""
+        if not (records := self._take_records()):
+            return records
+        uses = [record for record in records if record.name.startswith(recorder.USE_PREFIXES)]
+        self.installed_code.add_uses(
+            (Use(use.pid, use.name, os.fsdecode(use.path), use.digest) for use in uses), command_files
+        )
+        return [record for record in records if not record.name.startswith(recorder.USE_PREFIXES)]
+
+    def _take_records(self) -> list[_Load]:
         loads, self._own_loads = self._own_loads, []
         if not os.access(self._report_path, os.F_OK):  # An exception would take longer.
             return loads
@@ -154,12 +211,13 @@ class LoadedModules:
 
 
 def _create_module_digests(
-    loads: list[_Load], live_pids: set[int], command_files: CommandFiles | None
+    loads: list[_Load], live_pids: set[int], command_files: CommandFiles | None, get_name: Callable[[_Load], str]
 ) -> ModuleDigests:
     paths_by_name: dict[str, dict[bytes, None]] = {}
     digests_by_path: dict[bytes, bytes] = {}
     resident_keys = set()
-    for pid, name, path, digest, is_from_failed_attempt in loads:
+    for load in loads:
+        (pid, _, path, digest, is_from_failed_attempt), name = load, get_name(load)
         if not digest:
             continue
         paths = paths_by_name.setdefault(name, {})
@@ -170,7 +228,7 @@ def _create_module_digests(
         paths[path] = None
         if pid in live_pids and not is_from_failed_attempt:
             resident_keys.add((name, path))
-    result = ModuleDigests({}, {})
+    result = ModuleDigests({}, {}, {})
     for name, paths in paths_by_name.items():
         for index, path in enumerate(paths):
             numbered_name = _number_name(name, index)
@@ -182,11 +240,11 @@ def _create_module_digests(
     if absences := dict.fromkeys(load for load in loads if not load.digest):
         loaded_keys = {(load.pid, load.name) for load in loads if load.digest}
         for absence in absences:
-            paths = paths_by_name.get(absence.name, {})
+            paths = paths_by_name.get(name := get_name(absence), {})
             is_replaced = (absence.pid, absence.name) in loaded_keys
             _verify_absence(absence, paths, is_replaced)
-            if not is_replaced and (paths or absence.name not in paths_by_name):
-                result.digests[_number_name(absence.name, len(paths))] = CodeDigest(recorder.ABSENT_DIGEST)
+            if not is_replaced and (paths or name not in paths_by_name):
+                result.digests[_number_name(name, len(paths))] = CodeDigest(recorder.ABSENT_DIGEST)
     return result
 
 

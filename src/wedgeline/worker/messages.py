@@ -82,6 +82,7 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     absorbed_signal_count: int = 0
     # The digests are keyed by name. See code_identity.py. On the socket, None stands for those of the previous result.
     code_digests: dict[str, CodeDigest] | None = None
+    observed_digests: dict[str, bytes] = {}  # A difference in these digests only marks the run.
     start_time: float = 0.0  # The child started the attempt at this `time.monotonic`.
     end_time: float = math.inf  # The child had counted its signals by this `time.monotonic`.
     # The result is empty on the socket, where its bytes follow the message. The supervisor fills it in.

@@ -4,9 +4,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from wedgeline.errors import InvalidRequestError
 from wedgeline.migration.registry import convert_value
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry.runs.code_identity import MAX_DIFFERING_WEDGES_SIZE, record_code_digests
 from wedgeline.registry.schema import RunRecord
 
 
@@ -42,10 +43,36 @@ def test_claim_with_a_refused_digest_gets_nothing_and_delays_no_other(harness, a
     harness.wait_until(lambda: isinstance(outcome.reply, control.Grant), timeout=5)
 
 
-def test_digests_past_the_limit_are_refused(admin, run, worker):
-    with pytest.raises(InvalidRequestError, match="--no-hash-code"):
-        commit_digests(worker, main=bytes(limits.MAX_CODE_DIGESTS_SIZE))
-    assert admin.get_status(run).fingerprint is None
+def test_names_past_the_limit_mark_the_run_and_block_no_wedge(admin, run, worker):
+    assert commit_digests(worker, main=bytes(limits.MAX_CODE_DIGESTS_SIZE - 10)) == control.Done()
+    assert admin.get_status(run).code_difference is None
+    assert commit_digests(worker, temporary_script=b"1") == control.Done()
+    assert "the later ones are not compared" in admin.get_status(run).code_difference
+    assert commit_digests(worker, main=b"2").name == "main"
+
+
+def test_other_observed_digest_is_accepted_and_named_with_its_wedges(admin, run, worker):
+    def commit_observed(**digests):
+        request = replace(worker.format_commit(worker.claim_wedge()), observed_digests=digests)
+        assert worker.wait_for_reply(request) == control.Done()
+
+    commit_observed(solver=b"1")
+    commit_observed(solver=b"1", indexer=b"2")
+    assert admin.get_status(run).code_difference is None
+    commit_observed(solver=b"3")
+    commit_observed(solver=b"1")
+    commit_observed(solver=b"3", indexer=b"4")
+    status = admin.get_status(run)
+    assert status.code_difference == "results among wedges 2, 4 differ from earlier ones in the solver, the indexer"
+    assert "Mixed code" in [finding.title for finding in status.findings]
+
+
+def test_list_of_differing_wedges_is_bounded(run):
+    record = RunRecord(run.run_id, run, 0.0, observed_digests={"solver": b"1"})
+    for index in range(0, 10_000, 2):
+        record_code_digests(record, control.CommitResult(index, None, observed_digests={"solver": b"2"}))
+    assert len(record.differing_wedges) <= MAX_DIFFERING_WEDGES_SIZE
+    assert set(decode_bitmap(record.differing_wedges)) >= set(range(0, 10_000, 2))
 
 
 @pytest.mark.parametrize(

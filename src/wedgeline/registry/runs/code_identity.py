@@ -1,19 +1,25 @@
-"""Keeps the results of two programs out of one run.
+"""Keeps the results of two programs out of one run, or marks the run that has them.
 
 Rules:
 - The first accepted result pins the worker's fingerprint, and a worker with another one gets no wedge of the run.
 - A result carries the digests of the modules and files that it depends on. The first accepted result that carries a
   name pins its digest for good. A result with another digest for that name is refused.
 - A name that a result lacks is not compared, because a processor may load a module for only some wedges.
+- Hosts differ in their packages and programs, so a refusal would block wedges for ever. Such digests are only
+  *observed*: the run keeps the first one of each name, and lists the names and the wedges that had another.
+- A run keeps a bounded number of names. It accepts a result with further ones, and says that they are not compared.
 """
 
 from collections.abc import Mapping
 
-from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
+from wedgeline.protocol.records import decode_optional_bitmap, format_numbers
+from wedgeline.registry import bitmaps
 from wedgeline.registry.schema import RunRecord
 
 MAX_DESCRIBED_NAME_LENGTH = 300
+MAX_DIFFERING_NAME_COUNT = 10
+MAX_DIFFERING_WEDGES_SIZE = 4096  # A larger bitmap is replaced by one range that includes it.
 REMEDY = "or use `wedgeline run reprocess`"
 
 
@@ -41,20 +47,57 @@ def find_code_mismatch(record: RunRecord, digests: Mapping[str, bytes]) -> contr
     return None
 
 
-def pin_code_digests(record: RunRecord, digests: Mapping[str, bytes]) -> bool:
-    """Add `digests`, which have no mismatch, to `record`. Return whether that has changed it."""
-    if digests.keys() <= record.code_digests.keys():
-        return False
-    all_digests = {**record.code_digests, **digests}
-    size = sum(len(name.encode()) + len(digest) for name, digest in all_digests.items())
-    if size > limits.MAX_CODE_DIGESTS_SIZE:
-        raise InvalidRequestError(
-            f"the {len(all_digests):,} modules and files of run {record.info.name} have {size:,} bytes of names and "
-            f"digests, and the limit is {limits.MAX_CODE_DIGESTS_SIZE:,}; install the larger packages into the "
-            "Python environment, or pass `worker --no-hash-code`"
+def record_code_digests(record: RunRecord, request: control.CommitResult) -> bool:
+    """Add the digests of `request`, which has no mismatch, to `record`. Return whether that has changed it."""
+    first_digests = record.observed_digests
+    names = [name for name, digest in request.observed_digests.items() if first_digests.get(name, digest) != digest]
+    has_changed = bool(names) and _record_difference(record, names, request.wedge_index)
+    for digests, new_digests in (
+        (record.code_digests, request.code_digests),
+        (record.observed_digests, request.observed_digests),
+    ):
+        has_changed |= _add_new_names(record, digests, new_digests)
+    return has_changed
+
+
+def describe_code_difference(record: RunRecord) -> str | None:
+    """Return in what the code of the run's results differs or may differ, or None if in nothing."""
+    parts = []
+    if names := record.differing_code_names:
+        parts.append(
+            f"results among wedges {format_numbers(decode_optional_bitmap(record.differing_wedges))} differ from "
+            f"earlier ones in the {', the '.join(names)}"
         )
-    record.code_digests = all_digests
-    return True
+    if record.has_uncompared_code:
+        parts.append("the program has used too many names of modules and files, so the later ones are not compared")
+    return "; ".join(parts) or None
+
+
+def _record_difference(record: RunRecord, names: list[str], wedge_index: int) -> bool:
+    old_state = record.differing_code_names, record.differing_wedges
+    all_names = dict.fromkeys([*record.differing_code_names, *(name[:MAX_DESCRIBED_NAME_LENGTH] for name in names)])
+    record.differing_code_names = list(all_names)[:MAX_DIFFERING_NAME_COUNT]
+    wedges = decode_optional_bitmap(record.differing_wedges)
+    wedges.add(wedge_index)
+    record.differing_wedges = bitmaps.serialize_bitmap(wedges)
+    if len(record.differing_wedges) > MAX_DIFFERING_WEDGES_SIZE:
+        record.differing_wedges = bitmaps.serialize_bitmap(bitmaps.create_range(wedges.min(), wedges.max() + 1))
+    return (record.differing_code_names, record.differing_wedges) != old_state
+
+
+def _add_new_names(record: RunRecord, digests: dict[str, bytes], new_digests: Mapping[str, bytes]) -> bool:
+    """Add to `digests`, which is a table of `record`, the new names that fit. Return whether `record` has changed."""
+    if new_digests.keys() <= digests.keys():
+        return False
+    old_state = len(digests), record.has_uncompared_code
+    size = sum(len(name.encode()) + len(digest) for name, digest in digests.items())
+    for name in [name for name in new_digests if name not in digests]:
+        size += len(name.encode()) + len(new_digests[name])
+        if size > limits.MAX_CODE_DIGESTS_SIZE:
+            record.has_uncompared_code = True
+            break
+        digests[name] = new_digests[name]
+    return (len(digests), record.has_uncompared_code) != old_state
 
 
 def _describe_digest(digest: bytes) -> str:

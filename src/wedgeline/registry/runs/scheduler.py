@@ -32,7 +32,7 @@ from wedgeline.registry.clock import MAX_RESTART_COUNT
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.archived_records import find_archived_wedges
-from wedgeline.registry.runs.code_identity import describe_claim_mismatch, find_code_mismatch, pin_code_digests
+from wedgeline.registry.runs.code_identity import describe_claim_mismatch, find_code_mismatch, record_code_digests
 from wedgeline.registry.runs.groups import count_groups
 from wedgeline.registry.runs.stages import pass_result_to_stages
 from wedgeline.registry.schema import StoredLease, StoredResult, WedgeRecord
@@ -231,10 +231,10 @@ class Scheduler:
         hit_frames = normalize_marked_frames(lease, "hit", request.hit_frames)
         unclassified_frames = normalize_marked_frames(lease, "unclassified", request.unclassified_frames)
         groups = count_groups(run, request)
-        if request.code_digests:
+        if request.code_digests or request.observed_digests:
             if mismatch := find_code_mismatch(run.record, request.code_digests):
                 return mismatch
-            if pin_code_digests(run.record, request.code_digests):
+            if record_code_digests(run.record, request):
                 self._state.batches.put_record(run.record)
         if run.record.fingerprint is None:
             self._pin_fingerprint(run, lease.terms.fingerprint)

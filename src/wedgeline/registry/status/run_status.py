@@ -30,6 +30,7 @@ from wedgeline.registry.model.replica_policy import Inventory
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.paging import PAGE_BYTES, take_page
 from wedgeline.registry.runs.archived_records import find_unreachable_wedges
+from wedgeline.registry.runs.code_identity import describe_code_difference
 from wedgeline.registry.runs.exclusion import find_excludable_gaps
 from wedgeline.registry.runs.group_tally import get_group_counts
 from wedgeline.registry.runs.labels import get_label_version, get_labels
@@ -173,6 +174,7 @@ class RunReporter:
             name=info.name,
             processor=info.processor,
             fingerprint=run.record.fingerprint,
+            code_difference=describe_code_difference(run.record),
             priority=run.record.priority,
             labels=get_labels(self._state, run),
             label_version=get_label_version(self._state, run),

@@ -1,5 +1,8 @@
 """Records the digest of each Python module that this process loads from outside the installed packages.
 
+It also records each *use* of an installed module or of a program, with the file's signature in place of a digest.
+installed_code.py computes those digests, so that each is computed once for a slot.
+
 The digest is that of the very bytes that are compiled. Ordinary cached bytecode would break that: Python accepts it if
 the size and the whole seconds of the source's modification time match, and an edit can keep both. So only bytecode that
 carries a hash of its source (PEP 552) is used, which makes Python read the source, and write such bytecode next time.
@@ -11,6 +14,7 @@ start is part of each attempt, so it avoids `importlib` and `hashlib`, whose imp
 from __future__ import annotations
 
 import os
+import stat
 import sys
 from _frozen_importlib_external import (
     BYTECODE_SUFFIXES,
@@ -24,7 +28,7 @@ from _frozen_importlib_external import (
 
 TYPE_CHECKING = False  # Importing `typing` would delay the start of each subprocess.
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Iterable, Iterator
     from typing import Any
 
 REPORT_VARIABLE = "WEDGELINE_MODULE_REPORT"  # The path of the file to which subprocesses append their records.
@@ -37,6 +41,12 @@ VIRTUAL_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/", "/sys/")  # These paths di
 IMPORT_SYSTEM_PREFIXES = ("importlib", "_frozen_importlib")
 SEARCH_SEPARATOR = "\1"
 PACKAGE_DIRECTORY_NAMES = frozenset(("site-packages", "dist-packages"))
+USE_PREFIXES = PACKAGE_PREFIX, PROGRAM_PREFIX = "package ", "program "
+SHELL_SUFFIXES = (".sh", ".bash", ".csh")
+MAX_WORD_LENGTH = 1024
+# Each audit event that starts a program has the indexes of its command and of its environment among its arguments.
+SPAWN_EVENTS = {"subprocess.Popen": (1, 3), "os.exec": (1, 2), "os.posix_spawn": (1, 2), "os.system": (0, None)}
+_WORD_SEPARATORS = str.maketrans(dict.fromkeys("=;|&<>()'\"`,\0", " "))
 # The standard library, the launchers of installed packages, and wedgeline even as an editable installation.
 INSTALLED_PREFIXES = (
     os.path.dirname(os.__file__) + "/",
@@ -75,6 +85,66 @@ def is_installed(path: str) -> bool:
     return path.startswith(INSTALLED_PREFIXES) or not PACKAGE_DIRECTORY_NAMES.isdisjoint(path.split("/"))
 
 
+def find_package_root(path: str) -> str | None:
+    """Return the path of the installed top-level package or module that has the file `path`, if there is one."""
+    parts = path.split("/")
+    indexes = [index for index, part in enumerate(parts[:-1]) if part in PACKAGE_DIRECTORY_NAMES]
+    return "/".join(parts[: indexes[-1] + 2]) if indexes else None
+
+
+def read_signature(path: str) -> bytes:
+    """Return a value that a write changes and a new hard link does not. It is empty unless `path` is a regular file."""
+    try:
+        status = os.stat(path)
+    except OSError:
+        return b""
+    return b"%d %d %d" % (status.st_ino, status.st_size, status.st_mtime_ns) if stat.S_ISREG(status.st_mode) else b""
+
+
+def split_words(text: str) -> list[str]:
+    words = dict.fromkeys(text.translate(_WORD_SEPARATORS).split())
+    return [word for word in words if len(word) <= MAX_WORD_LENGTH and not word.startswith("-")]
+
+
+def find_programs(words: Iterable[str], search_path: list[str], program: str = "") -> Iterator[tuple[str, str, bytes]]:
+    """Yield the name, path and signature of each program that one of a command's `words` names.
+
+    That is a name on `search_path`, a shell script, the path of an executable in `bin`, or the command's `program`.
+    Other paths are left out, because on some file systems every file is executable.
+    """
+    for word in words:
+        directory, name = os.path.split(word)
+        is_script = word.endswith(SHELL_SUFFIXES)
+        paths = [] if directory else [os.path.join(entry, word) for entry in search_path]
+        if is_script or (directory and (word == program or os.path.basename(directory) == "bin")):
+            paths.insert(0, word)
+        for path in paths:
+            signature = read_signature(path) if os.access(path, os.R_OK if is_script else os.X_OK) else b""
+            if signature:
+                yield PROGRAM_PREFIX + name, os.path.abspath(path), signature
+                break
+
+
+def install_program_recorder(add_record: Callable[[str, str, bytes], None]) -> None:
+    """Call `add_record` for the programs of each command that this process starts. Python 3.7 has no audit hooks."""
+
+    events = SPAWN_EVENTS  # The hook also runs while the interpreter exits and clears its modules.
+
+    def handle_event(event: str, values: tuple[Any, ...]) -> None:
+        if event in events:
+            command_index, environment_index = events[event]
+            command = values[command_index]
+            arguments = [os.fsdecode(item) for item in (command if isinstance(command, (list, tuple)) else [command])]
+            search_path = os.get_exec_path(values[environment_index] if environment_index else None)
+            words = [*arguments[:1], *split_words(" ".join(arguments))]
+            if words and "\0" not in words[0]:  # The call itself reports such a mistake.
+                for use in find_programs(dict.fromkeys(words), search_path, words[0]):
+                    add_record(*use)
+
+    if hasattr(sys, "addaudithook"):
+        sys.addaudithook(handle_event)
+
+
 def append_record(report_path: str, name: str, path: str, digest: bytes) -> None:
     """A record is four fields that each end with NUL. A failed write fails the import, unless the report is out of
     reach, as on another host or for another user.
@@ -88,7 +158,9 @@ def append_record(report_path: str, name: str, path: str, digest: bytes) -> None
         pass
 
 
-def install_recorder(add_record: Callable[[str, str, bytes], None], own_package: str | None = None) -> None:
+def install_recorder(
+    add_record: Callable[[str, str, bytes], None], own_package: str | None = None, records_packages: bool = True
+) -> None:
     """Call `add_record` with the name, path and digest of each module. `own_package` counts even if it is installed.
 
     A module that recorded code imports and no finder finds has `ABSENT_DIGEST`, and its path is the search: this
@@ -115,6 +187,12 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
     def record_content(loader: Any, content: bytes) -> None:
         add_record(f"module {loader.name}", os.path.abspath(loader.path), compute_digest(content))
 
+    def record_package_use(loader: Any) -> None:
+        path, package = os.path.abspath(loader.path), loader.name.partition(".")[0]
+        root = find_package_root(path)
+        if root and records_packages and package != "wedgeline":
+            add_record(PACKAGE_PREFIX + os.path.basename(root).partition(".")[0], path, read_signature(path))
+
     def get_source_code(loader: Any, name: str) -> Any:
         def read_file(path: str) -> bytes:
             if path != loader.path:
@@ -124,6 +202,7 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
             return content
 
         if not is_recorded(loader.name, loader.path):
+            record_package_use(loader)
             return get_original_code(loader, name)
         loader.get_data = read_file
         try:
@@ -135,6 +214,8 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
         def record_and_load(loader: Any, argument: Any) -> Any:
             if is_recorded(loader.name, loader.path):
                 record_content(loader, loader.get_data(loader.path))
+            else:
+                record_package_use(loader)
             return load(loader, argument)
 
         return record_and_load
@@ -147,6 +228,7 @@ def install_recorder(add_record: Callable[[str, str, bytes], None], own_package:
     ):
         setattr(loader_type, method_name, method)
     sys.meta_path.append(AbsenceRecorder())
+    install_program_recorder(add_record)
 
 
 def record_subprocess() -> None:

@@ -1,0 +1,122 @@
+"""Which changes of packages and programs a slot reports as observed digests."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.unit.test_code_identity import (
+    append_line,
+    create_files,  # noqa: F401
+    create_shell,
+    has_conflict,
+    process_wedge,
+    start_slot,
+)
+from wedgeline.worker.messages import CommandProcessor, FunctionProcessor
+
+PACKAGE_COMMAND = CommandProcessor("env PYTHONPATH=site-packages python -c 'import solver.core'")
+
+
+def write_program(path, text):
+    Path(path).write_text(text)
+    Path(path).chmod(0o755)
+
+
+def write_processor(statement):
+    body = f"import os, subprocess\ndef process(wedge):\n    {statement}\n    return b''\n"
+    Path("processor.py").write_text(body)
+    return FunctionProcessor("processor:process")
+
+
+@pytest.fixture(autouse=True)
+def install_code(create_files, monkeypatch):  # noqa: F811
+    Path("site-packages/solver").mkdir()
+    for name in ("__init__.py", "core.py", "lazy.py", "libsolver.so.1"):
+        Path("site-packages/solver", name).touch()
+    Path("prefix/bin").mkdir(parents=True)
+    Path("prefix/pyvenv.cfg").touch()
+    write_program("prefix/bin/find-spots", f"#!/bin/sh\n: {os.getcwd()}/prefix/share\n")
+    write_program("prefix/bin/unused", "#!/bin/sh\n")
+    write_program("wrapper", "#!/bin/sh\n# unused\nsh inner.sh\n")
+    Path("inner.sh").write_text("find-spots --all\n")
+    monkeypatch.setenv("PATH", f"{os.getcwd()}/prefix/bin:{os.environ['PATH']}")
+
+
+def list_differences(digests, other_digests):
+    assert not has_conflict(digests, other_digests)
+    return [name for name, digest in digests.observed.items() if other_digests.observed.get(name, digest) != digest]
+
+
+@pytest.mark.parametrize("name", ["__init__.py", "core.py", "lazy.py", "libsolver.so.1"])
+@pytest.mark.parametrize("is_subprocess", [False, True])
+def test_other_version_of_a_package_differs(name, is_subprocess):
+    settings = PACKAGE_COMMAND if is_subprocess else write_processor("import solver.core")
+    _, digests = process_wedge(settings)
+    append_line("site-packages/other_library.py")
+    assert list_differences(digests, process_wedge(settings)[1]) == []
+    append_line(f"site-packages/solver/{name}")
+    assert list_differences(digests, process_wedge(settings)[1]) == ["package solver"]
+
+
+def test_package_that_changes_under_a_running_worker_differs_for_a_subprocess():
+    with start_slot(PACKAGE_COMMAND) as process:
+        _, digests = process()
+        append_line("site-packages/solver/core.py")
+        assert list_differences(digests, process()[1]) == ["package solver"]
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_package_in_memory_differs_only_once_a_module_of_another_version_is_loaded(is_changed):
+    with start_slot(write_processor("import solver; os.path.exists('hit') and __import__('solver.lazy')")) as process:
+        _, digests = process()
+        if is_changed:
+            append_line("site-packages/solver/lazy.py")
+        assert process()[1].observed == digests.observed
+        Path("hit").touch()
+        assert list_differences(digests, process()[1]) == ["package solver"] * is_changed
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        CommandProcessor("find-spots {wedge}"),
+        CommandProcessor("prefix/bin/find-spots"),
+        CommandProcessor("nice find-spots"),
+        CommandProcessor("./wrapper"),
+        CommandProcessor('python -c \'import os; os.system("find" + "-spots")\''),
+        create_shell("true; find-spots>/dev/null"),
+        "subprocess.run(['find-spots'], check=True)",
+        "subprocess.run('true && find-spots', shell=True, check=True)",
+        "os.waitpid(os.posix_spawnp('find-spots', ['find-spots'], os.environ), 0)",
+    ],
+    ids=lambda value: getattr(value, "command", value),
+)
+def test_program_that_is_replaced_under_a_running_worker_differs(settings):
+    with start_slot(write_processor(settings) if isinstance(settings, str) else settings) as process:
+        _, digests = process()
+        append_line("prefix/bin/unused")
+        assert list_differences(digests, process()[1]) == []
+        append_line("prefix/bin/find-spots")
+        assert list_differences(digests, process()[1]) == ["program find-spots"]
+
+
+def test_program_that_is_replaced_during_the_attempt_has_the_digest_of_neither_version():
+    with start_slot(create_shell("find-spots; [ -e hit ] || echo >> $(command -v find-spots)")) as process:
+        _, digests = process()
+        Path("hit").touch()
+        assert list_differences(digests, process()[1]) == ["program find-spots"]
+
+
+def test_same_installation_in_another_directory_does_not_differ(monkeypatch):
+    settings = create_shell("find-spots; PYTHONPATH=$LIBRARY python -c 'import solver'")
+    monkeypatch.setenv("LIBRARY", "site-packages")
+    _, digests = process_wedge(settings)
+    shutil.copytree("site-packages", "other/site-packages")
+    Path("other/bin").mkdir()
+    write_program("other/bin/find-spots", f"#!/bin/sh\n: {os.getcwd()}/other/share\n")
+    monkeypatch.setenv("LIBRARY", "other/site-packages")
+    monkeypatch.setenv("PATH", f"{os.getcwd()}/other/bin:{os.environ['PATH']}")
+    assert process_wedge(settings)[1].observed == digests.observed
+    assert {"program find-spots", "package solver"} <= digests.observed.keys()
