@@ -46,7 +46,7 @@ def create_wedge(**fields):
 def run_dials(tmp_path):
     """Process a wedge with a program that writes what `dials.stills_process` writes, except for `overrides`."""
 
-    def process_wedge(wedge, events=EVENTS, **overrides):
+    def process_wedge(wedge, events=EVENTS, log="", **overrides):
         lines = [
             f"host,new_data_000002_{index:05d},2026-01-01T00:00Z00.000,    ,{event}\n"
             for index, last_event in enumerate(events)
@@ -62,9 +62,8 @@ def run_dials(tmp_path):
         for suffix, content in (contents | overrides).items():
             stem = "debug/debug_0" if suffix == "txt" else "idx-0000_integrated"
             (tmp_path / f"files/{stem}.{suffix}").write_bytes(content)
-        return create_command_processor(f"cp -rT {shlex.quote(str(tmp_path))}/files {{output}}", "dials", tmp_path)(
-            wedge
-        )
+        command = shlex.join(["sh", "-c", 'cp -rT "$0" {output}; printf %s "$1"', f"{tmp_path}/files", log])
+        return create_command_processor(command, "dials", tmp_path)(wedge)
 
     return process_wedge
 
@@ -86,6 +85,27 @@ def test_dials_results_are_counted_relabelled_and_can_be_concatenated(run_dials)
     for data in (result + bytes(1024), result[:-600], b"text"):
         with pytest.raises(InvalidDialsOutputError):
             validate_archive(data)
+
+
+def test_frame_with_too_many_spots_for_dials_is_unclassified(run_dials):
+    run_dials(wedge := create_wedge(), ["too_many_spots_9000", *EVENTS[1:]])
+    assert (wedge.hit_frames, wedge.unclassified_frames, wedge.counters["unclassified"]) == ({9, 10, 11}, {8}, 1)
+
+
+@pytest.mark.parametrize(
+    ("text", "outcome"),
+    [
+        ("", "indexing_error"),
+        ("std::bad_alloc", "indexing_error"),
+        ("Unable to allocate 8.00 GiB for an array", "indexing_error"),
+        ("No suitable lattice could be found.", "indexing_failed"),
+    ],
+)
+def test_memory_error_in_indexing_is_a_failure_and_not_an_unindexable_frame(run_dials, text, outcome):
+    result = run_dials(wedge := create_wedge(), log=f"Couldn't index new_data_000002_00002 {text}\nFinished\n")
+    assert (10 in wedge.hit_frames, wedge.counters["failed"]) == (True, 1 + (outcome == "indexing_error"))
+    with tarfile.open(fileobj=io.BytesIO(result)) as archive:
+        assert json.load(archive.extractfile("new_000002_frames.json"))["10"] == outcome
 
 
 def test_dials_may_fail_on_an_excluded_frame(run_dials):

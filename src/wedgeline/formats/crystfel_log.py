@@ -8,9 +8,12 @@ status is 0 in all these cases. See journal/decisions/image-errors.md for the pa
 import re
 
 MAX_ERROR_LENGTH = 300
+# The messages were checked against the source of these versions. Another version may report an error in other words.
+KNOWN_VERSIONS = frozenset((0, minor) for minor in range(9, 14))
 
 _IMAGE_ERROR = re.compile(
     rb"(?:Peak search failed"
+    rb"|Failed to find peaks in image|Failed to get peaks from"  # Versions up to 0.11.0 say this instead.
     rb"|Failed to convert \S+ to panel-relative coordinates"  # A peak of a stored list is dropped.
     rb"|Failed to load saturation map data"
     rb"|Failed to allocate|Allocation failed"  # A filter, a crystal or reflections are skipped.

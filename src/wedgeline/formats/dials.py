@@ -1,6 +1,7 @@
 """The output directory of `dials.stills_process`, and the archive that holds it as a result.
 
 The program exits with status 0 whatever happens to an image, so its debug log is the only record of each outcome.
+That log has one event for every exception in indexing, and only the standard output has the exception's text.
 """
 
 import io
@@ -15,13 +16,15 @@ import msgspec
 from wedgeline.errors import WedgelineError
 
 INTEGRATED_SUFFIX = "integrated.expt"
+INDEXING_ERROR = "indexing_error"  # This replaces the event `indexing_failed` of an image that `DialsLog` names.
 # This maps the last event of an image to the counters that the image adds to. After any other event, the image was not
 # examined.
 OUTCOME_COUNTERS = {
     "not_enough_spots": (),
-    "too_many_spots": (),
+    "too_many_spots": ("unclassified",),
     "spotfinding_ok": (),
     "indexing_failed": ("hits",),
+    INDEXING_ERROR: ("hits", "failed"),
     "refine_failed": ("hits", "failed"),
     "index_ok": ("hits", "indexed"),
     "integrate_failed": ("hits", "indexed", "failed"),
@@ -33,13 +36,28 @@ class InvalidDialsOutputError(WedgelineError):
     """The files are not the whole output of `dials.stills_process` for one wedge."""
 
 
+class DialsLog:
+    """The images whose indexing has raised an exception that does not say that they cannot be indexed.
+
+    The indexers of DIALS give a reason. A `MemoryError` or a failed assertion has no text, or that of an allocation.
+    """
+
+    _ERROR = re.compile(rb"Couldn't index (\S+) (?:[ \r]*$|.*(?:bad_alloc|to allocate|not allocate))", re.MULTILINE)
+
+    def __init__(self) -> None:
+        self.failed_tags: set[str] = set()
+
+    def add_lines(self, text: bytes) -> None:
+        self.failed_tags.update(tag.decode(errors="replace") for tag in self._ERROR.findall(text))
+
+
 def format_image_selection(input_path: Path, image_indexes: Iterable[int]) -> str:
     """Return the parameters that restrict the program to these images. A file's only image may have no index."""
     tags = [input_path.stem, *(f"{input_path.stem}_{index:05d}" for index in image_indexes)]
     return "".join(f'input.image_tag = "{tag}"\n' for tag in tags)
 
 
-def read_outcomes(output_directory: Path, input_path: Path) -> dict[int, str]:
+def read_outcomes(output_directory: Path, input_path: Path, log: DialsLog) -> dict[int, str]:
     """Return the last event of each image of `input_path`, by image index, without its count of spots."""
     log_paths = sorted(output_directory.glob("debug/debug_*.txt"))
     if not log_paths:
@@ -53,7 +71,8 @@ def read_outcomes(output_directory: Path, input_path: Path) -> dict[int, str]:
             index, event = int(match[1] or 0), match[2]
             if event == "start" and index in outcomes:
                 raise InvalidDialsOutputError(f"image {index} of {{input_file}} was processed twice")
-            outcomes[index] = event
+            has_error = event == "indexing_failed" and line.split(",")[1] in log.failed_tags
+            outcomes[index] = INDEXING_ERROR if has_error else event
     return outcomes
 
 

@@ -40,12 +40,13 @@ def check_integration(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
 
 
 def check_classification(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
-    """`--processor peakfinder` keeps each frame that it cannot classify, and counts it as `unclassified`."""
+    """`--processor peakfinder` and `--format` keep each frame that they cannot classify, and count it."""
     unclassified_count = run.counters.get("unclassified", 0)
     if unclassified_count > MAX_UNCLASSIFIED_FRACTION * run.completed_frame_count:
         detail = (
             f"{unclassified_count:,} of {format_count(run.completed_frame_count, 'processed frame')} could not be "
-            f"classified, so the hit rate omits them; `wedgeline export results {run.name} FILE` has the reasons"
+            f"classified, so the hit rate omits them; `wedgeline export results {run.name} FILE` has the reasons, "
+            "unless the results are those of an unknown version of CrystFEL"
         )
         yield Finding(Health.WARNING, "Unclassified frames", detail)
 

@@ -17,7 +17,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.crystfel import InvalidStreamError
 from wedgeline.formats.crystfel_geometry import format_geometry
 from wedgeline.formats.crystfel_log import IndexamajigLog
-from wedgeline.formats.dials import InvalidDialsOutputError, format_image_selection
+from wedgeline.formats.dials import DialsLog, InvalidDialsOutputError, format_image_selection
 from wedgeline.formats.export_layout import get_wedge_file_name
 from wedgeline.formats.geometry_checks import validate_geometry
 from wedgeline.formats.nxmx import load_start_message
@@ -142,8 +142,8 @@ class _Command:
             if is_dials:
                 (directory / "output").mkdir()
             keeps_stdout = not is_dials and "output" not in placeholders
-            log = IndexamajigLog()
-            read_log = log.add_lines if self.output_format == "crystfel" else None
+            log = DialsLog() if is_dials else IndexamajigLog()
+            read_log = log.add_lines if self.output_format else None
             needs_both_ends = not keeps_stdout or "report" in placeholders or read_log is not None
             mode = OutputMode(keeps_stdout, needs_both_ends, is_dials, read_log)
             scratch = directory / "scratch"
@@ -160,11 +160,13 @@ class _Command:
                 ) from None
         return result
 
-    def _read_result(self, wedge: Wedge, input_path: Path, streams: ProgramStreams, log: IndexamajigLog) -> bytes:
+    def _read_result(
+        self, wedge: Wedge, input_path: Path, streams: ProgramStreams, log: IndexamajigLog | DialsLog
+    ) -> bytes:
         has_output_path = "output" in _list_placeholders(self.template)
-        if self.output_format == "dials":
+        if isinstance(log, DialsLog):
             name = "output" if has_output_path else "scratch"
-            return convert_dials_output(input_path.with_name(name), wedge, input_path)
+            return convert_dials_output(input_path.with_name(name), log, wedge, input_path)
         output = self._read_file(input_path.with_name("output"), streams) if has_output_path else bytes(streams.stdout)
         return convert_stream(output, log, wedge, input_path) if self.output_format == "crystfel" else output
 

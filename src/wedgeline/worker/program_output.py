@@ -9,8 +9,8 @@ import msgspec
 
 from wedgeline.formats import dials
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
-from wedgeline.formats.crystfel_log import IndexamajigLog
-from wedgeline.formats.dials import InvalidDialsOutputError
+from wedgeline.formats.crystfel_log import KNOWN_VERSIONS, IndexamajigLog
+from wedgeline.formats.dials import DialsLog, InvalidDialsOutputError
 from wedgeline.formats.reflection_table import TABLE_SUFFIXES, find_table_name, validate_table
 from wedgeline.protocol.records import format_numbers
 from wedgeline.worker.wedge import Wedge
@@ -36,6 +36,9 @@ def apply_report(content: bytes, wedge: Wedge) -> None:
     if report.hit_frames is not None:
         wedge.hit_frames.reset()
         wedge.hit_frames.update(report.hit_frames)
+        if wedge.unclassified_frames:
+            wedge.unclassified_frames.clear()
+            wedge.counters["unclassified"] = report.counters.get("unclassified", 0)
         wedge.processed_frames.reset()
     if report.processed_frames is not None:
         wedge.processed_frames.reset()
@@ -50,7 +53,8 @@ def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path:
     """Require one CrystFEL chunk for each frame and no image error, and return the chunks in frame order.
 
     Only the whole log proves that a non-hit had no failed peak search and no dropped peak. If the command has
-    redirected the log, a stream with a non-hit declares no frames, and so makes no frame a non-hit.
+    redirected the log, a stream with a non-hit declares no frames, and so makes no frame a non-hit. The log of
+    an unknown version proves nothing either, so its non-hits are unclassified.
     """
     if log.first_error:
         raise InvalidStreamError(f"its log has an image error: {log.first_error}")
@@ -73,6 +77,8 @@ def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path:
         wedge.processed_frames.update(texts)
     if all(chunk.has_hit_flag for chunk in stream.chunks):
         wedge.hit_frames.update(frame_numbers[chunk.event] for chunk in stream.chunks if chunk.is_hit)
+        if stream.is_from_crystfel and stream.crystfel_version not in KNOWN_VERSIONS:
+            _mark_unclassified(wedge, texts.keys() - wedge.hit_frames)
     wedge.counters["hits"] = sum(chunk.is_hit for chunk in stream.chunks)
     wedge.counters["indexed"] = sum(chunk.crystal_count > 0 for chunk in stream.chunks)
     wedge.counters["crystals"] = sum(chunk.crystal_count for chunk in stream.chunks)
@@ -81,10 +87,16 @@ def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path:
     return b"".join([header, *(texts[number] for number in wedge.frame_numbers)])
 
 
-def convert_dials_output(output_directory: Path, wedge: Wedge, input_path: Path) -> bytes:
+def _mark_unclassified(wedge: Wedge, frame_numbers: set[int]) -> None:
+    if frame_numbers:
+        wedge.unclassified_frames.update(frame_numbers)
+        wedge.counters["unclassified"] = len(frame_numbers)
+
+
+def convert_dials_output(output_directory: Path, log: DialsLog, wedge: Wedge, input_path: Path) -> bytes:
     """Require an outcome for each frame. Return an archive of those, the experiment lists and the reflection tables."""
     first_frame = wedge.frame_range.start
-    outcomes = _read_dials_outcomes(output_directory, wedge, input_path)
+    outcomes = _read_dials_outcomes(output_directory, log, wedge, input_path)
 
     def locate_image(file_name: str, index: int) -> tuple[str, int]:
         if os.path.basename(file_name) != input_path.name or first_frame + index not in outcomes:
@@ -104,15 +116,17 @@ def convert_dials_output(output_directory: Path, wedge: Wedge, input_path: Path)
             crystal_counts.update(first_frame + index for index in image_indexes)
     frames = {
         name: {number for number, outcome in outcomes.items() if name in dials.OUTCOME_COUNTERS[outcome]}
-        for name in ("hits", "indexed", "integrated", "failed")
+        for name in ("hits", "indexed", "integrated", "failed", "unclassified")
     }
+    unclassified_frames = frames.pop("unclassified")
     if different_numbers := frames["integrated"] ^ crystal_counts.keys():
         raise InvalidDialsOutputError(
             f"the log and the files *{dials.INTEGRATED_SUFFIX} disagree on frames {format_numbers(different_numbers)}"
         )
     if len(frames["failed"]) >= MIN_SYSTEMATIC_FAILURE_COUNT and frames["indexed"] <= frames["failed"]:
         raise InvalidDialsOutputError(
-            f"every indexed frame ({format_numbers(frames['failed'])}) failed in refinement or integration"
+            f"every indexed frame ({format_numbers(frames['failed'])}) failed in refinement or integration, or its "
+            "indexing raised an error such as MemoryError"
         )
     wedge.counters.update({name: len(numbers) for name, numbers in frames.items()}, crystals=crystal_counts.total())
     wedge.processed_frames.update(outcomes)
@@ -122,12 +136,13 @@ def convert_dials_output(output_directory: Path, wedge: Wedge, input_path: Path)
         del wedge.counters["hits"]
     else:
         wedge.hit_frames.update(frames["hits"])
+        _mark_unclassified(wedge, unclassified_frames)
     prefix = f"{wedge.run_name}_{wedge.wedge_index:06d}_"
     return dials.create_archive({prefix + name: files[name] for name in sorted(files)})
 
 
-def _read_dials_outcomes(output_directory: Path, wedge: Wedge, input_path: Path) -> dict[int, str]:
-    events = dials.read_outcomes(output_directory, input_path)
+def _read_dials_outcomes(output_directory: Path, log: DialsLog, wedge: Wedge, input_path: Path) -> dict[int, str]:
+    events = dials.read_outcomes(output_directory, input_path, log)
     outcomes = {number: events.get(number - wedge.frame_range.start, "not started") for number in wedge.frame_numbers}
     if failures := {number: event for number, event in outcomes.items() if event not in dials.OUTCOME_COUNTERS}:
         raise InvalidDialsOutputError(
