@@ -52,3 +52,6 @@ Nothing in a scan's first acquisition shows that its headers will repeat. Nobody
 
 `test_sls_property.py` runs the real readers, matcher and assemblers on seeded schedules with lags, drifting and restarting clocks, lost and padded pieces, missed triggers and acquisitions, unequal counters, reboots, wrong headers and a late gateway.
 It asserts that each piece is stored once, that no mixed frame reaches a writer while its run is not paused, and that healthy streams give whole runs. It found a crash on a piece before frame 0. 800 seeds of each of four namings pass.
+
+slsReceiver 10.0.1 ran once with its defaults, two virtual modules and a packet filter. Three frames that one port had lost, and one lost packet, cost exactly those rows. A lost first frame left a whole, resumed run.
+A module with its own numbering got a run of its own, and two acquisitions after `nextframenumber 1` were paused. The virtual modules' timestamps are 0, so the comparison of clocks has met only the simulator.

@@ -14,6 +14,7 @@ import pytest
 
 from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import list_gaps, manage_gateways
+from tests.support.jungfrau import GAINS, create_planes
 from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
 from wedgeline.cli.frame_numbers import parse_frame_numbers
 from wedgeline.dashboard.preview import PreviewService
@@ -637,3 +638,76 @@ def test_lost_first_frame_of_a_module_pauses_the_run_until_its_end(start_gateway
         ports.send_ends()
         gateway.wait_for_events("run_finished")
     assert (run.get_status().is_paused, run.get_status().pause_reason) == (is_paused_by_user, None)
+
+
+def test_frames_of_another_exposure_time_are_not_converted_or_mixed_as_darks(
+    start_gateway, client, shared_cluster, tmp_path
+):
+    write_calibration(path := tmp_path / "detector.calibration", 100, exposure_length=100)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number, length in enumerate((101, 1000, 2000), 1):
+            ports.send_acquisition([number], expLength=length)
+        runs = gateway.wait_for_finished_runs(client, 3)
+    assert [run.image_format.dtype for run in runs.values()] == ["int16", "uint16", "uint16"]
+    assert "exposure time of 100 us" in runs["2"].metadata["conversion_error"]
+    create_planes(GAINS[:3], (512, 1024)).tofile(gain_path := tmp_path / "gains.bin")
+    arguments = runs["2"].name, runs["3"].name, "--gains", gain_path, "--output", tmp_path / "new.calibration"
+    result = run_cli("calibrate", "jungfrau", *arguments, cluster=shared_cluster, expected_status=None)
+    assert result.returncode and "exposure time of 200 us" in result.stderr
+
+
+def test_calibration_run_is_created_again_for_the_first_run_after_its_deletion(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 323)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for number in (1, 2, 3):
+            ports.send_acquisition([number], armed_count=1)
+        name = gateway.wait_for_events("calibration_stored")[0]["run"]
+        client.get_run(name).delete(force=True)
+        write_calibration(path, 323)
+        gateway.wait_for_events("file_loaded")
+        ports.send_acquisition([4], armed_count=1)
+        run = gateway.wait_for_finished_runs(client, 4)["4"]
+        gateway.stop()
+    assert client.get_run(run.metadata["calibration_run"]).attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()
+
+
+@pytest.mark.usefixtures("unlimited_lookup")
+def test_successor_that_overlaps_with_its_predecessor_continues_the_run(start_gateway, client, tmp_path):
+    """The successor lacks a port at first, so its images differ from those that its predecessor saves."""
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    options = ("--calibration", path, "--metadata", "photon_energy_kev=10")
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, *options)
+        ports.send_frames(range(500, 502), origin=500)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 2)
+        successor = start_gateway(ports, *options, endpoints=ports.endpoints[:1], prefix=gateway.prefix)
+        ports.send_frames(range(502, 505), origin=500)
+        wait_until(lambda: run.get_status().saved_frame_count == 5)
+        successor.wait_for_events("incomplete_frames")
+        gateway.stop()
+        ports.send_frames(range(505, 507), origin=500)
+        ports.send_ends()
+        wait_until(lambda: sum(each.get_status().saved_frame_count for each in successor.list_runs(client)) >= 7)
+        successor.stop()
+    assert [each.name for each in successor.list_runs(client)] == [run.name] and not run.get_status().is_paused
+    assert [metadata["missing_row_count"] for _, metadata in read_images(run).values()] == [0] * 5 + [256] * 2
+
+
+def test_converted_frames_that_their_run_refuses_keep_their_format_and_calibration(start_gateway, client, tmp_path):
+    write_calibration(path := tmp_path / "detector.calibration", 100)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        ports.send_frames(range(500, 502), origin=500)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 2)
+        run.finish(2, force=True)
+        ports.send_frames([502], origin=500)
+        ports.send_ends()
+        gateway.wait_for_events("refused_images")
+        gateway.stop()
+    refusal_run = client.get_run(f"{run.name}-refused")
+    assert (refusal_run.processor, refusal_run.image_format.dtype) == (None, "int16")
+    assert refusal_run.attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()

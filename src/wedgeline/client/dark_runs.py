@@ -4,6 +4,7 @@ import itertools
 import os
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -17,9 +18,9 @@ from wedgeline.formats.nxmx import load_start_message
 from wedgeline.jungfrau.calibration import Calibration
 from wedgeline.jungfrau.conversion import RAW_DTYPE
 from wedgeline.jungfrau.darks import DarkStatistics, create_calibration, validate_modules
-from wedgeline.jungfrau.detector import ReadoutMode
+from wedgeline.jungfrau.detector import ReadoutMode, describe_exposure_time, have_other_exposure_times
 from wedgeline.jungfrau.gain_files import read_gain_files
-from wedgeline.jungfrau.stored_run import get_daq_info, get_module_ids
+from wedgeline.jungfrau.stored_run import get_daq_info, get_exposure_length, get_module_ids
 from wedgeline.protocol.gaps import get_gap_frames
 
 
@@ -46,6 +47,7 @@ def calibrate_from_runs(
     if (first_item := next(frames, None)) is None:
         raise InvalidRequestError("the frames of the dark runs have been discarded")
     first_name, readout_mode = first_item[0], _get_readout_mode(first_item[1])
+    exposure_length = 0
     modules = read_gain_files(gain_paths, readout_mode.is_high_gain)
     validate_modules(statistics.module_count, modules, masked_modules)
     with ThreadPoolExecutor(1) as executor:  # It adds one image while this thread fetches and decodes the next.
@@ -55,6 +57,12 @@ def calibrate_from_runs(
                 raise InvalidRequestError(
                     f"{name} was taken with {frame_mode.describe()}, but {first_name} with {readout_mode.describe()}"
                 )
+            if have_other_exposure_times(frame_length := get_exposure_length(frame.metadata), exposure_length):
+                raise InvalidRequestError(
+                    f"{name} has an exposure time of {describe_exposure_time(frame_length)}, "
+                    f"but the darks before it have {describe_exposure_time(exposure_length)}"
+                )
+            exposure_length = exposure_length or frame_length
             image = frame.to_array()
             addition.result()
             addition = executor.submit(statistics.add_image, image)
@@ -66,7 +74,8 @@ def calibrate_from_runs(
         "sample_counts": statistics.get_sample_counts(),
         "gain_files": [os.fsencode(module.path).decode(errors="backslashreplace") for module in modules],
     }
-    return create_calibration(statistics, modules, masked_modules, readout_mode, module_ids, provenance)
+    calibration = create_calibration(statistics, modules, masked_modules, readout_mode, module_ids, provenance)
+    return replace(calibration, exposure_length=exposure_length)
 
 
 def _list_frame_numbers(run: RunReader, timeout: float) -> BitMap:

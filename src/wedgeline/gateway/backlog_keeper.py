@@ -11,7 +11,7 @@ from wedgeline.gateway.earlier_runs import RunIndex
 from wedgeline.gateway.hand_over import StatusRecord
 from wedgeline.gateway.ledger import merge_ranges, select_series_ids
 from wedgeline.gateway.runs import is_declared
-from wedgeline.gateway.series import DetectorSeries
+from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.next_run import REQUESTED_NAME_KEY, NextRunStatus
@@ -118,6 +118,7 @@ class BacklogKeeper(threading.Thread):
         if series_ids and self._settings.protocol == "stream-v2":
             self._ledger.record_predecessor(max(series_ids))
         sls_runs = [run for run in runs if run.metadata["source"] == "sls" and "refused_by" not in run.metadata]
+        sls_runs = [run for run in sls_runs if UNCONVERTED_PART_KEY not in run.metadata]
         is_still_saving = self._awaits_predecessor and any(backlog.unsaved_series_ids for backlog in backlogs)
         if sls_runs and self._settings.protocol == "sls" and not is_still_saving:
             self._ledger.next_frame_number = _find_next_frame_number(sls_runs[-1])

@@ -12,7 +12,6 @@ from wedgeline.client.client import Client
 from wedgeline.client.creation import build_run_request, build_stage_requests, register_run
 from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, RunExistsError
-from wedgeline.formats.continuation import SIDE_SOURCE
 from wedgeline.formats.geometry_checks import list_geometry_problems
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads, log_missing_attachment
@@ -66,8 +65,8 @@ class RunCreator:
         name = self._settings.truncate_run_name(name, MAX_BASE_NAME_LENGTH)
         if start and UNCONVERTED_PART_KEY in start.metadata:
             name += "-unconverted"
-        if start and start.metadata.get("source") == SIDE_SOURCE:
-            name += "-side"
+        if series.is_side:
+            return self._create_run(client, f"{name}-side", start, flags)
         extra: dict[str, Any] = dict(flags)
         problems = [each.status.problem for each in series.earlier_settings if each.is_discarded]
         if problems and not series.hand_over:
@@ -82,8 +81,10 @@ class RunCreator:
             return self._create_run(client, name, start, extra, is_unordered)
 
     def create_refusal_run(self, client: Client, run: Run) -> GrantedRun:
-        """Create the run for the images that `run` refuses. Nothing shows that they belong to its start message."""
-        return self._create_run(client, self._add_suffix(run, "refused"), None, {"refused_by": run.name})
+        """Create the run for the images that `run` refuses. Nothing shows that they belong to a start message."""
+        return self._create_run(
+            client, self._add_suffix(run, "refused"), self._series.own_start, {"refused_by": run.name}
+        )
 
     def create_run_with_start(self, client: Client, run: Run, start: SeriesStart, flags: Mapping[str, bool]) -> Run:
         """Create a run over the frames of `run`, which lacks `start` for good because attachments are immutable."""
@@ -116,7 +117,11 @@ class RunCreator:
         """
         is_described = metadata["start_message"] == START_ATTACHMENT and not metadata.get("is_ambiguous")
         is_processed = is_described and not is_store_only(metadata) and UNCONVERTED_PART_KEY not in metadata
-        return self._settings.processor if is_processed and "attachment_error" not in metadata else None
+        return (
+            self._settings.processor
+            if is_processed and not {"attachment_error", "refused_by"} & metadata.keys()
+            else None
+        )
 
     def _create_run(
         self, client: Client, name: str, start: SeriesStart | None, extra: Mapping[str, Any], is_unordered: bool = False
@@ -149,7 +154,7 @@ class RunCreator:
         processor = None if geometry_error else self._select_processor(metadata)
         if pause_reason := series.pause.reason:
             metadata[PAUSE_REASON_KEY] = pause_reason
-        expected_count = series.armed_count if start else None
+        expected_count = series.armed_count if start and "refused_by" not in extra else None
         request = build_run_request(
             name,
             processor,
@@ -170,6 +175,8 @@ class RunCreator:
         def log_creation() -> None:
             if hand_over and REQUESTED_NAME_KEY in metadata:
                 hand_over.record.record_run(run.name, geometry_error)
+            if start and start.on_created:
+                start.on_created()
             logger.info("created a run", extra={"event": "run_created", "run": run.name, **fields})
             for problem in problems:
                 logger.warning(problem.description, extra={"event": "wrong_geometry", "run": run.name})

@@ -26,6 +26,7 @@ Rules:
 
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -188,7 +189,8 @@ class SeriesRuns:
             is_start_compatible = has_several_endpoints and fingerprint == stored_fingerprint
         may_resume = is_start_compatible and not series.follows_open_series
         saved_ids = get_saved_ids(status)
-        if may_resume and not has_other_image(latest, saved_ids, self._buffer.list_images(series.queue)):
+        images = [] if series.own_start else self._buffer.list_images(series.queue)
+        if may_resume and not has_other_image(latest, saved_ids, images):
             stored_dates = find_series_dates(latest, status, saved_ids)
             stored_date = _get_constant_date(stored_dates)
             if stored_date is None or not series.dates.values or stored_date in series.dates.values:
@@ -214,6 +216,21 @@ class SeriesRuns:
                 if status.has_unordered_frames and status.pause_reason is None:
                     self._flag_run(run)
         self._are_ids_repeated = True
+
+    def get_duplicate_ids(self) -> AbstractBitMap | None:
+        """Return the ids that need not be sent, or None unless the series has `own_start` and is resumed."""
+        is_resumed = self._main is not None and self._main.is_resumed
+        return self._series.stored_ids if is_resumed and self._series.own_start else None
+
+    def refresh_duplicate_ids(self) -> bool:
+        """Return whether a conflict means that the earlier gateway has saved the frame too, with other pieces."""
+        if self._main is None or self.get_duplicate_ids() is None:
+            return False
+        previous_ids = self._series.stored_ids
+        self._series.stored_ids = get_saved_ids(self._main.run.get_status(None, NO_TIMEOUT))
+        if self._series.stored_ids == previous_ids:  # The receivers have yet to report that frame.
+            time.sleep(MARK_TIMEOUT)
+        return True
 
     def check_ambiguity(self) -> None:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
@@ -293,7 +310,7 @@ class SeriesRuns:
     def open_sender(self, image_id: int) -> tuple[Sender, range]:
         """Return the sender of the run for `image_id`, which is created if necessary, and the ids that it takes."""
         if self._main is None:
-            start = None if self._is_start_foreign else self._series.start
+            start = None if self._is_start_foreign else self._series.start or self._series.own_start
             is_unordered, fingerprint = self._is_unordered(), start.fingerprint if start else None
             run = self._creator.create_series_run(self.client, start, self._get_flags(), is_unordered)
             self._main = _Destination(run, start_fingerprint=fingerprint, is_marked_unordered=is_unordered)

@@ -2,7 +2,7 @@
 
 import enum
 from array import array
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -38,6 +38,7 @@ class SeriesStart(NamedTuple):
     fingerprint: str  # The fingerprint is equal for the copies that several endpoints send for one series.
     metadata: Mapping[str, Any] = {}  # The run gets this metadata and these attachments too.
     attachments: Mapping[str, Payload] = {}
+    on_created: Callable[[], None] | None = None  # It is called when the registry has a run with this start.
 
 
 class FrameCount(enum.Enum):
@@ -130,6 +131,10 @@ class DetectorSeries:
     earlier_settings: "list[StatusRecord]" = field(default_factory=list)
     lost_series_ids: list[tuple[int, int]] = field(default_factory=list)  # The writer takes these from the ledger.
     creation_turn: CreationTurn = field(default_factory=CreationTurn)  # By default, the run awaits no other.
+    is_side: bool = False  # The series has only pieces that have joined no frame, so it is no acquisition.
+    # A JUNGFRAU's series describes itself. So any run that it needs besides its first one gets this description, and
+    # an image that its resumed run already has is a duplicate, whatever its bytes.
+    own_start: SeriesStart | None = None
     pause: RunPause = field(default_factory=RunPause)
     attachment_reads: AttachmentReads | None = None  # By default, the files are read when the writer is created.
     holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.

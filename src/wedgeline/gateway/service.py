@@ -229,14 +229,13 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             self._handle_tick()
 
     def _start_writer(self, series: DetectorSeries) -> None:
-        if self._index.ledger.first_series_id is None:
-            self._index.ledger.first_series_id = series.key.series_id
-        series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)
+        if not series.is_side:
+            if self._index.ledger.first_series_id is None:
+                self._index.ledger.first_series_id = series.key.series_id
+            series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]
-        attachments, endpoints = (
-            series.attachment_reads or self._attachment_reader.start_read(),
-            list(self._tracker.endpoints),
-        )
+        attachments = series.attachment_reads or self._attachment_reader.start_read()
+        endpoints = list(self._tracker.endpoints)
         self._pool.add_writer(
             SeriesWriter(self._index, self._settings, self._buffer, series, attachments, predecessors, endpoints)
         )

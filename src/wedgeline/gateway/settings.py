@@ -43,6 +43,7 @@ RESERVED_METADATA_KEYS = {
     *("may_repeat_frame_numbers", "calibration_checksum", "calibration_run", "conversion_error"),
     *("skipped_frame_numbers", "first_received_image_id", "geometry_error", "unconverted_part_of", "requested_name"),
     *("acquisition_index", "acquisition_time", "attachment_error", "settings_error", "lost_series_ids"),
+    "initial_pause_reason",
 }
 
 

@@ -95,7 +95,7 @@ class SeriesWriter:
     @property
     def lacks_run(self) -> bool:
         """Whether the series has a start message, and would leave no record if the gateway ended now. Thread-safe."""
-        return not self._has_selected_run and self.series.start_fingerprint is not None
+        return not self._has_selected_run and self.series.start_fingerprint is not None and not self.series.is_side
 
     def wake_if_needed(self) -> None:
         series = self.series
@@ -292,6 +292,8 @@ class SeriesWriter:
     def _send_images(self) -> None:
         self._create_missing_run()
         while not self._failures and (batch := self._buffer.take_batch(self.series.queue)):
+            if not (batch := self._release_duplicates(batch)).numbers:
+                continue
             self._send_batch(batch)
             self._report_drops()  # Drops are reported at once, because the sender sheds only wedges whose gap it knows.
             self._space_check.record_image_size(len(batch.payloads[0]))
@@ -301,6 +303,15 @@ class SeriesWriter:
         self._runs.record_incomplete_frames()
         self._report_drops()
         self._report_skips()
+
+    def _release_duplicates(self, batch: ImageBatch) -> ImageBatch:
+        """Return `batch` without the images that another gateway has saved in the resumed run."""
+        if not (duplicate_ids := self._runs.get_duplicate_ids()):
+            return batch
+        parts = batch.split_images([number in duplicate_ids for number in batch.numbers])
+        if duplicates := parts.get(True):
+            self._record_outcome(duplicates, None)
+        return parts.get(False, ImageBatch([], []))
 
     def _send_batch(self, batch: ImageBatch) -> None:
         image_ids, payloads = batch
@@ -388,7 +399,8 @@ class SeriesWriter:
                 self._unreported_reset_ids, self._applied_finish = self.saved_ids.copy(), None
         elif isinstance(error, FrameConflictError):
             with contextlib.suppress(WedgelineError):  # The next attempt then has the same conflict.
-                self._runs.leave_conflicting_run()
+                if not self._runs.refresh_duplicate_ids():
+                    self._runs.leave_conflicting_run()
         elif isinstance(error, RunNotFoundError):
             with contextlib.suppress(WedgelineError):
                 self._runs.forget_deleted_runs()

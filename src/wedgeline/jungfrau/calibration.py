@@ -20,7 +20,7 @@ from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.cbor import decode_cbor
 from wedgeline.formats.compression import compress_array
 from wedgeline.formats.pixels import create_array_item, parse_pixel_data
-from wedgeline.jungfrau.detector import GAIN_CODES, ReadoutMode
+from wedgeline.jungfrau.detector import GAIN_CODES, ReadoutMode, describe_exposure_time, have_other_exposure_times
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT as CALIBRATION_ATTACHMENT
 from wedgeline.protocol.records import Payload
 
@@ -44,6 +44,15 @@ class CalibrationScope(NamedTuple):
     shape: tuple[int, ...]
     readout_mode: ReadoutMode
     module_ids: tuple[int | None, ...]
+    exposure_length: int
+
+    def validate_exposure_length(self, exposure_length: int) -> None:
+        """Raise `InvalidRequestError` if the pedestals are not those of a frame whose `expLength` is that."""
+        if have_other_exposure_times(exposure_length, self.exposure_length):
+            raise InvalidRequestError(
+                f"the frame has an exposure time of {describe_exposure_time(exposure_length)}, but the darks of the "
+                f"calibration had {describe_exposure_time(self.exposure_length)}; take darks with that exptime"
+            )
 
     def validate_detector(self, shape: tuple[int, ...], module_ids: Sequence[int | None] = ()) -> None:
         """Raise `InvalidRequestError` if this is the calibration of another detector. An id of None is unknown."""
@@ -75,6 +84,7 @@ class Calibration:
     readout_mode: ReadoutMode = field(default_factory=ReadoutMode)
     module_ids: tuple[int | None, ...] = ()  # The `modId` of each module, as far as the dark runs recorded them.
     provenance: dict[str, Any] = field(default_factory=dict)  # The inputs, for the record.
+    exposure_length: int = 0  # This is the `expLength` of the darks, or 0 if they did not record it.
 
     def __post_init__(self) -> None:
         if np.ndim(self.pixel_mask) not in (2, 3):
@@ -102,11 +112,13 @@ class Calibration:
         pedestals, gains, noise, pixel_mask = (
             array.reshape(-1, row_count, self.shape[-1])[:, rows.start : rows.stop] for array in arrays
         )
-        return Calibration(pedestals, gains, noise, pixel_mask[0], self.readout_mode)
+        return Calibration(
+            pedestals, gains, noise, pixel_mask[0], self.readout_mode, exposure_length=self.exposure_length
+        )
 
     @property
     def scope(self) -> CalibrationScope:
-        return CalibrationScope(self.shape, self.readout_mode, self.module_ids)
+        return CalibrationScope(self.shape, self.readout_mode, self.module_ids, self.exposure_length)
 
     def validate_detector(self, shape: tuple[int, ...], module_ids: Sequence[int | None] = ()) -> None:
         self.scope.validate_detector(shape, module_ids)
@@ -125,6 +137,7 @@ class _FileContent(msgspec.Struct):
     readout_mode: ReadoutMode
     module_ids: tuple[int | None, ...]
     provenance: dict[str, Any]
+    exposure_length: int = 0
 
 
 def encode_calibration(calibration: Calibration) -> bytes:
@@ -141,6 +154,7 @@ def encode_calibration(calibration: Calibration) -> bytes:
         calibration.readout_mode,
         calibration.module_ids,
         calibration.provenance,
+        calibration.exposure_length,
     )
     body = cbor2.dumps(msgspec.structs.asdict(content))
     return FILE_HEADER.pack(SIGNATURE, FILE_VERSION, xxhash.xxh3_64_intdigest(body)) + body
@@ -172,6 +186,7 @@ def decode_calibration(payload: Payload, source: str = "the calibration") -> Cal
             content.readout_mode,
             content.module_ids,
             content.provenance,
+            content.exposure_length,
         )
     except (ProtocolError, ValueError) as error:
         raise InvalidRequestError(f"{source} is invalid: {error}") from None

@@ -112,6 +112,14 @@ def validate_modules(module_count: int, modules: Sequence[ModuleGains], masked_m
 
 
 def _validate_darks(module_index: int, pedestals: NDArray[Any], noise: NDArray[Any], gains: NDArray[Any]) -> None:
+    rows_with_data = np.flatnonzero(np.isfinite(pedestals).any(axis=(0, 2)))
+    row_count = len(rows_with_data)
+    is_central = np.array_equal(rows_with_data, np.arange(row_count) + (MODULE_SHAPE[0] - row_count) // 2)
+    if is_central and 0 < row_count < MIN_PEDESTAL_FRACTION * MODULE_SHAPE[0]:
+        raise InvalidRequestError(
+            f"the darks have only the {row_count} central rows of module {module_index}, as after `readnrows "
+            f"{row_count}`, so most pixels would be masked; take the darks with `readnrows {MODULE_SHAPE[0]}`"
+        )
     fractions = np.isfinite(pedestals).reshape(_STAGE_COUNT, 2, -1).mean(axis=2)
     for half_index, stage_fractions in enumerate(fractions.T):
         rows = f"rows {half_index * CHIP_SIZE} to {(half_index + 1) * CHIP_SIZE - 1} of module {module_index}"

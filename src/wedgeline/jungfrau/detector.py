@@ -18,6 +18,19 @@ SATURATED_VALUES = (0x3FFF, 0x4000, 0xC000)
 INVALID_COUNT = -(2**15)
 SATURATED_COUNT = 2**15 - 1
 
+# The pedestals depend on the exposure time. `expLength` is measured, in ticks of 0.1 us, so it can vary a little.
+EXPOSURE_TIME_TOLERANCE = 0.1
+
+
+def have_other_exposure_times(first_length: int, second_length: int) -> bool:
+    """The arguments are values of `expLength`. 0 is unknown, and equals any other."""
+    shorter_length, longer_length = sorted((first_length, second_length))
+    return shorter_length > 0 and longer_length > shorter_length * (1 + EXPOSURE_TIME_TOLERANCE) + 1
+
+
+def describe_exposure_time(exposure_length: int) -> str:
+    return f"{exposure_length / 10:g} us"
+
 
 class ReadoutMode(NamedTuple):
     """The settings that the detector reports with each frame, and on which pedestals or gains depend."""

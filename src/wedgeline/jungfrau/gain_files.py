@@ -21,8 +21,10 @@ from wedgeline.jungfrau.detector import MODULE_SHAPE
 PLANE_COUNTS = (3, 4, 6)
 # For each number of planes, those of the three gain stages in high-gain mode.
 HIGH_GAIN_PLANES = {4: [3, 1, 2], 6: [3, 4, 5]}
-# The possible median gain of each stage. Typical values are 40 (100 in high-gain mode), -1.5 and -0.1.
-MEDIAN_GAIN_RANGES = ((1, 1000), (-100, -0.01), (-10, -0.001))
+# The possible median gain of each stage. Typical values are 40, -1.5 and -0.1, and 100 for HG0. A gain in ADU per
+# photon is several times higher, and one in keV/ADU far lower.
+MEDIAN_GAIN_RANGES = ((1, 75), (-100, -0.01), (-10, -0.001))
+MEDIAN_HIGH_GAIN_RANGE = (1, 190)
 # SwissFEL's 64-bit masks label the double-size pixels and the edges of modules with these bits, which mark no defect.
 SWISSFEL_LABEL_BITS = 0b11 << 21
 _PLANE_SIZE = 8 * math.prod(MODULE_SHAPE)
@@ -32,6 +34,8 @@ class ModuleGains(NamedTuple):
     path: Path
     gains: NDArray[np.float32]  # One plane for each gain stage.
     is_masked: NDArray[np.bool_]
+    is_high_gain: bool = False
+    is_copy_of_g0: bool = False  # The file's plane HG0 is in use, and equals its plane G0.
 
 
 def read_gain_files(paths: Sequence[Path], is_high_gain: bool) -> list[ModuleGains]:
@@ -46,16 +50,24 @@ def read_gain_files(paths: Sequence[Path], is_high_gain: bool) -> list[ModuleGai
             raise InvalidRequestError(
                 f"the gain file {path} has {len(planes)} planes, expected 4 or 6: the darks were taken with high gain"
             )
-        planes = planes[HIGH_GAIN_PLANES[len(planes)]] if is_high_gain else planes[:3]
+        stage_planes = planes[HIGH_GAIN_PLANES[len(planes)]] if is_high_gain else planes[:3]
         for index, module_mask in enumerate(is_masked):
+            is_copy = is_high_gain and np.array_equal(stage_planes[0, index], planes[0, index], equal_nan=True)
             with np.errstate(all="ignore"):
-                modules.append(ModuleGains(path, planes[:, index].astype(np.float32), module_mask))
+                gains = stage_planes[:, index].astype(np.float32)
+            modules.append(ModuleGains(path, gains, module_mask, is_high_gain, is_copy))
     return modules
 
 
 def validate_gains(module: ModuleGains) -> None:
     """Refuse values that are no gains, such as pedestals or another number format."""
-    for stage, (plane, (lowest, highest)) in enumerate(zip(module.gains, MEDIAN_GAIN_RANGES, strict=True)):
+    if module.is_copy_of_g0:
+        raise InvalidRequestError(
+            f"the plane HG0 of the gain file {module.path} is a copy of G0, expected measured gains: "
+            "the darks were taken with high gain"
+        )
+    ranges = (MEDIAN_HIGH_GAIN_RANGE, *MEDIAN_GAIN_RANGES[1:]) if module.is_high_gain else MEDIAN_GAIN_RANGES
+    for stage, (plane, (lowest, highest)) in enumerate(zip(module.gains, ranges, strict=True)):
         if not lowest <= (median := np.median(np.nan_to_num(plane))) <= highest:
             raise InvalidRequestError(
                 f"the gain file {module.path} has a median of {median:g} in G{stage}, "
@@ -75,10 +87,19 @@ def _read_binary_file(path: Path) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     return np.frombuffer(content, "<f8").reshape(-1, 1, *MODULE_SHAPE), np.zeros((1, *MODULE_SHAPE), bool)
 
 
+def _open_item(file: h5py.File, name: str, path: Path) -> Any:
+    """Return None only if `file` has no such name. HDF5 reads a virtual dataset whose source is absent as zeros."""
+    if (item := file.get(name)) is None and file.get(name, getlink=True) is not None:
+        raise InvalidRequestError(f"/{name} of the gain file {path} is a link whose target cannot be opened")
+    if isinstance(item, h5py.Dataset) and item.is_virtual:
+        raise InvalidRequestError(f"/{name} of the gain file {path} is a virtual dataset, expected its values there")
+    return item
+
+
 def _read_hdf5_file(path: Path) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     """Like `_read_binary_file`."""
     with h5py.File(path, "r", locking=False) as file:
-        gains, mask = file.get("gains"), file.get("pixel_mask")
+        gains, mask = (_open_item(file, name, path) for name in ("gains", "pixel_mask"))
         if not isinstance(gains, h5py.Dataset) or gains.dtype.kind != "f":
             raise InvalidRequestError(f"the gain file {path} has no dataset /gains of floating-point numbers")
         module_count, extra_row_count = divmod(math.prod((gains.shape or ())[1:-1]), MODULE_SHAPE[0])

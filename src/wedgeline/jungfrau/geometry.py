@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Mapping
 
 import cbor2
+import numpy as np
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.geometry import Geometry, Module, Vector
@@ -22,6 +23,8 @@ from wedgeline.protocol.limits import validate_range
 
 SENSOR_THICKNESS = 320e-6  # Meters.
 MODULE_GAPS = (36, 8)  # Pixels between rows of modules, and between columns.
+MAX_AXIS_ERROR = 0.01  # A component of a refined axis may differ by this much from that of a rigid panel.
+MAX_SILENT_DISPLACEMENT = 0.5  # Pixels.
 _CHIP_COUNTS = tuple(size // CHIP_SIZE for size in MODULE_SHAPE)
 _CHIP_PITCH = CHIP_SIZE + CHIP_GAP
 _NUMBER = r"(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d+)?"
@@ -102,7 +105,8 @@ def parse_crystfel_geometry(content: str | bytes, shape: tuple[int, ...] | None 
     for panel, panel_distance in zip(panels, distances, strict=True):
         x, y = (_parse_number(panel, f"corner_{axis}") * pixel_size for axis in "xy")
         corner = (x + shift_x, y + shift_y, panel_distance - distance)
-        modules.append(Module(corner, _parse_axis(panel, "fs"), _parse_axis(panel, "ss"), *_parse_region(panel)))
+        module = Module(corner, _parse_axis(panel, "fs"), _parse_axis(panel, "ss"), *_parse_region(panel))
+        modules.append(_fit_rigid_module(panel, module, pixel_size))
     geometry = Geometry(
         wavelength=_parse_wavelength(settings),
         distance=distance,
@@ -230,6 +234,33 @@ def _parse_axis(panel: _Section, key: str) -> Vector:
         raise panel.create_error(key, "a direction such as +1.0x -0.002y")
     components = {axis: float(sign + (number or "1")) for sign, number, axis in _AXIS_TERM.findall(text)}
     return components.get("x", 0.0), components.get("y", 0.0), components.get("z", 0.0)
+
+
+def _fit_rigid_module(panel: _Section, module: Module, pixel_size: float) -> Module:
+    """Return `module` with orthogonal unit axes and the same center. A refinement can stretch and shear a panel."""
+    assert module.data_size is not None
+    axes, half_size = np.array([module.fast_axis, module.slow_axis]), np.array(module.data_size[:0:-1]) / 2
+    if np.allclose(axes @ axes.T, np.identity(2), rtol=0, atol=1e-5):
+        return module
+    left_vectors, _, right_vectors = np.linalg.svd(np.nan_to_num(axes), full_matrices=False)
+    rigid_axes = left_vectors @ right_vectors  # These are the nearest orthogonal unit vectors.
+    with np.errstate(all="ignore"):
+        displacement = np.linalg.norm((half_size * [[1, 1], [1, -1]]) @ (axes - rigid_axes), axis=1).max()
+        is_similar = np.abs(axes - rigid_axes).max() <= MAX_AXIS_ERROR
+    if not is_similar:
+        raise InvalidRequestError(
+            f"{panel.prefix}fs is {panel['fs']!r:.100} and {panel.prefix}ss is {panel['ss']!r:.100} in the geometry "
+            f"file, expected orthogonal unit vectors, to within {MAX_AXIS_ERROR:.0%}"
+        )
+    if displacement > MAX_SILENT_DISPLACEMENT:
+        warnings.warn(
+            f"the axes of a panel of the geometry file are not orthogonal unit vectors, so its corners are displaced "
+            f"by more than {MAX_SILENT_DISPLACEMENT:g} pixels; attach the file and pass it to CrystFEL to apply them",
+            stacklevel=3,
+        )
+    corner = np.add(module.corner, half_size @ (axes - rigid_axes) * pixel_size)
+    fast_axis, slow_axis = map(tuple, rigid_axes.tolist())
+    return Module(tuple(corner.tolist()), fast_axis, slow_axis, module.data_origin, module.data_size)
 
 
 def _parse_region(panel: _Section) -> tuple[tuple[int, int, int], tuple[int, int, int]]:

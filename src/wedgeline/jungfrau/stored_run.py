@@ -19,6 +19,7 @@ from wedgeline.protocol.records import Payload
 
 MODULE_IDS_FIELD = "module_ids"  # In the start message.
 DAQ_INFO_KEY = "daq_info"  # In the metadata of a frame.
+EXPOSURE_LENGTH_KEY = "exposure_length"  # In the metadata of a frame.
 OTHER_MODE_PORTS_KEY = "other_mode_ports"  # These ports of a frame have another readout mode than its `daq_info`.
 OTHER_ENERGY_KEY = "other_photon_energy_kev"  # The header of a frame has stated this energy, which its run has not.
 
@@ -42,6 +43,12 @@ def get_daq_info(frame_metadata: object) -> int:
     if not is_unsigned(value):
         raise InvalidRequestError(f"{DAQ_INFO_KEY} of the frame's metadata is {value!r:.100}, expected an integer")
     return value
+
+
+def get_exposure_length(frame_metadata: object) -> int:
+    """Return the `expLength` of a frame, or 0 if it is unknown."""
+    value = frame_metadata.get(EXPOSURE_LENGTH_KEY) if isinstance(frame_metadata, Mapping) else None
+    return value if is_unsigned(value) else 0
 
 
 def merge_user_data(metadata: Mapping[str, Any]) -> dict[str, Any]:
@@ -89,6 +96,7 @@ class MessageConverter:
         pixels = message.get_channel()
         self._scope.validate_detector(pixels.shape)
         self._scope.validate_readout_mode(get_daq_info(message.metadata))
+        self._scope.validate_exposure_length(get_exposure_length(message.metadata))
         self._validate_photon_energy(message.metadata)
         encoder = ImageEncoder(ImageFormat(pixels.shape, COUNT_DTYPE, channel=message.default_channel))
         header = encoder.encode_unvalidated_header(message.image_id, message.raw_metadata, **get_image_times(message))

@@ -158,3 +158,9 @@ def test_reader_converts_no_piece_of_another_module():
     counts, raw_values = (image.get_channel().to_array() for image in images)
     assert (counts.dtype, raw_values.dtype) == (np.int16, np.uint16)
     assert (counts[0] == 100).all() and (raw_values[1] == 1001).all()
+
+
+def test_header_of_version_6_has_other_names_and_six_decimals_of_progress():
+    header = parse_header(encode_header(LAYOUT, 0, 1, origin=1, bunchId=77, debug=1, progress=0.003333))
+    lowest, highest = header.find_armed_counts()
+    assert (header.bunch_id, header.daq_info) == (77, 1) and lowest <= 30_000 <= highest

@@ -186,3 +186,38 @@ def test_unusable_gain_file_names_its_cause(tmp_path, write_file, is_high_gain, 
     with pytest.raises(InvalidRequestError, match=message) as error:
         create_calibration(DarkStatistics(SHAPE), read_gain_files([path], is_high_gain))
     assert str(path) in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("values", "is_high_gain", "message"),
+    [
+        (GAINS[:3] * 2, True, "HG0 .* is a copy of G0"),
+        ([6 * gain for gain in GAINS], False, "a median of 240 in G0, expected 1 to 75 ADU/keV"),
+        ([6 * gain for gain in GAINS], True, "a median of 600 in G0"),
+    ],
+)
+def test_copied_high_gains_and_gains_per_photon_are_refused(tmp_path, values, is_high_gain, message):
+    modules = read_gain_files([write_gain_file(tmp_path / "gains.bin", values)], is_high_gain)
+    with pytest.raises(InvalidRequestError, match=message):
+        create_calibration(sum_darks(create_darks()), modules)
+
+
+@pytest.mark.parametrize("link", [h5py.ExternalLink("absent.h5", "/mask"), h5py.SoftLink("/absent"), None])
+def test_mask_whose_values_are_in_an_absent_file_is_refused(tmp_path, link):
+    path = write_hdf5_file(tmp_path / "gains.h5", gains=create_planes(GAINS[:3], MODULE_SHAPE))
+    with h5py.File(path, "a") as file:
+        if link:
+            file["pixel_mask"] = link
+        else:
+            layout = h5py.VirtualLayout(MODULE_SHAPE, "u4")
+            layout[:] = h5py.VirtualSource("absent.h5", "mask", MODULE_SHAPE)
+            file.create_virtual_dataset("pixel_mask", layout)
+    with pytest.raises(InvalidRequestError, match="/pixel_mask of the gain file"):
+        read_gain_files([path], False)
+
+
+def test_darks_in_partial_readout_are_refused_with_that_cause(modules):
+    darks = create_darks()
+    darks[..., :192, :] = darks[..., 320:, :] = 0xFFFF
+    with pytest.raises(InvalidRequestError, match="as after `readnrows 128`"):
+        create_calibration(sum_darks(darks), modules)

@@ -117,3 +117,28 @@ def test_unusable_file_names_its_cause(old, new, message):
 def test_what_the_geometry_cannot_express_is_named(text, shape, message):
     with pytest.warns(UserWarning, match=message):
         assert len(parse_crystfel_geometry(text, shape).modules) == 2
+
+
+def format_panel(fs, ss):
+    entries = {
+        "min_ss": 0,
+        "max_ss": 255,
+        "min_fs": 0,
+        "max_fs": 255,
+        "corner_x": 10,
+        "corner_y": 20,
+        "fs": fs,
+        "ss": ss,
+    }
+    return "res = 10000\nclen = 0.1\nphoton_energy = 12400\n" + "".join(f"a/{k} = {v}\n" for k, v in entries.items())
+
+
+def test_refined_panel_becomes_a_rigid_one_with_the_same_center():
+    (rigid,) = parse_crystfel_geometry(format_panel("x", "y")).modules
+    (refined,) = parse_crystfel_geometry(format_panel("x", "0.998y")).modules
+    assert np.allclose([refined.fast_axis, refined.slow_axis], [rigid.fast_axis, rigid.slow_axis])
+    assert np.subtract(refined.corner, rigid.corner) == pytest.approx([0, -128 * 0.002e-4, 0], abs=1e-12)
+    with pytest.warns(UserWarning, match="displaced by more than 0.5 pixels"):
+        parse_crystfel_geometry(format_panel("x", "0.995y"))
+    with pytest.raises(InvalidRequestError, match=r"a/ss is '0\.9y' in the geometry file"):
+        parse_crystfel_geometry(format_panel("x", "0.9y"))

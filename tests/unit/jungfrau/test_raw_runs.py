@@ -29,7 +29,7 @@ ENERGY = {"photon_energy_kev": 10}
 RAW_FORMAT = ImageFormat(SHAPE, "uint16", pixel_mask=np.arange(1024).reshape(SHAPE) == 6, saturation_value=50)
 MASK = np.zeros(SHAPE)
 MASK[0, 4:6] = MaskBit.NOISY, MaskBit.DOUBLE_SIZE
-CALIBRATION = encode_calibration(create_uniform_calibration(SHAPE, MASK, module_ids=(7,)))
+CALIBRATION = encode_calibration(create_uniform_calibration(SHAPE, MASK, module_ids=(7,), exposure_length=100))
 
 
 def create_wedge(metadata=ENERGY, image_format=RAW_FORMAT, daq_info=0, frame_metadata=(), **start_fields):
@@ -97,6 +97,7 @@ def test_runs_with_one_calibration_read_it_once():
         ({"daq_info": 1}, "frame 4 cannot be converted: .* high gain and storage cell 0, but .* normal gain"),
         ({"daq_info": 2}, "a fixed gain stage"),
         ({"daq_info": 3 << 8}, "storage cell 3"),
+        ({"frame_metadata": {"exposure_length": 1000}}, "exposure time of 100 us, but the darks .* had 10 us"),
         ({"frame_metadata": {"other_photon_energy_kev": 12.0}}, "taken at 12.0 keV, but the run has 10 keV"),
     ],
 )

@@ -46,7 +46,8 @@ def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | 
     """Return the latest run of the previous gateway, if this gateway may resume it."""
     wait_for_earlier_runs(client)
     runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
-    runs = [run for run in runs if UNCONVERTED_PART_KEY not in run.metadata and run.metadata["source"] != SIDE_SOURCE]
+    runs = [run for run in runs if not {UNCONVERTED_PART_KEY, "refused_by"} & run.metadata.keys()]
+    runs = [run for run in runs if run.metadata["source"] != SIDE_SOURCE]
     if not runs or is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
         return None
     return describe_earlier_run(runs[-1], status)
@@ -58,6 +59,7 @@ def _validate_calibration(
     loaded.calibration.validate_detector(acquisition.layout.image_shape, module_ids)
     for member in acquisition.members.values():
         loaded.calibration.validate_readout_mode(member.start.daq_info)
+        loaded.calibration.scope.validate_exposure_length(member.start.exposure_length)
     return loaded
 
 
@@ -191,17 +193,17 @@ class AcquisitionDescriber:
             ENCODING_FIELD: None if calibration else RAW_JUNGFRAU_ENCODING,
         }
         describe_raw = functools.partial(_describe_unconverted_part, layout.image_shape, geometry, start_fields, energy)
-        if is_resumed:
-            return Description(info, key, None, armed_count, calibration, describe_raw)
         format_payload = _encode_format(layout.image_shape, calibration and calibration.calibration, geometry)
         payload = replace_map_entries(memoryview(format_payload), start_fields)
         attachments: dict[str, Payload] = {}
+        on_created = None
         if calibration and self._store.needs_attachment(calibration, armed_count):
             attachments = split_calibration(calibration.payload)
         elif calibration:
             metadata["calibration_run"] = get_run_name(calibration)
-        start = SeriesStart(parse_start(payload), payload, fingerprint, metadata, attachments)
-        return Description(info, key, start, armed_count, calibration, describe_raw)
+            on_created = functools.partial(self._store.request_check, calibration)
+        start = SeriesStart(parse_start(payload), payload, fingerprint, metadata, attachments, on_created)
+        return Description(info, key, start, armed_count, calibration, describe_raw, is_resumed)
 
     def _select_energy(
         self, parameters: dict[str, Any], geometry: Geometry | None

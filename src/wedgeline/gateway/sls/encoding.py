@@ -33,7 +33,7 @@ from wedgeline.jungfrau.conversion import (
     get_photon_energy,
 )
 from wedgeline.jungfrau.detector import GAIN_CODES, PADDING_VALUE, ReadoutMode
-from wedgeline.jungfrau.stored_run import OTHER_ENERGY_KEY, OTHER_MODE_PORTS_KEY
+from wedgeline.jungfrau.stored_run import EXPOSURE_LENGTH_KEY, OTHER_ENERGY_KEY, OTHER_MODE_PORTS_KEY
 from wedgeline.protocol.records import Payload, compute_checksum
 from wedgeline.sender.pool import FramePool
 
@@ -85,7 +85,16 @@ class PieceEncoder:
         blocks = bytes(scratch[:size])
         facts = missing_row_count, header.bunch_id, header.timestamp, header.daq_info, conversion_error
         checksum, other_energy = compute_checksum(blocks), _find_other_energy(info, header)
-        return Piece(info, port_index, image_id, size, checksum, *facts, other_energy=other_energy), blocks
+        return Piece(
+            info,
+            port_index,
+            image_id,
+            size,
+            checksum,
+            *facts,
+            other_energy=other_energy,
+            exposure_length=header.exposure_length,
+        ), blocks
 
     def _select_converter(self, info: AcquisitionInfo, header: Header) -> Converter | None:
         """Return None for a raw acquisition. Raise `InvalidRequestError` if the calibration does not apply."""
@@ -98,6 +107,7 @@ class PieceEncoder:
             )
         calibration.validate_detector(calibration.shape, [header.mod_id])  # The leader has not seen a late port's.
         calibration.validate_readout_mode(header.daq_info)
+        calibration.scope.validate_exposure_length(header.exposure_length)
         return converter
 
     def _load_converter(
@@ -199,6 +209,8 @@ def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
             metadata[OTHER_MODE_PORTS_KEY] = other_ports
     if energy := next(filter(None, (piece.other_energy for piece, _ in frame.pieces.values())), None):
         metadata[OTHER_ENERGY_KEY] = energy
+    if first_piece.exposure_length:
+        metadata[EXPOSURE_LENGTH_KEY] = first_piece.exposure_length
     if frame.report and frame.report.shifted_ports:
         metadata["other_exposure_ports"] = frame.report.shifted_ports
     if first_piece.side_reason:

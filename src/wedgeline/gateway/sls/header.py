@@ -71,6 +71,10 @@ class Header(msgspec.Struct, rename="camel", kw_only=True):
     timestamp: _Unsigned = 0
     bunch_id: _Unsigned = msgspec.field(default=0, name="detSpec1")
     daq_info: _Unsigned = msgspec.field(default=0, name="detSpec3")
+    # Up to slsDetectorPackage 6, those two fields have these names, and `progress` has six decimals.
+    old_bunch_id: _Unsigned = msgspec.field(default=0, name="bunchId")
+    old_daq_info: _Unsigned | None = msgspec.field(default=None, name="debug")
+    exposure_length: _Unsigned = msgspec.field(default=0, name="expLength")
     mod_id: _Unsigned | None = None
     file_index: int = 0
     add_json_header: dict[str, Any] = {}
@@ -95,9 +99,11 @@ class Header(msgspec.Struct, rename="camel", kw_only=True):
 
     def find_armed_counts(self) -> tuple[int, int] | None:
         """Return the lowest and the highest armed number of frames that agree with the rounded `progress`."""
-        if not 100 / MAX_FRAME_COUNT <= self.progress < math.inf:
+        if not 10.0**-PROGRESS_DIGIT_COUNT <= self.progress < math.inf:
             return None
         tolerance = 10.0 ** (math.floor(math.log10(self.progress)) + 1 - PROGRESS_DIGIT_COUNT) / 2
+        if self.old_daq_info is not None:
+            tolerance = 10.0**-PROGRESS_DIGIT_COUNT / 2
         lowest = math.ceil(100 * (self.frame_index + 1) / (self.progress + tolerance))
         highest = math.floor(100 * (self.frame_index + 1) / (self.progress - tolerance))
         return (lowest, highest) if lowest <= highest <= MAX_FRAME_COUNT else None
@@ -141,6 +147,8 @@ def parse_header(part: Payload) -> Header | None:
         raise ProtocolError(f"the header is not one of slsReceiver: {error}") from None
     if header.data == 0:
         return None
+    if header.old_daq_info is not None:
+        header.bunch_id, header.daq_info = header.old_bunch_id, header.old_daq_info
     _validate_header(header)
     header.add_json_header = parameters or header.add_json_header
     return header
@@ -181,8 +189,9 @@ def _validate_header(header: Header) -> None:
             f"frameIndex is {header.frame_index}, expected at most frameNumber ({header.frame_number}) and "
             f"below {MAX_FRAME_COUNT}"
         )
-    if (header.frame_number | header.timestamp | header.bunch_id | header.daq_info | (header.mod_id or 0)) >> 64:
-        raise ProtocolError("frameNumber, timestamp, detSpec1, detSpec3 or modId exceeds 64 bits")
+    values = header.frame_number, header.timestamp, header.exposure_length, header.bunch_id, header.daq_info
+    if max(*values, header.mod_id or 0) >> 64:
+        raise ProtocolError("frameNumber, timestamp, expLength, detSpec1, detSpec3 or modId exceeds 64 bits")
 
 
 class PortParser:

@@ -59,6 +59,7 @@ class SegmentStarted(Message, frozen=True, kw_only=True):
     timestamp: int = 0
     bunch_id: int = 0
     daq_info: int = 0
+    exposure_length: int = 0
     module_id: int | None = None
     parameters: dict[str, Any] = {}
 
@@ -266,6 +267,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     daq_info: int
     conversion_error: str | None = None  # The piece is raw for this cause, although its acquisition is converted.
     other_energy: float | None = None  # The header states this photon energy, which is not that of the acquisition.
+    exposure_length: int = 0
     origin_id: int = 0  # This is the image id of the port's origin.
     clock: ClockState = ClockState()
     side_reason: str | None = None  # The piece joins no frame for this reason.

@@ -215,6 +215,7 @@ def _describe_segment(index: int, header: Header, padded_count: int) -> messages
         timestamp=header.timestamp,
         bunch_id=header.bunch_id,
         daq_info=header.daq_info,
+        exposure_length=header.exposure_length,
         module_id=header.mod_id,
         parameters={key: str(value) for key, value in header.add_json_header.items()},
     )

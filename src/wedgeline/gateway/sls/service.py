@@ -408,6 +408,15 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         self._tick_while(self._flush_assemblers, deadline)
         self._handle_tick()
 
+    def _wait_for_writers(self, deadline: float) -> None:
+        super()._wait_for_writers(deadline)
+        self._tick_while(self._calibration_store.has_unchecked_runs, deadline)
+        if self._calibration_store.has_unchecked_runs():
+            raise UnavailableError(
+                "the calibration of the latest short runs could not be confirmed within the shutdown timeout; "
+                "keep its file, in case the run that they name as calibration_run does not exist"
+            )
+
     def _close_links(self) -> None:
         for supervisor in self._assembler_supervisors:
             supervisor.prevent_restart()

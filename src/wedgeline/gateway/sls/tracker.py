@@ -70,11 +70,12 @@ LOSS_REASON = (
 class Description(NamedTuple):
     info: messages.AcquisitionInfo
     key: SeriesKey
-    start: SeriesStart | None  # It is None if the series resumes the run with `key`.
+    start: SeriesStart | None
     armed_count: int | None
     calibration: LoadedCalibration | None = None
     # This returns the start of the unconverted series, given the first `conversion_error`.
     describe_unconverted_part: Callable[[str], SeriesStart] | None = None
+    is_resumed: bool = False  # The series continues the run with `key`.
 
 
 @dataclass(slots=True, eq=False)
@@ -304,7 +305,7 @@ class AcquisitionTracker:
         )
         if start:
             self._buffer.reserve_start(start.payload, is_required=True)
-            series.start, series.start_fingerprint = start, start.fingerprint
+            series.start, series.own_start, series.start_fingerprint = start, start, start.fingerprint
         self.series_count += 1
         return series
 
@@ -325,7 +326,7 @@ class AcquisitionTracker:
             return None
         start = self._describe_side_run(request, calibration)
         series = self._create_series(start.message.series, start, None)
-        series.first_message_time = -math.inf  # So it takes no settings of `PUT /next-run`.
+        series.is_side = True
         self._on_ready(series)
         return series
 
@@ -352,20 +353,23 @@ class AcquisitionTracker:
     def _announce_series(self, tracked: TrackedAcquisition, series: DetectorSeries) -> None:
         series.arrival_time = tracked.series.arrival_time  # The names of the two runs then differ only in the suffix.
         if start := series.start:
-            series.start = start._replace(metadata={**start.metadata, **(tracked.order_metadata or {})})
+            series.start = series.own_start = start._replace(
+                metadata={**start.metadata, **(tracked.order_metadata or {})}
+            )
             self._latest_turn = series.creation_turn = CreationTurn(self._latest_turn)
         self._on_ready(series)
 
     def _open_series(self, acquisition: Acquisition) -> None:
-        info, key, start, armed_count, calibration, describe_unconverted_part = self._describe(acquisition)
-        series = self._create_series(key, start, armed_count)
+        info, key, start, armed_count, calibration, describe_unconverted_part, is_resumed = self._describe(acquisition)
+        series = self._create_series(key, None if is_resumed else start, armed_count)
+        series.own_start = start
         first_member = min(acquisition.members.values(), key=lambda member: member.arrival_time)
         series.first_message_time, series.attachment_reads = first_member.arrival_time, first_member.attachment_reads
         series.pause = acquisition.doubts.pause
         if calibration:
             earlier_entries = [entry for entry in self._calibrations.items() if entry[0] != calibration.checksum]
             self._calibrations = dict([*earlier_entries, (calibration.checksum, calibration)][-KEPT_CALIBRATION_COUNT:])
-        self._has_new_series |= start is not None
+        self._has_new_series |= series.start is not None
         names = self._list_assemblers(acquisition.number) or [NO_ASSEMBLER]
         floors = {name: 0 for name in names if name != NO_ASSEMBLER}
         first_number = min(member.first_awaited_number for member in acquisition.members.values())
