@@ -99,6 +99,14 @@ def search_reference(image, is_valid, is_saturated, parameters):
     return sorted(peaks), searched_count
 
 
+def find_saturated_sites(is_saturated, parameters):
+    """Return the flat index of each saturated pixel with no earlier saturated neighbor, and enough later ones."""
+    padded = np.pad(is_saturated.reshape(-1, *is_saturated.shape[-2:]), ((0, 0), (1, 1), (1, 1)))
+    squares = np.lib.stride_tricks.sliding_window_view(padded, (3, 3), axis=(1, 2)).reshape(-1, 9)
+    is_large = squares[:, 4:].sum(axis=1) >= parameters.min_pixel_count
+    return np.flatnonzero(squares[:, 4] & ~squares[:, :4].any(axis=1) & is_large).tolist()
+
+
 def create_image(generator, shape, dtype):
     if generator.random() < 0.15:  # Any bits, which include NaN, infinity and the limits of each type.
         return generator.integers(0, 256, (*shape, dtype.itemsize), np.uint8).view(dtype)[..., 0]
@@ -158,7 +166,8 @@ def compare_case(generator, dtype):
         if pixel_mask is not None:
             is_valid &= ~pixel_mask
             is_saturated &= ~pixel_mask
-        peaks, searched_count, *_ = peak_search.search_image(image)
+        peaks, searched_count, *_, sites = peak_search.search_image(image)
+        assert sorted(sites.tolist()) == find_saturated_sites(is_saturated, parameters), (shape, dtype, parameters)
         result, expected_result = (
             (sorted(peaks.tolist()), searched_count),
             search_reference(image, is_valid, is_saturated, parameters),

@@ -410,3 +410,14 @@ def test_many_hot_pixels_make_no_hit_and_hide_no_spot(background, sigma_count):
     assert record["peak_count"] <= 2 and not record["is_hit"]
     images[0] += draw_counts(compute_spots(10 * noise))
     assert 12 <= classify_image(images)["peak_count"] <= 14
+
+
+@pytest.mark.parametrize(
+    ("background", "read_noise", "gain"), [(0, 20, 1), (0, 0.08, 1), (0.05, 0.05, 1), (3, 0.05, 1), (0.5, 0.5, 12.4)]
+)
+def test_blank_frame_with_read_noise_and_shared_charge_is_a_non_hit(background, read_noise, gain):
+    generator, shape = np.random.default_rng(0), (2048, 2048)
+    photons = generator.poisson(background, shape).astype("f4")
+    shared_photons = 0.6 * photons + 0.1 * sum(np.roll(photons, step, axis) for step in (-1, 1) for axis in (0, 1))
+    image = gain * shared_photons + read_noise * generator.standard_normal(shape, "f4")
+    assert not classify_image(image, {"gain": gain})["is_hit"]

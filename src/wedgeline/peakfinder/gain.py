@@ -2,7 +2,8 @@
 
 Photon counts that are multiplied by a gain have a variance of that gain times their mean, and no two of them differ by
 less than the gain unless they are equal. An offset spoils only the first figure, and a flat-field correction or read
-noise only the second. So the estimate is the larger one.
+noise only the second. So the estimate is the larger one. The variance is that of bins of pixels, because a pixel that
+shares each photon's charge with its neighbors has less.
 """
 
 import math
@@ -11,28 +12,32 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from wedgeline.peakfinder.search_kernel import PAIR_DISTANCE
-
-SAMPLED_ROW_COUNT = 32
-BLOCK_LENGTH = 64  # The pixels of a row are measured in blocks, of which the median ignores spots and hot pixels.
+SAMPLED_BAND_COUNT = 8  # A band is two rows of bins.
+BIN_SIZE = 4  # A bin has this many rows and columns.
+BLOCK_LENGTH = 16  # The bins of a band are measured in blocks, of which the median ignores spots and hot pixels.
 
 
 def estimate_gain(panels: NDArray[Any], is_unmasked: NDArray[np.bool_], valid_range: tuple[float, float]) -> float:
     """Return the estimate, or infinity if the valid pixels have no noise to measure."""
     rows, unmasked_rows = (array.reshape(-1, array.shape[-1]) for array in (panels, is_unmasked))
-    row_count = len(rows) - PAIR_DISTANCE
-    for step in dict.fromkeys([max(row_count // SAMPLED_ROW_COUNT, 1), 1]):  # A nearly empty image needs every row.
-        indexes = np.arange(0, row_count, step) + np.array([[0], [PAIR_DISTANCE]])
+    band_starts = np.arange(0, len(rows) - 2 * BIN_SIZE + 1, 2 * BIN_SIZE)
+    for step in dict.fromkeys([max(len(band_starts) // SAMPLED_BAND_COUNT, 1), 1]):  # A sparse image needs every band.
+        indexes = band_starts[step // 2 :: step] + np.arange(2 * BIN_SIZE).reshape(2, BIN_SIZE, 1)
         with np.errstate(all="ignore"):
             pairs = rows[indexes].astype(np.float32)
             is_valid = unmasked_rows[indexes] & (pairs >= valid_range[0]) & (pairs <= valid_range[1])
-            first, second = np.where((is_valid & np.isfinite(pairs)).all(axis=0), pairs, 0).reshape(2, -1)
-            if not (differences := np.abs(first - second)).any():
-                continue
-            starts = np.arange(0, len(first), BLOCK_LENGTH)
-            squares, sums = (np.add.reduceat(terms, starts) for terms in (differences**2, first + second))
-            has_offset = sums < -np.sqrt(2 * BLOCK_LENGTH * squares)  # The mean is more than one sigma below zero.
-            dispersions = np.where(sums > 0, squares / sums, np.where(has_offset, 0, math.inf))[squares > 0]
-            dispersion = float(np.median(dispersions)) if len(dispersions) else 0.0
-        return max(float(differences[differences > 0].min()), dispersion)
+            pairs = np.where((is_valid & np.isfinite(pairs)).all(axis=0), pairs, 0)
+            if (differences := np.abs(pairs[0] - pairs[1])).any():
+                return max(float(differences[differences > 0].min()), _measure_dispersion(pairs))
     return math.inf
+
+
+def _measure_dispersion(pairs: NDArray[np.float32]) -> float:
+    """Return the variance over the mean. `pairs` is indexed by the bin of a pair, its row, the band and the column."""
+    columns = pairs.sum(axis=1).reshape(2, -1)
+    first, second = np.add.reduceat(columns, np.arange(0, columns.shape[1], BIN_SIZE), axis=1)
+    starts = np.arange(0, len(first), BLOCK_LENGTH)
+    squares, sums = (np.add.reduceat(terms, starts) for terms in ((first - second) ** 2, first + second))
+    has_offset = sums < -np.sqrt(2 * BLOCK_LENGTH * squares)  # The mean is more than one sigma below zero.
+    dispersions = np.where(sums > 0, squares / sums, np.where(has_offset, 0, math.inf))[squares > 0]
+    return float(np.median(dispersions)) if len(dispersions) else 0.0

@@ -22,8 +22,8 @@ Rules:
   that pixel. A neighboring peak does not cover a whole ray.
 - Dense spots do cover a ray, and they raise the variance of their tile. So a maximum that is no peak is a *cluster* if
   it passes the same tests against the brightest pixel of a circle around it, with the noise that this circle shows. A
-  ring or a streak crosses every circle. In a tile with more variance than photon counts have, lower maxima count too,
-  and need no neighbor: a hot pixel would stand out from the tile, unless many pixels around it are as bright.
+  ring or a streak crosses every circle. A tile is *crowded* if it has more variance than photon counts have, and far
+  more bright pixels than dark ones, unlike read noise. There, lower maxima count too, and need no neighbor.
 
 The kernel reads the panel once, into a ring buffer of floats that fits the second-level cache. Every invalid pixel and
 every position outside the panel is NaN there, so the search needs no bounds check. The arithmetic is in 32 bits and in
@@ -58,10 +58,9 @@ RAY_DISTANCES = range(14, 2, -1)  # A ray has one pixel at each of these distanc
 RAY_FACTOR = 1.5
 CIRCLE_RADII = (2.2, 3, 4, 5.5, 7)  # The first circle just excludes the eight neighbors.
 CIRCLE_RANGE_SIGMAS = 4  # The pixels of a circle span about this many standard deviations of their noise.
-MAX_DISPERSION = 2  # A tile is overdispersed if its variance exceeds that of photon counts by this factor.
-OVERDISPERSED_SIGMAS = (
-    1.5  # In such a tile, the maximum of a cluster exceeds the mean by this many standard deviations.
-)
+MAX_DISPERSION = 2  # The variance of a crowded tile exceeds that of photon counts by this factor.
+BRIGHT_SIGMAS = 1.5  # A bright or dark pixel differs from the mean of its tile by this many standard deviations.
+MIN_BRIGHT_RATIO = 3  # A crowded tile has more than this many bright pixels for each dark one.
 MARGIN = max(RAY_DISTANCES)  # The search of a tile reads up to this many pixels beyond it.
 BUFFER_ROW_COUNT = 2 * TILE_SIZE  # A power of two, and at least `TILE_SIZE + 2 * MARGIN`.
 PADDING = LANE_COUNT  # This many NaNs precede the buffer and follow each of its rows. It is at least `MARGIN`.
@@ -181,7 +180,7 @@ class _Search:
         code = self._code
         variables = [code.create_variable(value) for value in first_background]
         background, measurement_count = _Background(*variables), code.create_variable(1)
-        with code.loop_forever() as break_if:
+        with code.branch_if(first_background.has_outlier()), code.loop_forever() as break_if:
             clipped_background = self.measure_tile(row, column, background)
             break_if(clipped_background.pair_count == 0)
             for variable, value in zip(variables, clipped_background, strict=True):
@@ -191,16 +190,22 @@ class _Search:
             break_if(is_final | (measurement_count == MAX_MEASUREMENT_COUNT))
         return background
 
-    def is_overdispersed(self, background: _Background) -> Value:
-        photon_variance = self._gain * self._code.select_maximum(background.mean, self._gain * 0.5)
-        return background.variance > photon_variance * MAX_DISPERSION
-
-    def compute_cluster_threshold(self, background: _Background) -> Value:
-        """Return the value that the maximum of a cluster exceeds. It is at most the threshold of a peak."""
-        code = self._code
-        threshold = background.mean + code.compute_square_root(background.variance) * OVERDISPERSED_SIGMAS
-        threshold = code.select_minimum(threshold, background.threshold)
-        return code.select(self.is_overdispersed(background), threshold, background.threshold)
+    def find_bright_threshold(self, row: Value, column: Value, background: _Background) -> Value:
+        """Return the value that the bright pixels of a crowded tile exceed, or infinity for any other tile."""
+        code, threshold = self._code, self._code.create_variable(self._code.create_constant(math.inf, F32))
+        photon_variance = self._gain * code.select_maximum(background.mean, self._gain * 0.5)
+        with code.branch_if(background.variance > photon_variance * MAX_DISPERSION):
+            margin, balance = code.compute_square_root(background.variance) * BRIGHT_SIGMAS, code.create_variable(0)
+            highest, lowest = background.mean + margin, background.mean - margin
+            with code.loop_range(row, row + TILE_SIZE, 1) as pixel_row:
+                values = code.load(self.get_address(pixel_row, column), _TILE_ROW)
+                bright_count, dark_count = (
+                    flags.pack_bits().count_set_bits()
+                    for flags in (values > highest.broadcast(_TILE_ROW), values < lowest.broadcast(_TILE_ROW))
+                )
+                balance.increment(bright_count - dark_count * MIN_BRIGHT_RATIO)
+            threshold.assign(code.select(balance > 0, highest, math.inf))
+        return threshold
 
     @contextlib.contextmanager
     def _loop_columns(self, column: Value, column_bits: Value) -> Iterator[Value]:
@@ -365,7 +370,8 @@ def search_panel(
         with code.branch_if((site_index := increment_counter(SITE_COUNT)) < max_site_count):
             code.store(sites + site_index * SITE_SIZE, first_index + row * width + column)
 
-    def classify_maximum(row: Value, column: Value, background: _Background, significance: _Significance) -> None:
+    def classify_maximum(row: Value, column: Value, background: _Background, is_crowded: Value) -> None:
+        significance = search.measure_significance(row, column, background.mean, background.variance)
         is_above = code.load(search.get_address(row, column), F32) > background.threshold
         is_peak = code.create_variable(is_above & significance.is_peak())
         with code.branch_if(is_peak):  # No ray lowers the background, so the test against the tile only saves time.
@@ -378,7 +384,7 @@ def search_panel(
             add_site(row, column)
         is_isolated = significance.is_center_significant & (significance.is_peak() ^ 1)
         increment_counter(ISOLATED_COUNT, is_isolated.extend())
-        may_be_cluster = significance.has_enough_pixels | search.is_overdispersed(background)
+        may_be_cluster = significance.has_enough_pixels | is_crowded
         with code.branch_if(may_be_cluster & (is_peak ^ 1)):
             increment_counter(CLUSTER_COUNT, search.exceeds_circle(row, column, is_above ^ 1).extend())
 
@@ -402,13 +408,14 @@ def search_panel(
                 search.loop_saturated_corners(tile_row, tile_column) as (row, column),
             ):
                 add_site(row, column)
-            with code.branch_if(background.has_outlier() | search.is_overdispersed(background)):
-                background = search.clip_background(tile_row, tile_column, background)
-                threshold = search.compute_cluster_threshold(background)
-                with (
-                    search.loop_pixels_above(tile_row, tile_column, threshold) as (row, column),
-                    code.branch_if(search.is_local_maximum(row, column)),
-                ):
-                    significance = search.measure_significance(row, column, background.mean, background.variance)
-                    classify_maximum(row, column, background, significance)
+            has_outlier = background.has_outlier()
+            background = search.clip_background(tile_row, tile_column, background)
+            bright_threshold = search.find_bright_threshold(tile_row, tile_column, background)
+            threshold = code.select_minimum(bright_threshold, background.threshold)
+            with (
+                code.branch_if(has_outlier | (is_crowded := bright_threshold < math.inf)),
+                search.loop_pixels_above(tile_row, tile_column, threshold) as (row, column),
+                code.branch_if(search.is_local_maximum(row, column)),
+            ):
+                classify_maximum(row, column, background, is_crowded)
     return peak_count

@@ -28,7 +28,7 @@ from wedgeline.peakfinder.search import NEIGHBOR_SNR_FACTOR, PeakSearch, SearchR
 NEIGHBOR_COUNT = 8
 MAX_CHANCE_PEAK_COUNT = 1.0
 MAX_CHANCE_PEAK_FRACTION = 0.05  # An image with many peaks is not searched again for this share of them.
-MIN_GAIN_RATIO = 0.7  # An image whose own gain is a smaller fraction of the parameter is searched again.
+MIN_GAIN_RATIO = 0.6  # An image whose own gain is a smaller fraction of the parameter is searched again.
 SATURATED_KIND = "saturated"
 
 
