@@ -167,7 +167,8 @@ def compare_case(generator, dtype):
             is_valid &= ~pixel_mask
             is_saturated &= ~pixel_mask
         peaks, searched_count, *_, sites = peak_search.search_image(image)
-        assert sorted(sites.tolist()) == find_saturated_sites(is_saturated, parameters), (shape, dtype, parameters)
+        if searched_count:  # An empty valid range has no upper limit, and its frames are unclassified anyway.
+            assert sorted(sites.tolist()) == find_saturated_sites(is_saturated, parameters), (shape, dtype, parameters)
         result, expected_result = (
             (sorted(peaks.tolist()), searched_count),
             search_reference(image, is_valid, is_saturated, parameters),
