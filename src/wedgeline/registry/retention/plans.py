@@ -128,8 +128,10 @@ class PlanIndex:
 
     def group_size_classes(self) -> list[list[int]]:
         """Return the size classes in the order of their release. One with many small jobs follows all larger ones."""
-        late_classes = [each for each in SIZE_CLASSES[1:] if self._release_job_counts[each] > MAX_SMALL_JOB_COUNT]
-        return [[each for each in SIZE_CLASSES if each not in late_classes], *([each] for each in late_classes)]
+        job_counts = self._release_job_counts
+        late_classes = [each for each in SIZE_CLASSES[1:] if job_counts[each] > MAX_SMALL_JOB_COUNT]
+        first_classes = [each for each in SIZE_CLASSES if job_counts[each] and each not in late_classes]
+        return [group for group in (first_classes, *([each] for each in late_classes)) if group]
 
     def iter_release_plans(self, kind: WorkKind, size_classes: list[int]) -> Iterator[Plan]:
         """Like `iter_plans`, for the releases of `size_classes`."""
