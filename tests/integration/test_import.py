@@ -236,3 +236,44 @@ def test_import_of_an_interrupted_export_fails_and_has_an_uncertain_count(client
     text, numbers = import_incomplete_run(client, tmp_path, name)
     assert "its export is unfinished" in text and numbers == list(range(9))
     assert client.get_run(name).get_status().is_frame_count_uncertain
+
+
+def test_lost_added_metadata_is_named(client, tmp_path, name):
+    create_directory(tmp_path, lost_metadata_frames=[(3, 5)])
+    message, frame_numbers = import_incomplete_run(client, tmp_path, name)
+    assert ("added metadata of frames 3-5" in message, frame_numbers) == (True, list(range(9)))
+
+
+@pytest.mark.parametrize(
+    ("changes", "generation", "expected_texts"),
+    [
+        ({}, 1, []),
+        ({}, 0, ["frames 1 stay excluded"]),
+        ({"migration_warnings": ["no checksum"]}, 1, ["its migration reported: no checksum"]),
+        ({"confirmed_frames": [], "is_frame_count_uncertain": True}, 1, ["its registry was lost"]),
+    ],
+)
+def test_import_says_what_its_directory_could_not_know(
+    client, tmp_path, name, caplog, changes, generation, expected_texts
+):
+    directory = create_directory(tmp_path, **changes)
+    manifest = directory.read_manifest()
+    shutil.rmtree(directory.layout.manifest_directory)
+    directory.write_manifest(manifest, generation)
+    import_run(client, tmp_path, name)
+    messages = [record.getMessage() for record in caplog.records if record.name.endswith("importing")]
+    assert all(text in message for text, message in zip(expected_texts, messages, strict=True))
+
+
+@pytest.mark.parametrize("newer_name", ["a", "z"])
+def test_stage_comes_from_its_newest_directory(client, tmp_path, name, newer_name):
+    parent = create_directory(tmp_path / "run")
+    descriptor = msgspec.structs.replace(parent.descriptor, stage_names=["index"])
+    parent.write_manifest(msgspec.structs.replace(parent.read_manifest(), descriptor=descriptor))
+    descriptor = msgspec.structs.replace(parent.descriptor, name="run.index", run_id=9, parent_run_id=3, attachments={})
+    for directory_name, generation, exclusions in (("m", 1, []), (newer_name, 2, [Gap(4, 4, "jet")])):
+        (stage := RunDirectory(tmp_path / directory_name, descriptor)).claim()
+        manifest = msgspec.structs.replace(stage.read_manifest(), frame_count=10, excluded_frames=exclusions)
+        stage.write_manifest(manifest, generation)
+    (stage_run,) = import_run(client, tmp_path / "run", name).list_stages()
+    assert [gap.first_frame for gap in stage_run.get_status().excluded_frames] == [1, 4]

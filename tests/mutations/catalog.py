@@ -397,7 +397,7 @@ MUTATIONS = {
     "purge-without-reading-back": Mutation(
         "tests/faults/test_cluster_export.py::test_purge_frees_only_what_it_reads_back_and_names_an_absent_receiver",
         "frames 5 of run run",
-        [Replacement("cluster_export/frames.py", "held_rows |= task.rows & wedge.rows", "held_rows |= task.rows")],
+        [Replacement("cluster_export/frames.py", "return task.rows & wedge.rows", "return task.rows")],
     ),
     "skip-fencing-of-writers": Mutation(
         "tests/unit/storage/test_fenced_file.py::test_paused_writer_blocks_nobody_and_replaces_no_newer_file",

@@ -26,7 +26,7 @@ from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.link_stamp import list_record_paths
-from wedgeline.formats.manifest import Manifest, read_manifest
+from wedgeline.formats.manifest import Manifest, read_manifest, select_manifest
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.jungfrau.attachments import split_calibration
@@ -36,6 +36,7 @@ from wedgeline.protocol.added_metadata import MAX_CALL_CHUNK_COUNT
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, format_numbers
+from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 logger = logging.getLogger(__name__)
@@ -89,12 +90,32 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
             commands,
         )
         raise
+    for each in (manifest, *(stage_manifest for _, stage_manifest in stages)):
+        for text in _iter_doubts(each):
+            logger.warning("run %s of %s: %s", each.descriptor.name, path, text)
     if omissions:
         raise StorageError(
             f"run {run.name} is imported without {', '.join(omissions):.1000}; "
             "repair or restore those files, delete the run and import it again"
         )
     return run
+
+
+def _iter_doubts(manifest: Manifest) -> Iterator[str]:
+    """Yield what the directory could not know, and the new run may therefore have wrong."""
+    yield from (f"its migration reported: {text}" for text in manifest.migration_warnings or ())
+    if manifest.descriptor.processor is None:
+        return
+    if manifest.is_recovered and manifest.is_frame_count_uncertain and manifest.descriptor.parent_run_id is None:
+        yield "its registry was lost, so it lacks any pause or exclusion that no dump or archive had; check the run"
+    exclusions = (
+        gap for gap in manifest.excluded_frames if gap.reason not in (control.NON_HIT_REASON, DISCARDED_REASON)
+    )
+    if not manifest.generation and (frames := get_gap_frames(exclusions) - manifest.find_gap_exclusions()):
+        yield (
+            f"frames {format_numbers(frames)} stay excluded, although they may only have been late, which its version "
+            "did not record; `wedgeline run reprocess --no-exclusions` processes them"
+        )
 
 
 def _fill_run(
@@ -158,13 +179,14 @@ def _add_frame_metadata(client: Client, run: Run, directory: RunDirectory, manif
     """Return a description of what could not be read."""
     try:
         with name_path_in_errors("read", directory.layout.added_metadata_directory):
-            chunks = read_added_metadata(directory.layout, manifest).list_chunks()
+            metadata = read_added_metadata(directory.layout, manifest)
     except StorageError as error:
         return [f"its added frame metadata ({error})"]
-    store = ChunkStore(client.registry, client.records, run.info)
+    store, chunks = ChunkStore(client.registry, client.records, run.info), metadata.list_chunks()
     for start in range(0, len(chunks), MAX_CALL_CHUNK_COUNT):
         store.add_chunks(chunks[start : start + MAX_CALL_CHUNK_COUNT])
-    return []
+    lost_frames = metadata.lost_frames
+    return [f"added metadata of frames {format_numbers(lost_frames)}, which was lost"] if lost_frames else []
 
 
 def _find_run_name(path: Path, name: str | None) -> str:
@@ -216,20 +238,25 @@ def _group_exclusions(manifest: Manifest, arrived_frames: BitMap) -> dict[str, B
 
 
 def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[Stage, Manifest]]:
-    """The settings of a stage are in its own directory, which an archive has beside that of its parent."""
-    parent_key = parent.descriptor.registry_id, parent.descriptor.run_id
+    """The settings of a stage are with those of its parent, or in a directory beside it, as in an archive.
+
+    Of several such directories, the manifests count as if they were in one.
+    """
+    parent_key, parent_path = (parent.descriptor.registry_id, parent.descriptor.run_id), parent.path.resolve()
     for name in parent.descriptor.stage_names:
-        run_name = control.format_stage_run_name(parent.layout.run_name, name)
-        for path in parent.path.resolve().parent.glob(f"*/{glob.escape(run_name)}_manifests"):
+        run_name, candidates = control.format_stage_run_name(parent.layout.run_name, name), dict[Path, Manifest]()
+        for path in sorted(parent_path.parent.glob(f"*/{glob.escape(run_name)}_manifests")):
             manifest = read_manifest(ExportLayout(path.parent, run_name))
-            if manifest is None or (descriptor := manifest.descriptor).processor is None:
-                continue
-            if (descriptor.registry_id, descriptor.parent_run_id) == parent_key:
-                attachments, manifest = _read_run_files(RunDirectory.open(path.parent, run_name), omissions)
-                yield Stage(name, descriptor.processor, attachments=attachments, metadata=descriptor.metadata), manifest
-                break
-        else:
+            if manifest and (manifest.descriptor.registry_id, manifest.descriptor.parent_run_id) == parent_key:
+                candidates[path.parent] = manifest
+        paths = [parent_path] if parent_path in candidates else list(candidates)
+        paths.sort(key=lambda path: candidates[path].generation, reverse=True)
+        manifest = select_manifest([candidates[path] for path in paths])
+        if manifest is None or (descriptor := manifest.descriptor).processor is None:
             omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
+            continue
+        attachments, _ = _read_run_files(RunDirectory.open(paths[0], run_name), omissions)
+        yield Stage(name, descriptor.processor, attachments=attachments, metadata=descriptor.metadata), manifest
 
 
 def _has_missing_rows(payload: Payload) -> bool:

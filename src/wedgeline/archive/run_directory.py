@@ -47,7 +47,7 @@ from wedgeline.formats.export_layout import (
 )
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.link_stamp import list_record_paths
-from wedgeline.formats.manifest import Manifest, iter_manifests, read_manifest
+from wedgeline.formats.manifest import Manifest, iter_manifests, read_manifest, select_manifest
 from wedgeline.formats.metadata_csv import format_csv
 from wedgeline.formats.nxmx import load_start_message
 from wedgeline.formats.read_errors import has_content, read_unless_damaged
@@ -226,35 +226,71 @@ class RunDirectory:
         )
 
     def read_manifest(self) -> Manifest | None:
-        """Return the newest intact manifest of this run."""
+        """Return the intact manifest of this run that counts, as `select_manifest` chooses it."""
         with name_path_in_errors("read", self.layout.manifest_directory):
-            self._manifest_path, manifest = next(self._iter_manifests(), (None, None))
+            manifests = dict(self._iter_manifests())
+        self._manifest_path, manifest = next(iter(manifests), None), select_manifest(list(manifests.values()))
         return manifest
 
-    def write_manifest(self, manifest: Manifest, generation: int | None = None) -> None:
-        """Publish `manifest`, and remove the earlier ones. The default `generation` exceeds every existing one."""
+    def write_manifest(
+        self, manifest: Manifest, generation: int | None = None, validate_lease: Callable[[], None] | None = None
+    ) -> None:
+        """Publish `manifest`, and remove the earlier ones. The default `generation` exceeds every existing one.
+
+        `validate_lease` is called once every other writer is fenced, so a writer whose lease has ended publishes
+        nothing. A valid lease shows that the registry runs, so only such a writer removes a recovered manifest.
+        """
 
         def publish_manifest(staging: Staging) -> None:
-            old_manifests = list(self._iter_manifests())
-            next_generation = max((old.generation + 1 for _, old in old_manifests), default=1)
-            new = msgspec.structs.replace(
-                manifest,
-                generation=next_generation if generation is None else generation,
-                data_name=self.layout.data_name,
-                file_wedge_size=self._store.wedge_size,
-            )
-            path = self.layout.manifest_directory / f"{new.generation:020d}-{secrets.token_hex(4)}{MANIFEST_SUFFIX}"
-            create_subdirectory(self.path, path.parent)
-            publish_once(write_staged_file(path, encode_with_checksum(new), staging), path)
-            for old_path, old in old_manifests:
-                if old.generation <= new.generation:
-                    staging.remove_file(old_path)
-            for old_path in self.layout.list_manifest_paths() if self._has_registry and new.generation else ():
-                is_earlier = old_path != path and old_path.name.partition("-")[0] <= path.name.partition("-")[0]
-                if is_earlier and read_unless_damaged(old_path.read_bytes) is None:  # It would fail every reader.
-                    staging.remove_file(old_path)
+            old_manifests = dict(self._iter_manifests())
+            next_generation = max((old.generation + 1 for old in old_manifests.values()), default=1)
+            new = msgspec.structs.replace(manifest, generation=next_generation if generation is None else generation)
+            if validate_lease:
+                validate_lease()
+            replaced_paths = [
+                path
+                for path, old in old_manifests.items()
+                if (validate_lease if old.is_recovered else old.generation <= new.generation)
+            ]
+            self._publish_manifest(new, replaced_paths, staging)
 
         update_file(self.layout.manifest_directory, publish_manifest)
+
+    def update_manifest(self, update: Callable[[Manifest], Manifest]) -> Manifest:
+        """Replace the manifests with `update` of the one that counts, and return that. This needs no registry.
+
+        The read and the write are one fenced step, so nothing that another writer has published is lost.
+        """
+
+        def publish_manifest(staging: Staging) -> Manifest:
+            old_manifests = dict(self._iter_manifests())
+            if (old := select_manifest(list(old_manifests.values()))) is None:
+                raise StorageError(
+                    f"{self.layout.manifest_directory} has no intact manifest of run {self.descriptor.name}"
+                )
+            new = self._locate_manifest(msgspec.structs.replace(update(old), generation=old.generation))
+            if new != old or len(old_manifests) > 1:
+                new = msgspec.structs.replace(new, generation=new.successor_generation)
+                self._publish_manifest(new, old_manifests, staging)
+            return new
+
+        return update_file(self.layout.manifest_directory, publish_manifest)
+
+    def _locate_manifest(self, manifest: Manifest) -> Manifest:
+        return msgspec.structs.replace(
+            manifest, data_name=self.layout.data_name, file_wedge_size=self._store.wedge_size
+        )
+
+    def _publish_manifest(self, manifest: Manifest, replaced_paths: Iterable[Path], staging: Staging) -> None:
+        path = self.layout.manifest_directory / f"{manifest.generation:020d}-{secrets.token_hex(4)}{MANIFEST_SUFFIX}"
+        create_subdirectory(self.path, path.parent)
+        publish_once(write_staged_file(path, encode_with_checksum(self._locate_manifest(manifest)), staging), path)
+        for old_path in replaced_paths:
+            staging.remove_file(old_path)
+        for old_path in self.layout.list_manifest_paths() if self._has_registry and manifest.generation else ():
+            is_earlier = old_path != path and old_path.name.partition("-")[0] <= path.name.partition("-")[0]
+            if is_earlier and read_unless_damaged(old_path.read_bytes) is None:  # It would fail every reader.
+                staging.remove_file(old_path)
 
     # Attachments
 
@@ -329,7 +365,7 @@ class RunDirectory:
         except StorageError:
             return False
         payload = format_csv(metadata)
-        if metadata.keys and not has_content(path, payload):
+        if (metadata.keys or manifest.masked_chunk_ids) and not has_content(path, payload):
             update_file(path, write_table)
         return True
 

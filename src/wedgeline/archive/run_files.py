@@ -29,6 +29,7 @@ from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.result_batch import create_entry
 from wedgeline.formats.result_file import ExportedResult, ResultFile
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.formats.run_knowledge import replace_lost_chunks
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import read_mapped_contents
 from wedgeline.jungfrau.attachments import list_calibration_parts
@@ -94,7 +95,7 @@ class RunFiles:
         self._awaits_receivers = awaits_receivers
         self._skipped_frames = BitMap()
         self._metadata_chunk_count = 0
-        self._lost_metadata_frames = BitMap()
+        self._lost_chunks: dict[int, list[tuple[int, int]]] = {}
 
     def _create_object_reader(self, info: control.RunInfo) -> ObjectReader:
         """A reader that leaves out directories reports no loss, because one of those may have the object."""
@@ -151,7 +152,7 @@ class RunFiles:
         self.directory.add_metadata_chunks(new_payloads)
         self._metadata_chunk_count = len(payloads) + len(new_payloads)
         lost_entries = [entry for entry in absent_entries if entry.pointer.object_id not in new_payloads]
-        self._lost_metadata_frames = get_chunk_frames(lost_entries)
+        self._lost_chunks = {each.pointer.object_id: list_intervals(get_chunk_frames([each])) for each in lost_entries}
         return not lost_entries
 
     def load_original_start(self) -> None:
@@ -177,17 +178,17 @@ class RunFiles:
     ) -> DerivedFiles:
         """Write a manifest unless the directory has one of the job's generation. An export passes no `results`."""
         old_manifest = self.directory.read_manifest()
-        is_verification = old_manifest is not None and old_manifest.generation >= job.generation
-        if is_verification:
+        if old_manifest and old_manifest.generation >= job.generation and not old_manifest.is_recovered:
             return self.directory.regenerate_derived_files(history, validate_lease)
-        self.directory.write_manifest(manifest := self._create_manifest(old_manifest, results), job.generation)
+        manifest = self._create_manifest(old_manifest, results)
+        self.directory.write_manifest(manifest, job.generation, validate_lease)
         # The scrub verifies the link files of an archive. An export has none, so only `--follow` omits that.
         verifies_links = results is None and not self._awaits_receivers
         derived = self.directory.regenerate_derived_files(history, validate_lease, verifies_links)
         has_pending_frames = manifest.is_finished and manifest.pending_frames
         if has_pending_frames and manifest.get_pending_frames() <= derived.frames | derived.stub_frames:
             # Other slots have written the last wedge files meanwhile. The master file lists them, so no job follows.
-            self.directory.write_manifest(replace(manifest, pending_frames=UNSET), job.generation)
+            self.directory.write_manifest(replace(manifest, pending_frames=UNSET), job.generation, validate_lease)
             derived = self.directory.regenerate_derived_files(history, validate_lease, verifies_links=False)
         return derived
 
@@ -205,6 +206,7 @@ class RunFiles:
         return frames
 
     def _create_manifest(self, old_manifest: Manifest | None, results: ArchivedResults | None) -> Manifest:
+        first_position = self._client.registry.seen_position
         status, old = self.run.get_status(), old_manifest or Manifest(descriptor=self.directory.descriptor)
         exports = self._client.registry.call(control.GetExports(self.run.info.run_id), control.ExportList)
         discarded_frames = decode_bitmap(exports.discarded_frames)
@@ -229,11 +231,12 @@ class RunFiles:
             metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
             label_version=status.label_version,
-            lost_metadata_frames=list_intervals(self._lost_metadata_frames) or UNSET,
+            pause_positions=(first_position, self._client.registry.seen_position),
         )
         # An archive has had each released frame, unless an earlier archive has it. An export has yet to copy those.
         released_frames = decode_bitmap(exports.released_frames) if results else BitMap()
         pending_frames = self._find_pending_frames(manifest, old, released_frames)
+        manifest = replace_lost_chunks(manifest, self._lost_chunks)
         return replace(manifest, pending_frames=list_intervals(pending_frames) or UNSET)
 
     def update_results(self, earlier_objects: Sequence[RecordSet]) -> ArchivedResults:

@@ -24,11 +24,11 @@ from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.source import ArchiveDirectory, GroupKeys, open_source
 from wedgeline.cli.terminal import escape_text, print_diagnostic
-from wedgeline.cluster_export.knowledge import group_gaps
 from wedgeline.cluster_export.report import ClusterExport
 from wedgeline.config import load_config
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_file import ResultFormat, get_index_path
+from wedgeline.formats.run_knowledge import group_gaps
 from wedgeline.protocol.gaps import format_gaps, format_intervals, list_unexcluded_gaps
 from wedgeline.protocol.records import format_numbers
 from wedgeline.units import format_count, format_size
@@ -250,6 +250,11 @@ def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
             print(f"  attachments {', '.join(run.lost_attachments)} are missing: they were released, or are lost")
         if run.lost_wedges:
             print(f"  the results of wedges {format_intervals(run.lost_wedges)} are missing, and are computed again")
+        if run.lost_metadata_frames:
+            frames_text = format_intervals(run.lost_metadata_frames)
+            print(
+                f"  added metadata of frames {frames_text} is missing: it is lost, or two calls contradict each other"
+            )
         if run.is_unnamed:
             print("  these frames have no descriptor: their run was being deleted, or only a --dump has its name")
     written_size = format_size(sum(run.written_bytes for run in export.runs))

@@ -72,7 +72,7 @@ def iter_wedge_contents(location: FrameLocation, wedge_index: int) -> Iterator[W
         # An archiver can replace a file by a successor between the listing and the read.
         while paths := [path for path in list_record_paths(layout, wedge_index) if path not in seen_paths]:
             seen_paths.update(paths)
-            all_contents = list(map(read_mapped_contents, paths))
+            all_contents = [read_mapped_contents(path, restores_types=True) for path in paths]
             yield from filter(None, all_contents)
             if all(all_contents):
                 return

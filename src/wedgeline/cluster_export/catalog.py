@@ -3,11 +3,15 @@
 A run is known from a run directory, from a dump or from its descriptor on the receivers. Frames that belong to no known
 run get an *unnamed run*, whose id is that of the frame set. No attachment is assigned to it, as that would be a guess.
 
-A receiver that was down during a deletion still has the run. That run counts as *deleted* if a dump has its tombstone,
-or if a later run has had its name, because no two runs of a registry have one name at the same time.
+A receiver that was down during a deletion still has the run, and so has an older dump. That run counts as *deleted* if
+a dump has its tombstone, or if a later run has had its name, because no two runs of a registry have one name at the
+same time. Runs of one name that this does not order are *ambiguous*, and none of them gets that name as its directory.
 """
 
-from collections.abc import Collection, Sequence
+import contextlib
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from wedgeline.archive.run_directory import RunDirectory
@@ -39,6 +43,7 @@ class Catalog:
     frame_sets: list[FrameSetEntry]  # Those that the receivers store first, so that they get the plain names.
     other_collection_ids: list[int]  # They have only objects, and belong to no known run.
     deleted_run_ids: set[int]
+    ambiguous_run_ids: set[int]
 
 
 def is_unnamed(descriptor: RunDescriptor) -> bool:
@@ -74,18 +79,57 @@ def _read_descriptor(source: RecordSource, collection_id: int) -> RunDescriptor 
 
 
 def find_replaced_runs(
-    runs: Collection[RunDescriptor], dumped_runs: Sequence[RunDescriptor], stored_ids: set[int]
+    runs: Collection[RunDescriptor],
+    dumped_runs: Sequence[RunDescriptor],
+    stored_ids: set[int],
+    proven_ids: Collection[int] = (),
 ) -> set[int]:
     """Return the ids of the `runs` whose name a later run has had.
 
-    A descriptor is stored before its run exists, so it can be that of a refused creation. Only a dump or the run's own
-    frames prove that the later run has existed. A run with granted ids proves nothing, and nothing is proved of it: its
-    descriptor can have a name that was taken, and its id can be lower than that of an older run.
+    A descriptor is stored before its run exists, so it can be that of a creation which lost a race for the name. A
+    dump, the run's own frames or `proven_ids` prove that the later run has existed, and with it the stages that it was
+    created with. A run with granted ids proves nothing, and nothing is proved of it: its descriptor can have a name
+    that was taken, and its id can be lower than that of an older run.
     """
-    runs, dumped_runs = ([run for run in group if not run.has_granted_ids] for group in (runs, dumped_runs))
-    original_runs = [run for run in runs if run.original_run is None and run.frame_set_id in stored_ids]
-    newest_ids = {run.name: run.run_id for run in sorted([*dumped_runs, *original_runs], key=lambda run: run.run_id)}
+    existing_ids = {run.run_id for run in runs if run.original_run is None and run.frame_set_id in stored_ids}
+    existing_ids |= {*proven_ids, *(run.run_id for run in dumped_runs)}
+    runs = sorted((run for run in runs if not run.has_granted_ids), key=lambda run: run.run_id)
+    newest_ids = {run.name: run.run_id for run in runs if not existing_ids.isdisjoint([run.run_id, run.parent_run_id])}
     return {run.run_id for run in runs if run.run_id < newest_ids.get(run.name, 0)}
+
+
+def _has_registry_state(directory: RunDirectory) -> bool:
+    """Return whether a registry has written to `directory`, directly or through a dump, so that its run has existed."""
+    with contextlib.suppress(WedgelineError):  # The export of that run reports the error.
+        if manifest := directory.read_manifest():
+            return not manifest.is_recovered or bool(manifest.pause_positions)
+    return False
+
+
+def _group_namesakes(runs: Iterable[RunDescriptor]) -> list[list[RunDescriptor]]:
+    """Return each group of several `runs` with one name, oldest run first. It has no run with granted ids."""
+    groups = defaultdict[str, list[RunDescriptor]](list)
+    for run in sorted(runs, key=lambda run: run.run_id):
+        if not run.has_granted_ids:
+            groups[run.name].append(run)
+    return [group for group in groups.values() if len(group) > 1]
+
+
+def _prove_later_runs(source: RecordSource, group: list[RunDescriptor], stored_ids: set[int]) -> Iterator[int]:
+    """Yield the ids of the runs in `group`, which have one name, that cannot have lost a race to an earlier one.
+
+    The registry reserves an id only while the name is free. So an earlier run was deleted by then if it has a result
+    with a lower token. It was also deleted if no receiver has its descriptor. And only a run that exists gets results.
+    """
+    tokens = {}
+    for run in group:
+        attachment_ids = {entry.object_id for entry in run.attachments.values()}
+        versions = StoredObjects(source, run.run_id).versions
+        tokens[run.run_id] = {each.object_id for each in versions if not each.is_descriptor} - attachment_ids
+    for earlier, later in itertools.pairwise(run.run_id for run in group):
+        is_removed = earlier not in stored_ids and later in stored_ids and not source.has_unlisted_records
+        if tokens[later] or is_removed or min(tokens[earlier], default=later) < later:
+            yield later
 
 
 def read_catalog(
@@ -126,5 +170,14 @@ def read_catalog(
         for entry in entries.values()
         if entry.is_stored or any(descriptor.run_id in relevant_ids for descriptor in entry.descriptors)
     ]
-    deleted_ids = find_replaced_runs(runs.values(), dumped_runs, stored_ids).union(tombstones)
-    return Catalog(sorted(frame_sets, key=lambda entry: not entry.is_stored), other_ids, deleted_ids)
+    groups = _group_namesakes(runs.values())
+    names = {group[0].name for group in groups}
+    proven_ids = {key for group in groups for key in _prove_later_runs(source, group, stored_ids)}
+    proven_ids |= {
+        each.descriptor.run_id for each in directories if each.descriptor.name in names and _has_registry_state(each)
+    }
+    deleted_ids = find_replaced_runs(runs.values(), dumped_runs, stored_ids, proven_ids).union(tombstones)
+    groups = _group_namesakes(run for run in runs.values() if run.run_id not in deleted_ids)
+    # A run that stores frames and has none has nothing to lose, whether it has existed or not.
+    ambiguous_ids = {run.run_id for group in groups if group[-1].original_run for run in group}
+    return Catalog(sorted(frame_sets, key=lambda entry: not entry.is_stored), other_ids, deleted_ids, ambiguous_ids)

@@ -7,10 +7,10 @@ from typing import TypeVar
 
 from pyroaring import BitMap
 
-from wedgeline.cluster_export.knowledge import RELEASED_REASON, RunKnowledge, select_reasons
 from wedgeline.errors import UnavailableError
 from wedgeline.formats.run_descriptor import RunDescriptor
-from wedgeline.protocol.control import AcceptedResult
+from wedgeline.formats.run_knowledge import LOST_REASON, RELEASED_REASON, Reasons, RunKnowledge
+from wedgeline.protocol.control import AcceptedResult, ChunkEntry
 from wedgeline.protocol.records import ObjectPointer, Row
 from wedgeline.registry.dump import load_dump
 from wedgeline.registry.model.packed_parts import PartMissError, ReadPart
@@ -41,6 +41,11 @@ class DumpReader:
             return RunKnowledge()
         frame_set, copies = run.frame_set, self._state.copies.get_frame_copies(run.info.frame_set_id)
         omissions = {each.reason: each.frames for each in run.classify_exclusions()}
+        rejections: Reasons = {}  # These are not cut at the count. Nobody has rejected a late frame.
+        for table in (each.exclusions for each in (run.parent, run) if each):
+            for reason, frames in table.by_reason.items():
+                rejections[reason] = rejections.get(reason, BitMap()) | (frames - table.gaps)
+        position = self._state.head.position
         return RunKnowledge(
             frame_set.extent,
             frame_set.is_finished and not frame_set.is_frame_count_uncertain,
@@ -49,14 +54,16 @@ class DumpReader:
             copies.discarded.numbers,
             frame_set.failures,
             {RELEASED_REASON: copies.released.numbers},
-            select_reasons(omissions, run.excluded - run.exclusions.gaps),  # Nobody has rejected a late frame.
+            rejections,
             omissions,
             run.completed,
             expected_frame_count=run.info.expected_frame_count,
-            late_frames=run.find_late_frames(),
+            late_frames=run.find_late_frames() | (run.parent.find_late_frames() if run.parent else BitMap()),
             pause_reason=run.record.pause_reason,
             labels=get_labels(self._state, run),
             label_version=get_label_version(self._state, run),
+            pause_positions=(position, position),
+            lost_frames={LOST_REASON: copies.find_lost_frames()},
         )
 
     def list_saved_rows(self, frame_set_id: int, frames: BitMap, read_part: PartReader) -> list[Row]:
@@ -66,9 +73,14 @@ class DumpReader:
         rows = self._call_with_parts(partial(frame_set.get_rows, frames), read_part)
         return [] if rows is None else [row for row in rows.tolist() if row[2]]  # A lost row has the checksum 0.
 
-    def list_chunk_pointers(self, frame_set_id: int) -> list[ObjectPointer]:
+    def list_chunk_entries(self, frame_set_id: int) -> list[ChunkEntry]:
         frame_set = self._state.frame_sets.get(frame_set_id)
-        return [entry.pointer for entry in frame_set.chunks.entries] if frame_set else []
+        return frame_set.chunks.entries if frame_set else []
+
+    def is_archive_path(self, path: Path) -> bool:
+        """Return whether the archivers of the dump's registry wrote to `path`."""
+        archive = self._state.copies.archive
+        return archive is not None and bool(archive.marker_id) and archive.paths[0].path == bytes(path)
 
     def iter_results(self, run_id: int, read_part: PartReader) -> Iterator[AcceptedResult]:
         """Yield the accepted results, except those of a lost part."""

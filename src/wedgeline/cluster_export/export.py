@@ -5,12 +5,14 @@ interrupted at any point. The manifest comes last, and `purge.py` frees no frame
 """
 
 import itertools
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-import msgspec
+from msgspec import UNSET
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.archive.pool import resolve_process_count
@@ -18,35 +20,46 @@ from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, 
 from wedgeline.archive.shared_calibration import update_shared_calibration
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.cluster import probes
-from wedgeline.cluster_export.added_metadata import export_chunks
-from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
-from wedgeline.cluster_export.directories import VERSION_INFIX, find_run_directories, format_version_id
+from wedgeline.cluster_export.added_metadata import ExportedChunks, export_chunks
+from wedgeline.cluster_export.catalog import Catalog, FrameSetEntry, is_unnamed, read_catalog
+from wedgeline.cluster_export.directories import (
+    VERSION_INFIX,
+    find_run_directories,
+    format_version_id,
+    record_run_error,
+    validate_mount,
+)
 from wedgeline.cluster_export.dump_reader import DumpReader
 from wedgeline.cluster_export.frames import Location, WedgePool, WedgeProcessor, WriteTask
-from wedgeline.cluster_export.knowledge import (
-    DELETED_REASON,
-    FoundFrames,
-    RunKnowledge,
-    create_manifest,
-    find_declared_count,
-    infer_labels,
-)
 from wedgeline.cluster_export.objects import ObjectExporter, list_directory_objects
 from wedgeline.cluster_export.report import ClusterExport, RunExport
 from wedgeline.cluster_export.source import RecordSource
 from wedgeline.cluster_export.survey import Survey, survey_receivers
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
+from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.formats.run_knowledge import (
+    DELETED_REASON,
+    FoundFrames,
+    RunKnowledge,
+    create_manifest,
+    find_declared_count,
+    get_lost_chunks,
+    infer_knowledge,
+    unite_frames,
+)
 from wedgeline.jungfrau.attachments import list_calibration_parts
 from wedgeline.protocol.gaps import get_interval_numbers, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
-from wedgeline.protocol.records import CALIBRATION_ATTACHMENT
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, find_wedges
 from wedgeline.protocol.tables import RecordArray, get_numbers
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 NO_VERSION_REASON = "it has no further version"
+RUNNING_REGISTRY_TEXT = "registry {} is running, so only `wedgeline archive` may archive its runs"
+PROBE_TIME_SHARE = 0.05  # At most this share of the time goes into asking whether the registry has returned.
 
 # Each item has a wedge index and that wedge's copies. The indexes ascend.
 WedgeCopies = Iterable[tuple[int, RecordArray]]
@@ -63,7 +76,13 @@ def export_cluster(
     """Write the runs of `registry_id`, or by default of every earlier registry, to directories in `root`."""
     job_count, root = resolve_process_count("the number of jobs", job_count), root.resolve()
     dump, is_archive = DumpReader(dump_path) if dump_path else None, (root / MARKER_NAME).exists()
-    directories = find_run_directories(root)
+    validate_mount(root)
+    if dump and not is_archive and dump.is_archive_path(root) and root.exists() and not any(root.iterdir()):
+        raise PreconditionError(
+            f"{root} is empty, but {dump_path} has it as the archive; mount it, or if it is lost, name another path"
+        )
+    problems: dict[str, None] = {}
+    directories = find_run_directories(root, problems)
     survey = survey_receivers(config, dump.receivers if dump else ())
     exported_ids = directories.keys() & {dump.registry_id} if dump else set()
     registry_ids = _select_registry_ids(config, survey, registry_id, exported_ids, is_archive)
@@ -75,15 +94,16 @@ def export_cluster(
     with name_path_in_errors("create", root):
         root.mkdir(parents=True, exist_ok=True)
         sync_ancestors(root)
-    report, problems = ClusterExport(registry_ids=registry_ids, is_archive=is_archive), dict(survey.problems)
-    problems |= dict.fromkeys(dump.list_problems() if dump else ())
+    report = ClusterExport(registry_ids=registry_ids, is_archive=is_archive)
+    problems |= survey.problems | dict.fromkeys(dump.list_problems() if dump else ())
     for each_id in registry_ids:
         with (
             RecordSource(config, each_id, survey) as source,
             WedgePool(source, job_count, report_progress) as pool,
         ):
             own_dump = dump if dump and dump.registry_id == each_id else None
-            _RegistryExporter(source, pool, root, own_dump, report).export_runs(directories[each_id])
+            may_return = is_archive and any(reply.registry_id == each_id for reply in survey.replies.values())
+            _RegistryExporter(source, pool, root, own_dump, report, may_return).export_runs(directories[each_id])
             source.list_registries()  # A disk that has failed meanwhile can have made its frames look corrupt.
         problems |= source.problems
     report.problems = list(problems)
@@ -115,7 +135,7 @@ def _select_registry_ids(
     if registry_id not in (*earlier_ids, *present_ids):
         raise InvalidRequestError(f"no receiver holds records of registry {registry_id!r:.100}; {summary}")
     if registry_id in present_ids and is_archive and registry_id in _find_running_registries(config):
-        raise PreconditionError(f"registry {registry_id} is running, so only `wedgeline archive` may archive its runs")
+        raise PreconditionError(RUNNING_REGISTRY_TEXT.format(registry_id))
     return [registry_id]
 
 
@@ -133,29 +153,41 @@ def _scan_frames(directory: RunDirectory, history: LinkHistory) -> tuple[BitMap,
     return frames, BitMap().union(*(summary.stub_frames for summary in summaries))
 
 
-def _load_version_lists(directories: Sequence[RunDirectory]) -> FoundFrames:
-    """Return the confirmed and the conflicting frames of `directories`, which share their wedge files.
+def _record_confirmations(directory: RunDirectory) -> None:
+    """Make the manifest a recovered one, which lists as confirmed what the directory has before its first export.
 
-    What a directory has before its first export is confirmed. Its manifest records that before the export adds a frame,
-    so that an export which is interrupted confirms nothing.
+    That precedes every addition, so that an export which is interrupted confirms nothing.
     """
+
+    def add_confirmations(manifest: Manifest) -> Manifest:
+        if manifest.is_recovered:
+            return manifest
+        frames = BitMap.union(*_scan_frames(directory, LinkHistory()))
+        chunk_ids = sorted(directory.read_metadata_chunks().keys() | get_lost_chunks(manifest).keys() - {0})
+        return replace(manifest, confirmed_frames=list_intervals(frames), confirmed_chunk_ids=chunk_ids or UNSET)
+
+    directory.update_manifest(add_confirmations)
+
+
+def _load_version_lists(directories: Sequence[RunDirectory]) -> FoundFrames:
+    """Return the confirmed and the conflicting frames of `directories`, which share their wedge files."""
     found = FoundFrames()
-    for directory in directories:
-        if (manifest := directory.read_manifest()) is None:
-            continue
-        if (intervals := manifest.confirmed_frames) is None:
-            intervals = list_intervals(BitMap.union(*_scan_frames(directory, LinkHistory())))
-            generation = None if manifest.generation else 0
-            directory.write_manifest(msgspec.structs.replace(manifest, confirmed_frames=intervals), generation)
-        found.confirmed_frames |= get_interval_numbers(intervals)
+    for manifest in filter(None, map(RunDirectory.read_manifest, directories)):
+        found.confirmed_frames |= get_interval_numbers(manifest.confirmed_frames or ())
         found.conflicting_frames |= get_interval_numbers(manifest.conflicting_frames)
     return found
+
+
+def _find_damaged_frames(directory: RunDirectory, frames: BitMap) -> BitMap:
+    """Return the `frames` of which the disk has no intact copy. An index lists a corrupt frame like any other."""
+    wedge_indexes = find_wedges(frames, directory.wedges.wedge_size)
+    return frames.difference(BitMap(), *(directory.read_wedge(index).frames for index in wedge_indexes))
 
 
 def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescriptor:
     """Return a run that only stores frames, and has the metadata and the attachments of `run`."""
     suffix = f"{VERSION_INFIX}{version_number}"
-    return msgspec.structs.replace(
+    return replace(
         run,
         name=run.name.encode()[: MAX_NAME_LENGTH - len(suffix)].decode(errors="ignore") + suffix,
         registry_id=format_version_id(run.registry_id, version_number),
@@ -176,41 +208,52 @@ class _RegistryExporter:
     root: Path
     dump: DumpReader | None
     report: ClusterExport
-    deleted_run_ids: set[int] = field(default_factory=set)
-    frame_sets: list[FrameSetEntry] = field(default_factory=list)
+    may_return: bool  # No reset has ended the registry, and `root` is an archive that its archivers may write again.
+    catalog: Catalog = field(init=False)
+    next_probe_time: float = 0.0
 
     def export_runs(self, directories: Sequence[RunDirectory]) -> None:
         dumped_runs, tombstones = (self.dump.list_descriptors(), self.dump.tombstones) if self.dump else ((), ())
-        catalog = read_catalog(self.source, directories, dumped_runs, tombstones)
-        self.deleted_run_ids, self.frame_sets = catalog.deleted_run_ids, catalog.frame_sets
-        for entry in catalog.frame_sets:
-            try:
+        self.catalog, problems = read_catalog(self.source, directories, dumped_runs, tombstones), self.source.problems
+        for entry in self.catalog.frame_sets:
+            self._refuse_running_registry()
+            with record_run_error(problems, f"run {entry.descriptors[0].name} is not exported in full"):
                 self._export_frame_set(entry)
-            except (StorageError, PreconditionError) as error:
-                self.source.problems[f"run {entry.descriptors[0].name} is not exported in full: {error}"] = None
-        for collection_id in catalog.other_collection_ids:
-            objects = ObjectExporter(self.source, collection_id, [self.root])
-            self.report.unassigned_object_count += objects.keep_unassigned(set())
+        for collection_id in self.catalog.other_collection_ids:
+            with record_run_error(problems, f"collection {collection_id:#x} is not exported"):
+                objects = ObjectExporter(self.source, collection_id, [self.root])
+                self.report.unassigned_object_count += objects.keep_unassigned(set())
+
+    def _refuse_running_registry(self) -> None:
+        """Stop an export that the registry's return has made needless. No manifest depends on this check."""
+        if self.may_return and (start_time := time.monotonic()) >= self.next_probe_time:
+            if self.source.registry_id in _find_running_registries(self.source.config):
+                raise PreconditionError(RUNNING_REGISTRY_TEXT.format(self.source.registry_id))
+            self.next_probe_time = start_time + (time.monotonic() - start_time) / PROBE_TIME_SHARE
 
     def _claim_directory(self, entry: FrameSetEntry, descriptor: RunDescriptor) -> RunDirectory:
         directory = entry.find_directory(descriptor)
-        if directory is None and descriptor.run_id in self.deleted_run_ids:
-            name = f"{descriptor.name}@deleted-{descriptor.run_id}-{descriptor.creation_time:.0f}"
+        is_deleted = descriptor.run_id in self.catalog.deleted_run_ids
+        if directory is None and (is_deleted or descriptor.run_id in self.catalog.ambiguous_run_ids):
+            name = f"{descriptor.name}@{'deleted-' * is_deleted}{descriptor.run_id}-{descriptor.creation_time:.0f}"
             directory = RunDirectory(self.root / name, descriptor)
         directory = directory or choose_run_directory(self.root, descriptor)
         directory.claim()
+        _record_confirmations(directory)
         return directory
 
     def _export_frame_set(self, entry: FrameSetEntry) -> None:
         directories = [self._claim_directory(entry, descriptor) for descriptor in entry.descriptors]
         knowledge: dict[int, list[RunKnowledge]] = {}  # The lists are keyed by run id.
         for directory in directories:
-            inferred = infer_labels(directory.descriptor, knowledge)
+            inferred = infer_knowledge(directory.descriptor, knowledge)
             knowledge[directory.descriptor.run_id] = [*self._collect_knowledge(directory), inferred]
         shared = list(itertools.chain(*knowledge.values()))
         for directory in directories:
             self._export_objects(directory)
-        self._export_added_metadata(entry, directories)
+        entries = self.dump.list_chunk_entries(entry.frame_set_id) if self.dump else []
+        chunks = export_chunks(ObjectExporter(self.source, entry.frame_set_id, [self.root]), directories, entries)
+        self.report.unassigned_object_count += chunks.unassigned_count
         # Only a run that version 0.1.0 has reprocessed has wedge files of another size than its source.
         for wedge_size in dict.fromkeys(directory.wedges.wedge_size for directory in directories):
             first, *others = group = [each for each in directories if each.wedges.wedge_size == wedge_size]
@@ -222,14 +265,14 @@ class _RegistryExporter:
             for other in others:
                 other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), _create_history())
             for directory in group:
-                self._finish_directory(directory, knowledge[directory.descriptor.run_id], shared, found)
+                self._finish_directory(directory, knowledge[directory.descriptor.run_id], shared, found, chunks)
                 found.written_bytes = 0  # The other directories share the files.
             self._export_versions(entry, first, deferred)
 
     def _collect_knowledge(self, directory: RunDirectory) -> list[RunKnowledge]:
         manifest = directory.read_manifest()
         knowledge = [RunKnowledge.from_manifest(manifest)] if manifest else []
-        if directory.descriptor.run_id in self.deleted_run_ids:
+        if directory.descriptor.run_id in self.catalog.deleted_run_ids:
             knowledge.append(RunKnowledge(pause_reason=DELETED_REASON))
         return [self.dump.describe_run(directory.descriptor.run_id), *knowledge] if self.dump else knowledge
 
@@ -244,21 +287,13 @@ class _RegistryExporter:
         descriptors = {version for version in objects.stored.versions if version.is_descriptor}
         self.report.unassigned_object_count += objects.keep_unassigned(list_directory_objects(directory) | descriptors)
 
-    def _export_added_metadata(self, entry: FrameSetEntry, directories: list[RunDirectory]) -> None:
-        objects = ObjectExporter(self.source, entry.frame_set_id, [self.root])
-        pointers = self.dump.list_chunk_pointers(entry.frame_set_id) if self.dump else []
-        problems, unassigned_count = export_chunks(objects, directories, pointers)
-        self.report.unassigned_object_count += unassigned_count
-        for problem in problems:
-            self.source.problems[f"run {entry.descriptors[0].name} is not exported in full: {problem}"] = None
-
     def _update_calibration(self, directory: RunDirectory) -> list[str]:
         """Add the calibration that the run names as its `calibration_run`. Return its file name if it is lost."""
         return [] if update_shared_calibration(directory, self._iter_calibrations) else [CALIBRATION_ATTACHMENT]
 
     def _iter_calibrations(self, run_name: str) -> Iterator[bytes]:
         """An attachment that was released is only in the directory that the archive has for its run."""
-        for entry in self.frame_sets:
+        for entry in self.catalog.frame_sets:
             for descriptor in (each for each in entry.descriptors if each.name == run_name):
                 pointers, names = descriptor.to_run_info().attachments, list_calibration_parts(descriptor.attachments)
                 objects = ObjectExporter(self.source, descriptor.run_id, [self.root])
@@ -303,7 +338,7 @@ class _RegistryExporter:
             if not deferred:
                 return
             descriptor = _describe_version_run(run_directory.descriptor, version_number)
-            descriptor = msgspec.structs.replace(descriptor, wedge_size=run_directory.wedges.wedge_size)
+            descriptor = replace(descriptor, wedge_size=run_directory.wedges.wedge_size)
             directory = self._claim_directory(entry, descriptor)
             for name, payload in run_directory.read_attachments().items():
                 directory.add_attachment(name, payload)
@@ -311,24 +346,36 @@ class _RegistryExporter:
             found.conflicting_frames = BitMap()
             every_frame = {NO_VERSION_REASON: BitMap(range(MAX_FRAME_COUNT))}
             knowledge = [RunKnowledge(gap_reasons=every_frame, gap_exclusions=every_frame)]
-            self._finish_directory(directory, knowledge, knowledge, found)
+            self._finish_directory(directory, knowledge, knowledge, found, ExportedChunks())
 
     def _finish_directory(
-        self, directory: RunDirectory, own: list[RunKnowledge], shared: list[RunKnowledge], found: FoundFrames
+        self,
+        directory: RunDirectory,
+        own: list[RunKnowledge],
+        shared: list[RunKnowledge],
+        found: FoundFrames,
+        chunks: ExportedChunks,
     ) -> None:
         """Write the manifest and the derived files, and add the run to the report."""
         descriptor, history = directory.descriptor, LinkHistory()
         lost_attachments = sorted(descriptor.attachments.keys() - directory.read_attachments().keys())
         lost_attachments += self._update_calibration(directory)
         found.frames, found.stub_frames = _scan_frames(directory, history)
-        manifest = create_manifest(descriptor, own, shared, found)
-        old = directory.read_manifest()
-        chunk_count = max(len(directory.read_metadata_chunks()), old.metadata_chunk_count if old else 0)
-        manifest = msgspec.structs.replace(manifest, metadata_chunk_count=chunk_count)
-        if old is None or manifest != msgspec.structs.replace(old, generation=0, data_name="", file_wedge_size=0):
-            directory.write_manifest(manifest)
+        found.frames -= _find_damaged_frames(
+            directory, found.frames & unite_frames(each.lost_frames for each in shared)
+        )
+        found.result_wedges = BitMap(entry.wedge_index for entry, _ in directory.open_results().iter_results())
+        found.has_unlisted_records = self.source.has_unlisted_records
+        chunk_count = len(directory.read_metadata_chunks())
+
+        def merge_manifest(old: Manifest) -> Manifest:
+            """`old` has what an archiver or a backup may have added since the start of this run's export."""
+            latest = RunKnowledge.from_manifest(old)
+            new = chunks.update_manifest(create_manifest(descriptor, [*own, latest], [*shared, latest], found))
+            return replace(new, metadata_chunk_count=max(chunk_count, old.metadata_chunk_count))
+
+        manifest = directory.update_manifest(merge_manifest)
         derived = directory.regenerate_derived_files(history)
-        result_wedges = BitMap(entry.wedge_index for entry, _ in directory.open_results().iter_results())
         self.report.runs.append(
             RunExport(
                 name=descriptor.name,
@@ -338,14 +385,15 @@ class _RegistryExporter:
                 is_frame_count_uncertain=manifest.is_frame_count_uncertain,
                 exported_frame_count=len(derived.frames - derived.corrupt_frames),
                 written_bytes=found.written_bytes,
-                result_count=len(result_wedges),
+                result_count=len(found.result_wedges),
                 gaps=derived.master.gaps,
                 excluded_frames=manifest.excluded_frames,
                 conflicting_frames=list_intervals(found.conflicting_frames),
                 lost_attachments=lost_attachments,
-                lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - result_wedges),
+                lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - found.result_wedges),
+                lost_metadata_frames=manifest.lost_metadata_frames or [],
                 is_unnamed=is_unnamed(descriptor),
-                is_deleted=descriptor.run_id in self.deleted_run_ids,
+                is_deleted=descriptor.run_id in self.catalog.deleted_run_ids,
                 pause_reason=manifest.pause_reason,
             )
         )

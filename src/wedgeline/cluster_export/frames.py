@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from pyroaring import BitMap
@@ -30,9 +31,11 @@ from wedgeline.cluster_export.survey import Survey
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import WedgelineError
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.records import Row
 from wedgeline.protocol.tables import RecordArray
+from wedgeline.storage.fenced_file import name_path_in_errors
 
 TASKS_PER_PROCESS = 4  # Submitted ahead of the oldest unfinished one.
 
@@ -83,7 +86,9 @@ class WriteOutcome:
 
 @dataclass(frozen=True)
 class ReadTask:
-    locations: list[Location]  # All these directories have the same wedge size.
+    # All these directories have the same wedge size. The first are those of the runs, and the others hold versions.
+    run_locations: list[Location]
+    version_locations: list[Location]
     wedge_index: int
     rows: set[Row]
 
@@ -133,16 +138,31 @@ class WedgeProcessor:
         )
 
     def select_held_rows(self, task: ReadTask) -> set[Row]:
-        """Return the rows of `task` of which a directory has an intact and durable frame."""
-        held_rows: set[Row] = set()
-        for location in task.locations:
+        """Return the rows of `task` that the directory of every run has, or else a version directory.
+
+        An operator may keep only some of the runs. Directories that share their files by hard links are read once.
+        """
+        by_files = {self._identify_files(each, task.wedge_index): each for each in task.run_locations}
+        run_rows = [self._read_held_rows(location, task) for location in by_files.values()]
+        held_rows = set.intersection(*run_rows) if run_rows else set()
+        for location in task.version_locations:
             if held_rows != task.rows:
-                directory = self.open_directory(location)
-                with contextlib.suppress(ForeignFileError):
-                    wedge = directory.read_wedge(task.wedge_index)
-                    directory.wedges.confirm_wedge(wedge, has_link=False)
-                    held_rows |= task.rows & wedge.rows
+                held_rows |= self._read_held_rows(location, task)
         return held_rows
+
+    def _identify_files(self, location: Location, wedge_index: int) -> frozenset[tuple[int, int]]:
+        with name_path_in_errors("read", location.layout.path):
+            statuses = map(Path.stat, list_record_paths(location.layout, wedge_index))
+            return frozenset((status.st_dev, status.st_ino) for status in statuses)
+
+    def _read_held_rows(self, location: Location, task: ReadTask) -> set[Row]:
+        """Return the rows of `task` of which the directory has an intact and durable frame."""
+        directory = self.open_directory(location)
+        with contextlib.suppress(ForeignFileError):
+            wedge = directory.read_wedge(task.wedge_index)
+            directory.wedges.confirm_wedge(wedge, has_link=False)
+            return task.rows & wedge.rows
+        return set()
 
 
 def _select_own_rows(versions: Versions, wedge: Wedge, task: WriteTask, takes_any_version: bool) -> set[Row]:

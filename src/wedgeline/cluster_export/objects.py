@@ -8,6 +8,7 @@ descriptor. It is written to a write-once tar file, so that a purge loses nothin
 import glob
 import heapq
 import io
+import itertools
 import tarfile
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
@@ -155,6 +156,10 @@ class ObjectExporter:
                 if version in absent_versions:
                     del absent_versions[version]
                     yield version, payload
+
+    def iter_objects(self) -> Iterator[tuple[ObjectVersion, bytes]]:
+        """Yield each intact object of the receivers, and then of the tar files."""
+        return itertools.chain(self.stored.iter_intact(sorted(self.stored.versions)), self._files.iter_objects())
 
     def read_object(self, pointer: ObjectPointer) -> bytes | None:
         return next((payload for _, payload in self._iter_intact([ObjectVersion.from_pointer(pointer)])), None)

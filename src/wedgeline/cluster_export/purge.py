@@ -3,6 +3,8 @@
 Rules:
 - A copy goes only if this command has just read a record with its size and checksum from the disk of the export. A
   corrupt copy of that record goes too, because its row says which record it was.
+- That record must be in the directory of every run over it. `unnamed-ID/` and a user's copy do not stand in for one,
+  because the operator deletes those.
 - A frame must also be accounted for by the manifest of a finished export, because nothing can finish it afterwards.
 - The objects of a frame set and of its runs stay while one of its frames may, and a run's descriptor goes last.
   Another export of the remainder therefore still has its names and attachments.
@@ -23,9 +25,13 @@ from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, sync_ancestors
 from wedgeline.cluster_export.added_metadata import classify_objects
 from wedgeline.cluster_export.catalog import FrameSetEntry, is_unnamed, read_catalog
-from wedgeline.cluster_export.directories import find_run_directories
+from wedgeline.cluster_export.directories import (
+    find_run_directories,
+    is_version_directory,
+    record_run_error,
+    validate_mount,
+)
 from wedgeline.cluster_export.frames import Location, ReadTask, WedgePool, WedgeProcessor
-from wedgeline.cluster_export.knowledge import UNREADABLE_REASON, group_gaps
 from wedgeline.cluster_export.objects import StoredObjects, UnassignedFiles, list_directory_objects
 from wedgeline.cluster_export.report import ClusterPurge, Remainder
 from wedgeline.cluster_export.source import NO_COPIES, CopySpool, RecordSource, group_versions, list_rows
@@ -33,6 +39,7 @@ from wedgeline.cluster_export.survey import survey_receivers
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.run_knowledge import UNREADABLE_REASON, group_gaps
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import format_numbers
 from wedgeline.protocol.tables import RecordArray, get_numbers
@@ -55,7 +62,9 @@ def purge_cluster(
     job_count, root = resolve_process_count("the number of jobs", job_count), root.resolve()
     if not root.is_dir():
         raise InvalidRequestError(f"{root} is not a directory; name the one that `wedgeline export cluster` wrote")
-    directories = find_run_directories(root)
+    validate_mount(root)
+    unread_directories: dict[str, None] = {}  # They matter only if their records remain.
+    directories = find_run_directories(root, unread_directories)
     survey = survey_receivers(config)
     report, problems = ClusterPurge(registry_ids=survey.earlier_registry_ids), dict(survey.problems)
     for registry_id in report.registry_ids:
@@ -66,16 +75,18 @@ def purge_cluster(
             purger = _RegistryPurger(source, pool, root, drops_corrupt_records, report)
             catalog = read_catalog(source, directories[registry_id])
             for entry in catalog.frame_sets:
-                purger.purge_frame_set(entry)
+                with record_run_error(source.problems, f"run {entry.descriptors[0].name} is not purged"):
+                    purger.purge_frame_set(entry)
             for collection_id in catalog.other_collection_ids:
-                purger.purge_objects(collection_id, f"collection {collection_id:#x}", None)
+                with record_run_error(source.problems, f"collection {collection_id:#x} is not purged"):
+                    purger.purge_objects(collection_id, f"collection {collection_id:#x}", None)
             source.purge_empty_segments()
             replies = source.list_registries()
         problems |= source.problems
         if not (problems or report.remainders):  # Success needs each receiver's word that it has nothing left.
             names = [name for name, reply in replies.items() if registry_id in reply.earlier_registry_ids]
             problems = dict.fromkeys(f"{name} still has segments of registry {registry_id}" for name in names)
-    report.problems = list(problems)
+    report.problems = list(problems | unread_directories if report.remainders else problems)
     return report
 
 
@@ -120,10 +131,17 @@ class _RegistryPurger:
             self.report.remainders.append(Remainder(f"objects of {owner}", _sum_sizes(copies), reason))
 
     def purge_frame_set(self, entry: FrameSetEntry) -> None:
-        manifests = {each: manifest for each in entry.directories if (manifest := _read_finished_manifest(each))}
+        own_directories = list(filter(None, map(entry.find_directory, entry.descriptors)))
+        run_ids = {descriptor.run_id for descriptor in entry.descriptors}
+        versions = [
+            each for each in entry.directories if is_version_directory(each) and each.descriptor.run_id in run_ids
+        ]
+        manifests = {
+            each: manifest for each in own_directories + versions if (manifest := _read_finished_manifest(each))
+        }
         is_purged = self._purge_frames(entry, manifests)
         if is_purged:
-            is_purged = self._purge_frame_set_objects(entry, list(manifests))
+            is_purged = self._purge_frame_set_objects(entry, [each for each in own_directories if each in manifests])
         else:
             parts = self.source.list_object_copies(entry.frame_set_id)
             self._add_object_remainder(f"the frames of run {entry.descriptors[0].name}", parts, NEEDED_REASON)
@@ -162,13 +180,15 @@ class _RegistryPurger:
             absences = manifest.gaps + manifest.lost_frames + manifest.earlier_frames
             accounted_frames |= BitMap(range(manifest.frame_count)) - get_gap_frames(absences)
             unreadable_frames |= group_gaps(absences).get(UNREADABLE_REASON, BitMap())
-        locations = list(map(Location.create, manifests))
+        locations = [Location.create(each) for each in manifests if not is_version_directory(each)]
+        version_locations = [Location.create(each) for each in manifests if is_version_directory(each)]
         submitted_copies: deque[RecordArray] = deque()
 
         def iter_tasks() -> Iterator[ReadTask]:
             for wedge_index, copies in source.iter_wedge_copies(entry.frame_set_id, wedge_size):
                 submitted_copies.append(copies)
-                yield ReadTask(locations, wedge_index, {row for row in list_rows(copies) if row[0] in accounted_frames})
+                rows = {row for row in list_rows(copies) if row[0] in accounted_frames}
+                yield ReadTask(locations, version_locations, wedge_index, rows)
 
         remaining_frames, remaining_bytes = defaultdict[str, BitMap](BitMap), defaultdict[str, int](int)
         with contextlib.closing(CopySpool()) as purgeable:

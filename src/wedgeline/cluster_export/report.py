@@ -22,6 +22,8 @@ class RunExport(msgspec.Struct, kw_only=True):
     conflicting_frames: list[tuple[int, int]]  # They have a version in a directory `RUN.version-N`.
     lost_attachments: list[str]
     lost_wedges: list[tuple[int, int]]  # Their accepted results are in neither the directory nor the receivers.
+    # Added metadata of these frames is lost, or is omitted because two calls contradict each other.
+    lost_metadata_frames: list[tuple[int, int]] = []
     is_unnamed: bool = False  # The frames have no descriptor.
     is_deleted: bool = False  # The run was deleted before the loss, so whatever it lacks is no omission.
     pause_reason: str | None = None  # The field has the meaning of `Manifest.pause_reason`.
@@ -29,7 +31,7 @@ class RunExport(msgspec.Struct, kw_only=True):
     @property
     def has_omissions(self) -> bool:
         gaps = list_unexcluded_gaps(self.gaps, self.excluded_frames)
-        return bool(gaps or self.lost_attachments or self.lost_wedges)
+        return bool(gaps or self.lost_attachments or self.lost_wedges or self.lost_metadata_frames)
 
 
 class ClusterExport(msgspec.Struct, kw_only=True):

@@ -58,8 +58,9 @@ def read_added_metadata(layout: ExportLayout, manifest: Manifest) -> AddedMetada
             f"{path} has {len(payloads)} intact chunks of added frame metadata, expected "
             f"{manifest.metadata_chunk_count}; restore that directory from a backup"
         )
+    object_ids = sorted(payloads.keys() - set(manifest.masked_chunk_ids or ()))
     try:
-        metadata = AddedMetadata(decode_chunk(payloads[object_id]) for object_id in sorted(payloads))
+        metadata = AddedMetadata(decode_chunk(payloads[object_id]) for object_id in object_ids)
     except InvalidRequestError as error:
         raise StorageError(f"the files in {path} contradict each other: {error}") from None
     metadata.lost_frames = get_interval_numbers(manifest.lost_metadata_frames or ())

@@ -9,6 +9,7 @@ that does not show its values exactly, the `FrameMap` of a wedge file therefore 
 """
 
 import functools
+import re
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -33,6 +34,7 @@ MAX_KEY_LENGTH = 200
 ROWS_PER_CHUNK = 4096
 ROWS_PER_WRITE = 1 << 20
 _FILL_VALUES = {"u": 0, "i": 0, "f": np.nan, "O": ""}  # The fill values are keyed by the kind of the data type.
+_JSON_START = re.compile(r'[\["]|[\d.e+-]+$|null$')  # `_format_value` has written a list, bytes or a number.
 _format_scalar = functools.lru_cache(4096, typed=True)(groups.format_value)
 
 
@@ -92,7 +94,7 @@ class MetadataCollector:
         self._omitted_keys: set[str] = set()
 
     def add_row(self, row_index: int, metadata: object) -> None:
-        for key, value in _flatten_map(metadata if isinstance(metadata, dict) else {"user_data": metadata}):
+        for key, value in _flatten_metadata(metadata):
             has_column = key in self._values or (len(self._values) < MAX_COLUMN_COUNT and len(key) <= MAX_KEY_LENGTH)
             if has_column and len(_format_value(value)) <= MAX_VALUE_LENGTH:
                 self._values[key][row_index] = value
@@ -101,12 +103,35 @@ class MetadataCollector:
 
     def create_table(self) -> MetadataTable:
         columns = {key: _create_column(values, _choose_dtype(values)) for key, values in self._values.items()}
-        original_values = {
-            key: msgspec.msgpack.encode(_wrap_large_integers(values))
-            for key, values in self._values.items()
-            if not _is_column_exact(columns[key], values)
-        }
-        return MetadataTable(columns, frozenset(self._omitted_keys), original_values)
+        return MetadataTable(columns, frozenset(self._omitted_keys), _encode_original_values(columns, self._values))
+
+
+def find_ambiguous_rows(table: MetadataTable) -> set[int]:
+    """Return the rows in which a table from `read_metadata` may show a converted value: 0, 1, or JSON as text."""
+    row_indexes: set[int] = set()
+    for values, is_present in table.columns.values():
+        if values.dtype.hasobject:
+            is_ambiguous = np.array([_JSON_START.match(text) is not None for text in values], np.bool_)
+        else:
+            is_ambiguous = np.isin(values, (0, 1)) & (values.dtype != np.uint8)
+        row_indexes.update(np.flatnonzero(is_ambiguous & (is_present != 0)).tolist())
+    return row_indexes
+
+
+def restore_original_values(table: MetadataTable, rows: Mapping[int, object]) -> MetadataTable:
+    """Return `table` with the types that its values have in `rows`, the metadata of some images by row index."""
+    columns = {
+        key: [
+            value if is_present else None for value, is_present in zip(*(each.tolist() for each in column), strict=True)
+        ]
+        for key, column in table.columns.items()
+        if column.values.dtype != np.uint8
+    }
+    for row_index, metadata in rows.items():
+        for key, value in _flatten_metadata(metadata):
+            if key in columns and columns[key][row_index] is not None:
+                columns[key][row_index] = value
+    return MetadataTable(table.columns, table.omitted_keys, _encode_original_values(table.columns, columns))
 
 
 def write_metadata(file: h5py.File, row_count: int, tables: Mapping[int, MetadataTable]) -> list[str]:
@@ -157,6 +182,14 @@ def _format_table_value(value: object) -> str:
     return _format_scalar(value) if isinstance(value, int | float) else msgspec.json.encode(value).decode()
 
 
+def _encode_original_values(columns: Mapping[str, Column], values_by_key: Mapping[str, list[Any]]) -> dict[str, bytes]:
+    return {
+        key: msgspec.msgpack.encode(_wrap_large_integers(values))
+        for key, values in values_by_key.items()
+        if not _is_column_exact(columns[key], values)
+    }
+
+
 def _is_column_exact(column: Column, values: Sequence[Any]) -> bool:
     """Return whether `column` has each of `values` with its type."""
     if column.values.dtype.hasobject:
@@ -173,6 +206,10 @@ def _wrap_large_integers(value: object) -> object:
     if isinstance(value, int) and value < -(2**63):
         return msgspec.msgpack.Ext(0, b"%x" % value)
     return value
+
+
+def _flatten_metadata(metadata: object) -> Iterator[tuple[str, Any]]:
+    return _flatten_map(metadata if isinstance(metadata, dict) else {"user_data": metadata})
 
 
 def _flatten_map(entries: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:

@@ -2,9 +2,12 @@
 
 Each version is a file of its own, whose name starts with its generation. The intact file with the highest generation
 counts, so copying a backup over the directory never brings back an earlier state.
+
+Only a registry issues generations. A *recovered* manifest, which `export cluster` has written without one, can be older
+or newer than any other, and can know less. So the manifests of a directory that has one are merged, fact by fact.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,6 +21,7 @@ from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import validate_name
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import Gap
 
 FORMAT_VERSION = 1
@@ -57,6 +61,26 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # These saved frames have never been in a wedge file of the directory, so their absence from it is not a loss.
     pending_frames: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
     code_difference: str | msgspec.UnsetType = msgspec.UNSET  # It is that of the run's status, if that has one.
+    # The following fields are unset before version 0.4.2, and while they are empty.
+    # These are the frames of each chunk behind `lost_metadata_frames`, keyed by object id. The id 0 is an unknown one.
+    lost_chunks: dict[int, list[tuple[int, int]]] | msgspec.UnsetType = msgspec.UNSET
+    # In a recovered manifest, these chunks are known to have been committed. In any other, all are.
+    confirmed_chunk_ids: list[int] | msgspec.UnsetType = msgspec.UNSET
+    masked_chunk_ids: list[int] | msgspec.UnsetType = msgspec.UNSET  # Readers skip these chunks of the files.
+    # The registry had `pause_reason` at some position from the first of these to the second.
+    pause_positions: tuple[Position, Position] | msgspec.UnsetType = msgspec.UNSET
+    # An operator has excluded these `gaps` for their content, so they stay excluded if they are found.
+    rejected_gaps: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
+    migration_warnings: list[str] | msgspec.UnsetType = msgspec.UNSET  # Each says what a migration could not verify.
+
+    @property
+    def is_recovered(self) -> bool:
+        return self.confirmed_frames is not None
+
+    @property
+    def successor_generation(self) -> int:
+        """The generation of a recovered manifest that follows. It stays 0 for one that only claims its directory."""
+        return self.generation + 1 if self.generation or self.is_finished else 0
 
     def get_labels(self) -> dict[str, str]:
         return self.descriptor.initial_labels if self.labels is None else self.labels
@@ -70,7 +94,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     def find_gap_exclusions(self) -> BitMap:
         """Return the excluded frames that a new run would process if it had them, since nobody has rejected them."""
         unsaved_frames = get_gap_frames(self.gaps) | get_interval_numbers(self.late_frames)
-        return get_gap_frames(self.excluded_frames) & unsaved_frames
+        return (get_gap_frames(self.excluded_frames) & unsaved_frames) - get_interval_numbers(self.rejected_gaps or ())
 
     def describes_run(self, descriptor: RunDescriptor) -> bool:
         """A directory from before 0.3.0 names no registry, so the creation time identifies its run."""
@@ -102,7 +126,17 @@ def iter_manifests(layout: ExportLayout, skips_unreadable: bool = False) -> Iter
 
 
 def read_manifest(layout: ExportLayout) -> Manifest | None:
-    return next((manifest for _, manifest in iter_manifests(layout)), None)
+    return select_manifest([manifest for _, manifest in iter_manifests(layout)])
+
+
+def select_manifest(manifests: Sequence[Manifest]) -> Manifest | None:
+    """Return what counts of `manifests`, which are in the order of `iter_manifests`."""
+    manifests = [each for each in manifests if each.describes_run(manifests[0].descriptor)]
+    if len(manifests) > 1 and any(each.is_recovered for each in manifests):
+        from wedgeline.formats.run_knowledge import merge_manifests  # That module imports this one.
+
+        return merge_manifests(manifests)
+    return next(iter(manifests), None)
 
 
 def _decode_manifest(path: Path, payload: bytes) -> Manifest:

@@ -20,6 +20,7 @@ structure without a checksum, and HDF5 can loop for ever on a corrupt one.
 """
 
 import contextlib
+import dataclasses
 import math
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Iterator, Mapping
@@ -52,7 +53,9 @@ from wedgeline.formats.frame_metadata import (
     EncodedTable,
     MetadataCollector,
     MetadataTable,
+    find_ambiguous_rows,
     read_metadata,
+    restore_original_values,
     write_metadata,
 )
 from wedgeline.formats.hdf5 import create_group, escape_name, h5py, read_field, write_attributes, write_field
@@ -324,15 +327,22 @@ def read_stored_contents(path: Path) -> WedgeContents | None:
     return read_contents(path)
 
 
-def read_mapped_contents(path: Path) -> WedgeContents | None:
+def read_mapped_contents(path: Path, restores_types: bool = False) -> WedgeContents | None:
     """Like `read_stored_contents`, but only the checksum of the `FrameMap` is verified, so nothing else is read.
 
-    That suits a reader of the frames' metadata, and never a verification of the file.
+    That suits a reader of the frames' metadata, and never a verification of the file. A map from before version 0.4.1
+    lacks the contents. With `restores_types`, the frames whose values the datasets may have converted are then read.
     """
     with contextlib.suppress(*CORRUPTION_ERRORS):
         if (frame_map := read_frame_map(path, FrameMap[msgspec.Raw])) and frame_map.encoded_contents:
             return _decode_contents(frame_map)
-    return read_contents(path)
+    if (contents := read_contents(path)) is None or not restores_types:
+        return contents
+    numbers = {contents.first_frame + index for index in find_ambiguous_rows(contents.metadata)}
+    payloads = iter_intact_payloads(path, numbers, verifies_chunks=False) if numbers else ()
+    stubs = [*contents.stubs.values(), *(FrameStub.create(row[0], payload) for row, payload in payloads)]
+    rows = {stub.number - contents.first_frame: stub.metadata for stub in stubs if stub.number in numbers}
+    return dataclasses.replace(contents, metadata=restore_original_values(contents.metadata, rows))
 
 
 def _read_map_if_damaged(path: Path, state: ChecksumState) -> FrameMap[list[MappedFrame]] | None:

@@ -31,7 +31,7 @@ from wedgeline.migration.results import (
 from wedgeline.protocol.gaps import get_gap_frames, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import find_wedges, format_numbers
-from wedgeline.protocol.status import Gap
+from wedgeline.protocol.status import UNREPORTED_REASON, Gap
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 LOSS_REASON = "its wedge file was damaged or absent when the directory was migrated"
@@ -147,6 +147,7 @@ def _create_manifest(run: RunPlan, directory: RunDirectory) -> Manifest:
         earlier_frames=_subtract_frames(earlier_frames or [], frames),
         discarded_frames=list_intervals(discarded_frames),
         accepted_wedges=list_intervals(convert_results(directory)) if run.is_archived else [],
+        migration_warnings=run.limits or msgspec.UNSET,
     )
     if (master := run.master) is None:
         index = read_old_result_index(run.layout.results_path)
@@ -171,6 +172,10 @@ def _create_manifest(run: RunPlan, directory: RunDirectory) -> Manifest:
         gaps=[gap for gap in absent_gaps if gap.reason not in other_reasons],
         lost_frames=sorted(lost_frames, key=lambda gap: gap.first_frame),
         excluded_frames=master.excluded_frames,
+        # No earlier version recorded which exclusions were of gaps. Only this reason shows it.
+        late_frames=list_intervals(
+            frames & get_gap_frames(gap for gap in master.excluded_frames if gap.reason == UNREPORTED_REASON)
+        ),
         discarded_frames=list_intervals(discarded_frames),
     )
 
@@ -187,9 +192,10 @@ def _reserve_primary_paths(run: RunPlan, manifest: Manifest) -> None:
 def _publish_manifest(run: RunPlan, directory: RunDirectory, manifest: Manifest) -> None:
     """The manifest of an archiver or an export stays. That of an earlier migration gets what it has lacked.
 
-    Such a one exists if an old backup was copied over the directory, or if a lost description was put back.
+    Such a one exists if an old backup was copied over the directory, or if a lost description was put back. A
+    recovered manifest stays too, and readers merge it with this one.
     """
-    stored = list(iter_manifests(directory.layout))
+    stored = [(path, each) for path, each in iter_manifests(directory.layout) if not each.is_recovered]
     if stored and (old := stored[0][1]).generation != MIGRATED_GENERATION:
         return
     if stored and not (run.master and _get_progress(manifest) > _get_progress(old)):

@@ -9,6 +9,7 @@ from wedgeline.protocol.placement import ReceiverState
 
 ARCHIVE_LOSS_REASON = "released, and its archive file was later found damaged or absent"
 DISCARDED_REASON = "discarded: no hit"
+UNREPORTED_REASON = "no sender saved it"
 # A JUNGFRAU's gateway has stored the frames of these gaps in another run.
 UNCONVERTED_GAP_REASON = "the calibration does not fit the frame, so it is stored raw in the run with -unconverted"
 CONVERTED_GAP_REASON = "the frame has no unconverted piece; see the run without -unconverted"

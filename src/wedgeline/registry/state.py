@@ -11,6 +11,7 @@ from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol.control import FailedFrames, RunInfo
 from wedgeline.protocol.placement import Membership, ReceiverInfo, list_primaries
 from wedgeline.protocol.records import ID_COUNTER_BITS, RecordTable, Series, decode_bitmap
+from wedgeline.protocol.status import UNREPORTED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.changes import ChangeFeed
@@ -19,7 +20,6 @@ from wedgeline.registry.damaged_records import DamagedRecords
 from wedgeline.registry.history import History
 from wedgeline.registry.model.copies import FileCopies
 from wedgeline.registry.model.frame_set import (
-    UNREPORTED_REASON,
     FrameSet,
     Rows,
     parse_rows,

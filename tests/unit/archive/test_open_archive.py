@@ -506,11 +506,13 @@ def test_table_names_each_scalar_as_a_worker_does(tmp_path):
     assert table["value"].tolist() == [find_group_name({"value": value}, ["value"]) for value in values]
 
 
-@pytest.mark.xfail(strict=True, reason="The HDF5 datasets of a wedge file have 1 for True if the key has numbers too")
-def test_wedge_file_of_0_4_0_keeps_booleans_apart_from_numbers(tmp_path, monkeypatch):
+@pytest.mark.parametrize("values", [[True, 1, 0], [False, 0.5, 1.0], [True, "1", "text"], [[1, 2], "[1,2]", 2.5]])
+def test_wedge_file_of_0_4_0_keeps_booleans_apart_from_numbers(tmp_path, monkeypatch, values):
     monkeypatch.setattr(wedge_file, "encode_contents", lambda contents: b"")  # Such a file has only the datasets.
-    run = open_run(create_run_with_values(tmp_path / "run", [True, 1, 0] * 3))
-    assert run.read_image_metadata(BitMap([0, 1]), 0).group_frames(["value"]).keys() == {"True", "1"}
+    run = open_run(create_run_with_values(tmp_path / "run", values * 3))
+    groups = run.read_image_metadata(BitMap(range(3)), 0).group_frames(["value"])
+    names = {number: name for name, frames in groups.items() for number in frames}
+    assert names == {number: find_group_name({"value": value}, ["value"]) for number, value in enumerate(values)}
 
 
 def test_table_has_the_crystal_counts_of_a_commit_if_the_payload_has_none(tmp_path):

@@ -1,13 +1,16 @@
 """The manifest that follows from the frames found, and from what a dump or an earlier manifest knows."""
 
+import msgspec
 import pytest
 from pyroaring import BitMap
 
-from wedgeline.cluster_export import knowledge
-from wedgeline.cluster_export.knowledge import FoundFrames, RunKnowledge, create_manifest
+from wedgeline.formats import run_knowledge as knowledge
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.formats.run_knowledge import FoundFrames, RunKnowledge, create_manifest
 from wedgeline.protocol.control import RunInfo
+from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import Gap
 
 DESCRIPTOR = RunDescriptor.create("registry", RunInfo(1, 2, "run", "processor", 4, [], b"{}", {}), 0.0)
@@ -73,3 +76,39 @@ def test_exclusion_of_a_gap_does_not_hide_the_frame_that_filled_it():
     )
     manifest = create_stable_manifest([RunKnowledge.from_manifest(old)], FoundFrames(BitMap([0, 1, 3])))
     assert manifest.excluded_frames == [Gap(0, 0, "ice"), Gap(2, 2, "not delivered")]
+
+
+def test_exclusion_of_frames_that_were_not_taken_yet_is_permanent():
+    old = Manifest(descriptor=DESCRIPTOR, frame_count=2, excluded_frames=[Gap(3, 7, "ice")])
+    manifest = create_stable_manifest([RunKnowledge.from_manifest(old)], FoundFrames(BitMap([0, 1, 2, 3, 5])))
+    assert (manifest.excluded_frames, list(manifest.find_gap_exclusions())) == ([Gap(3, 7, "ice")], [])
+
+
+def test_frames_that_a_result_lacks_are_late_when_they_are_found():
+    unsent = [Gap(1, 1, "not delivered")]
+    old = Manifest(descriptor=DESCRIPTOR, frame_count=3, gaps=unsent, excluded_frames=unsent, accepted_wedges=[(0, 0)])
+    manifest = create_stable_manifest([RunKnowledge.from_manifest(old)], FoundFrames(BitMap(range(6))))
+    assert (manifest.late_frames, list(get_gap_frames(manifest.excluded_frames))) == ([(1, 1), (3, 3)], [1, 3])
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    ("batches", "expected_reason"), [((6, 7), None), ((4, 7), "check"), ((1, 2), "check"), (None, "check")]
+)
+def test_pause_ends_only_with_a_source_that_is_known_to_be_newer(batches, expected_reason, step):
+    paused = RunKnowledge(pause_reason="check", pause_positions=(Position(1, 3), Position(1, 5)))
+    other = RunKnowledge(pause_positions=batches and tuple(Position(1, batch) for batch in batches))
+    assert create_stable_manifest([paused, other][::step], FoundFrames()).pause_reason == expected_reason
+
+
+def test_frame_is_not_called_unsaved_while_a_receiver_is_unread():
+    first = create_stable_manifest([], FoundFrames(BitMap([1]), has_unlisted_records=True))
+    assert first.gaps == [Gap(0, 0, knowledge.UNLISTED_REASON)]
+    second = create_stable_manifest([RunKnowledge.from_manifest(first)], FoundFrames(BitMap([1])))
+    assert second.gaps == [Gap(0, 0, knowledge.ABSENT_REASON)]
+
+
+def test_stage_inherits_the_exclusions_that_only_its_parent_has():
+    stage = msgspec.structs.replace(DESCRIPTOR, run_id=3, parent_run_id=1)
+    inferred = knowledge.infer_knowledge(stage, {1: [RunKnowledge(exclusions={"ice": BitMap([1])})]})
+    assert create_stable_manifest([inferred], FoundFrames(BitMap(range(3)))).excluded_frames == [Gap(1, 1, "ice")]

@@ -143,15 +143,11 @@ def test_invalid_group_keys_are_refused(group_by):
 def test_cluster_export_never_decides_between_unconfirmed_chunks():
     columns = [(0, [True, True]), (1, [False, False]), (5, [True])]
     stored = {key: encode_chunk(MetadataChunk(first, {"on": values})) for key, (first, values) in enumerate(columns)}
-    selected, contradictions = select_chunks({}, stored)
-    assert (list(selected), len(contradictions)) == ([2], 1)
+    assert select_chunks({}, stored) == ({2: stored[2]}, [0, 1])
     assert select_chunks({1: stored[1]}, stored) == ({1: stored[1], 2: stored[2]}, [])
 
 
-CALL_ID_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A chunk does not record its call")
-
-
-@pytest.mark.parametrize("frame_count", [BLOCK_SIZE, pytest.param(2 * BLOCK_SIZE, marks=CALL_ID_MARK)])
+@pytest.mark.parametrize("frame_count", [BLOCK_SIZE, 2 * BLOCK_SIZE])
 def test_cluster_export_omits_every_chunk_of_a_refused_call(frame_count):
     confirmed = dict(enumerate(map(encode_chunk, create_chunks(0, {"on": [True] * 100})), 1))
     refused = dict(enumerate(map(encode_chunk, create_chunks(0, {"on": [False] * frame_count})), 2))

@@ -65,6 +65,7 @@ class ChunkRequests:
         _validate_growth(frame_set, request.chunk_count, request.keys)
         first_id, *_other_ids = (state.allocate_id() for _ in range(request.chunk_count))
         object_ids, deadline = range(first_id, state.next_id), state.clock.service + RESERVATION_TIMEOUT
+        state.allocate_id()  # This unused id shows `export cluster` where the chunks of the call end.
         self._reservations[first_id] = Reservation(frame_set.frame_set_id, object_ids, deadline)
         return control.ChunkReservation(first_id)
 

@@ -20,7 +20,7 @@ from pyroaring import BitMap
 from wedgeline.protocol.control import FailedFrames
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.records import ROW, ROW_FIELDS, decode_bitmap, validate_table
-from wedgeline.protocol.status import Gap
+from wedgeline.protocol.status import UNREPORTED_REASON, Gap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.chunk_log import ChunkLog
@@ -39,7 +39,6 @@ MAX_GAP_TEXT_SIZE = 12 << 20  # The reasons in one list of gaps are truncated to
 
 OTHER_REASON = f"its reason is not kept, because the run has {MAX_RUN_FAILURE_REASON_COUNT} others"
 PENDING_REASON = "not reported yet; a sender is open"
-UNREPORTED_REASON = "no sender saved it"
 
 
 def parse_rows(table: bytes) -> Rows:

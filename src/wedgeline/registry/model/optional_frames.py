@@ -17,9 +17,10 @@ from typing import TYPE_CHECKING
 
 from pyroaring import BitMap
 
+from wedgeline.protocol.status import UNREPORTED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.model import writers
-from wedgeline.registry.model.frame_set import UNREPORTED_REASON, FrameSet
+from wedgeline.registry.model.frame_set import FrameSet
 
 if TYPE_CHECKING:
     from wedgeline.registry.model.run import Run

@@ -20,14 +20,14 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
-from wedgeline.protocol.status import DISCARDED_REASON
+from wedgeline.protocol.status import DISCARDED_REASON, UNREPORTED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.acquisition_facts import AcquisitionFacts, decode_acquisition_facts
 from wedgeline.registry.model.activity import WorkerActivity
 from wedgeline.registry.model.exclusions import ExclusionTable
-from wedgeline.registry.model.frame_set import UNREPORTED_REASON, FrameSet, GapClass
+from wedgeline.registry.model.frame_set import FrameSet, GapClass
 from wedgeline.registry.model.optional_frames import classify_omissions, classify_optional_frames
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex
 from wedgeline.registry.paging import PAGE_BYTES, take_page

@@ -1,0 +1,200 @@
+"""`export cluster` merges receivers, dumps and archives of different ages, and `cluster purge` trusts only its runs."""
+
+import shutil
+import signal
+
+import pytest
+from msgspec.structs import replace
+
+import wedgeline
+from tests.conftest import run_cluster
+from tests.faults.test_cluster_export import (
+    commit_results,
+    corrupt_copies,
+    create_frames,
+    create_run,
+    purge_cluster,
+    send_frames,
+)
+from tests.support import run_cli, wait_until
+from tests.support.registry_loss import (
+    destroy_registry,
+    export_cluster,
+    list_gap_bounds,
+    open_directory,
+    read_frames,
+    start_empty_registry,
+    wait_for_earlier_records,
+)
+from wedgeline.cluster_export import export
+from wedgeline.formats.added_metadata_files import read_added_metadata
+from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
+from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.records import ObjectPointer
+from wedgeline.protocol.status import Gap
+from wedgeline.rpc.object_upload import OutgoingObject
+
+
+def wait_for_deletion(cluster, *collection_ids):
+    wait_until(lambda: not any(any(cluster.directory.glob(f"receiver-*/{key:016x}-*")) for key in collection_ids))
+
+
+@pytest.fixture(scope="module")
+def lost_cluster(tmp_path_factory):
+    """A cluster after a reset, with `old.dump` in its directory. Tests change no record."""
+    with run_cluster(tmp_path_factory.mktemp("lost"), receiver_count=2) as cluster:
+        with wedgeline.connect(cluster.config_path) as client:
+            staged = create_run(client, "staged", range(4), stages=[wedgeline.Stage("index", "index")])
+            staged.exclude_frames([1], "ice")
+            resumed = create_run(client, "resumed", range(2))
+            resumed.finish(may_lack_last_frames=True)
+            commit_results(client, "resumed", 1, hit_offset=0)
+            again = staged.reprocess("again", metadata={"threshold": 3})
+            (deleted := create_run(client, "deleted", range(4))).add_frame_metadata(1, {"on": [True, False]})
+            timed = create_run(client, "timed", range(4))
+            timed.add_frame_metadata(0, {"on": [True]})
+            run_cli("registry", "dump", cluster.directory / "old.dump", cluster=cluster)
+            send_frames(resumed, range(2, 6))
+            deleted_runs = [*again.list_stages(), again, deleted]
+            for run in deleted_runs:
+                run.delete(force=True)
+            wait_for_deletion(cluster, deleted.info.frame_set_id, *(run.info.run_id for run in deleted_runs))
+            staged.reprocess("again", metadata={"threshold": 9})
+            destroy_registry(cluster)
+            payload = encode_chunk(MetadataChunk(0, {"on": [False, False]}))  # This call was never committed.
+            pointer = ObjectPointer.create(timed.info.frame_set_id, timed.info.frame_set_id + 1000, payload)
+            client.records.write_objects([OutgoingObject(pointer, payload)], timed.info.primaries, 60)
+        start_empty_registry(cluster)
+        wait_for_earlier_records(cluster, True)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def dumped_export(lost_cluster, tmp_path_factory):
+    path = tmp_path_factory.mktemp("export")
+    return path, export_cluster(lost_cluster, path, "--dump", lost_cluster.directory / "old.dump", expected_status=3)
+
+
+def read_values(path):
+    directory = open_directory(path)
+    metadata = read_added_metadata(directory.layout, directory.read_manifest())
+    return metadata.get_values("on", range(2)), list(metadata.lost_frames)
+
+
+def test_stage_has_the_exclusion_of_its_parent(dumped_export):
+    manifest = open_directory(dumped_export[0] / "staged.index").read_manifest()
+    assert (manifest.excluded_frames, manifest.late_frames) == ([Gap(1, 1, "ice")], [])
+
+
+def test_result_of_the_dump_does_not_cover_later_frames(dumped_export):
+    run = wedgeline.open_archive(dumped_export[0]).get_run("resumed")
+    assert run.get_frame_table()["is_hit"].tolist() == [True, False, None, None, None, None]
+    assert open_directory(run.path).read_manifest().late_frames == [(2, 3)]
+
+
+def test_deleted_runs_leave_their_names_to_the_later_ones(dumped_export):
+    path, report = dumped_export
+    assert open_directory(path / "again").descriptor.metadata["threshold"] == 9
+    assert (
+        open_directory(path / "again.index").descriptor.parent_run_id
+        == open_directory(path / "again").descriptor.run_id
+    )
+    assert sorted(run["name"] for run in report["runs"].values() if run["is_deleted"]) == ["again", "again.index"]
+
+
+def test_lost_added_metadata_is_listed_and_is_no_error(lost_cluster, dumped_export):
+    path, report = dumped_export
+    assert (report["problems"], report["runs"]["deleted"]["lost_metadata_frames"]) == ([], [[1, 2]])
+    assert read_values(path / "deleted") == ([None, None], [1, 2])
+
+
+def test_dump_decides_between_two_calls_after_an_export_without_it(lost_cluster, tmp_path):
+    assert export_cluster(lost_cluster, tmp_path, expected_status=3)["problems"] == []
+    assert read_values(tmp_path / "timed") == ([None, None], [0, 1])
+    for options in (("--dump", lost_cluster.directory / "old.dump"), ()):
+        export_cluster(lost_cluster, tmp_path, *options, expected_status=None)
+        assert read_values(tmp_path / "timed") == ([True, None], [])
+
+
+def test_refused_call_that_an_incomplete_export_has_written_is_masked(lost_cluster, tmp_path, monkeypatch):
+    iter_objects = export.ObjectExporter.iter_objects
+    with monkeypatch.context() as patch:  # As if the receivers of the accepted call were absent.
+        patch.setattr(export.ObjectExporter, "iter_objects", lambda objects: list(iter_objects(objects))[-1:])
+        export.export_cluster(lost_cluster.config, tmp_path, job_count=1)
+    assert read_values(tmp_path / "timed") == ([False, False], [])
+    export_cluster(lost_cluster, tmp_path, "--dump", lost_cluster.directory / "old.dump", expected_status=3)
+    assert read_values(tmp_path / "timed") == ([True, None], [])
+    assert "False" not in (tmp_path / "timed/timed_frame_metadata.csv").read_text().title()
+
+
+def test_error_of_one_run_stops_no_other(lost_cluster, tmp_path):
+    (tmp_path / "staged/staged_manifests/00000000000000000001-00000000.json").mkdir(parents=True)
+    report = export_cluster(lost_cluster, tmp_path, expected_status=1)
+    assert all("staged" in problem for problem in report["problems"])
+    assert read_frames(tmp_path / "timed") == create_frames("timed", range(4))
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(receiver_count=2)
+
+
+def test_purge_needs_each_frame_in_the_directory_of_every_run(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        create_run(client, "run", range(8), stages=[wedgeline.Stage("index", "index")])
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    export_cluster(cluster, tmp_path)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    for wedge_index, name in enumerate(["run", "run.index"]):
+        for path in open_directory(tmp_path / name).layout.list_data_paths(wedge_index):
+            path.unlink()
+    assert "frames 0-7 of run run" in purge_cluster(cluster, tmp_path, expected_status=1)
+    export_cluster(cluster, tmp_path)
+    assert purge_cluster(cluster, tmp_path) == {}
+    assert read_frames(tmp_path / "run") == read_frames(tmp_path / "run.index") == create_frames("run", range(8))
+
+
+def test_recorded_loss_stays_until_the_frame_is_intact(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        create_run(client, "run", range(4)).finish(4)
+    dump_path, path = tmp_path / "old.dump", tmp_path / "export"
+    run_cli("registry", "dump", dump_path, cluster=cluster)
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    export_cluster(cluster, path)
+    purge_cluster(cluster, path)
+    shutil.copytree(path / "run/data", tmp_path / "backup")
+    corrupt_copies((path / "run/data").rglob("*.h5"), create_frames("run", [2])[2], 1)
+    open_directory(path / "run").update_manifest(lambda old: replace(old, lost_frames=[Gap(2, 2, "corrupt")]))
+    for _ in range(2):
+        run = export_cluster(cluster, path, "--dump", dump_path, expected_status=3)["runs"]["run"]
+        assert (list_gap_bounds(run), run["exported_frame_count"]) == ([(2, 2)], 3)
+    shutil.rmtree(path / "run/data")
+    shutil.copytree(tmp_path / "backup", path / "run/data")
+    assert export_cluster(cluster, path, "--dump", dump_path)["runs"]["run"]["gaps"] == []
+
+
+def test_export_in_an_outage_keeps_what_is_published_meanwhile_and_ends_at_the_return(cluster, tmp_path, monkeypatch):
+    names = [f"coordinator-{index}" for index in range(3)]
+    with wedgeline.connect(cluster.config_path) as client:
+        run, _ = (create_run(client, name, range(4)) for name in ("first", "second"))
+        for name in names:
+            cluster.signal_node(name, signal.SIGKILL)
+
+        def change_run(*_):
+            for name in names:
+                cluster.start_node(name)
+            run.set_labels({"sample": "corrected"}, timeout=120)
+            run.exclude_frames([1], "ice")
+            run.finish(4)
+            run_cli("export", "frames", "first", tmp_path / "first", "--jobs", 1, cluster=cluster)
+            monkeypatch.setattr(export, "_find_running_registries", lambda _: {client.registry.registry_id})
+
+        monkeypatch.setattr(export, "PROBE_TIME_SHARE", 1)
+        monkeypatch.setattr(export, "MARKER_NAME", ".")  # The export takes the directory for an archive.
+        with pytest.raises(wedgeline.PreconditionError, match="is running"):
+            export.export_cluster(cluster.config, tmp_path, job_count=1, report_progress=change_run)
+    manifest = open_directory(tmp_path / "first").read_manifest()
+    assert (manifest.labels, list(get_gap_frames(manifest.excluded_frames))) == ({"sample": "corrected"}, [1])
+    assert (manifest.is_frame_count_uncertain, (tmp_path / "second").exists()) == (False, False)
