@@ -18,16 +18,21 @@ from tests.faults.test_cluster_export import (
 )
 from tests.support import run_cli, wait_until
 from tests.support.registry_loss import (
+    RELEASING_SETTINGS,
     destroy_registry,
     export_cluster,
     list_gap_bounds,
     open_directory,
     read_frames,
+    run_releasing_archiver,
     start_empty_registry,
     wait_for_earlier_records,
 )
+from wedgeline.audit.verification import verify_run
 from wedgeline.cluster_export import export
 from wedgeline.formats.added_metadata_files import read_added_metadata
+from wedgeline.formats.link_stamp import list_record_paths
+from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import ObjectPointer
@@ -198,3 +203,59 @@ def test_export_in_an_outage_keeps_what_is_published_meanwhile_and_ends_at_the_r
     manifest = open_directory(tmp_path / "first").read_manifest()
     assert (manifest.labels, list(get_gap_frames(manifest.excluded_frames))) == ({"sample": "corrected"}, [1])
     assert (manifest.is_frame_count_uncertain, (tmp_path / "second").exists()) == (False, False)
+
+
+def create_run_with_ids(cluster, client, info):
+    """Give a run of the new registry the ids of `info`, which that registry may issue again."""
+    names = [f"coordinator-{index}" for index in range(3)]
+    while (
+        client.registry.call(control.ReserveRun(info.name, 0), control.RunReservation, 120).run_id < info.frame_set_id
+    ):
+        for name in names:  # The ids of a later epoch are higher.
+            cluster.signal_node(name, signal.SIGKILL)
+        for name in names:
+            cluster.start_node(name)
+    request = control.CreateRun(info.run_id, info.name, None, 4, b"{}", {}, reserved_frame_set_id=info.frame_set_id)
+    client.registry.call(request, control.RunInfo)
+    return send_frames(client.get_run(info.name), range(4), "new")
+
+
+def test_ids_of_deleted_runs_are_reused_after_a_reset(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        kept, deleted = (create_run(client, name, range(4)) for name in ("kept", "deleted"))
+        deleted.delete(force=True)
+        wait_for_deletion(cluster, deleted.info.run_id, deleted.info.frame_set_id)
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    with wedgeline.connect(cluster.config_path) as client:
+        create_run_with_ids(cluster, client, kept.info).delete(force=True)
+        wait_for_deletion(cluster, kept.info.frame_set_id)
+        run = create_run_with_ids(cluster, client, deleted.info)
+        assert list(export_cluster(cluster, tmp_path)["runs"]) == ["kept"]
+        assert (purge_cluster(cluster, tmp_path), read_frames(tmp_path / "kept")) == (
+            {},
+            create_frames("kept", range(4)),
+        )
+        assert verify_run(client, run).is_valid
+        assert {frame.number: frame.payload for frame in run.iter_frames(range(4))} == create_frames("new", range(4))
+
+
+def test_frames_that_were_sent_again_after_the_loss_of_their_file_survive_a_reset_and_a_purge(create_cluster, tmp_path):
+    cluster = create_cluster(receiver_settings=RELEASING_SETTINGS)
+    with wedgeline.connect(cluster.config_path) as client:
+        with run_releasing_archiver(cluster, tmp_path):
+            (run := create_run(client, "run", range(4))).finish(4)
+            commit_results(client, "run", 1)
+            with client.create_run("filler", None, 5).open_sender(buffer_bytes=64 << 20) as sender:
+                sender.send_frames(0, [bytes(1 << 20)] * 20)
+            wait_until(lambda: run.get_status().released_frame_count == 4 and run.get_status().is_archived)
+        for path in list_record_paths(open_directory(tmp_path / "run").layout, 0):
+            path.unlink()
+        assert not verify_run(client, run).is_valid
+        send_frames(run, range(4))
+    destroy_registry(cluster)
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    assert "frames 0-3 of run run" in purge_cluster(cluster, tmp_path, expected_status=1)
+    assert export_cluster(cluster, tmp_path)["runs"]["run"]["gaps"] == []
+    assert (purge_cluster(cluster, tmp_path), read_frames(tmp_path / "run")) == ({}, create_frames("run", range(4)))

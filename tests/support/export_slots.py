@@ -9,12 +9,14 @@ from wedgeline.protocol import control
 from wedgeline.protocol.placement import Partition
 
 
-def create_slot(client, run, path, follows=False, is_final=False):
+def create_slot(client, run, path, follows=False, is_final=False, allows_incomplete=False):
     directory, _ = export_attachments(client, run, path)
     request = control.OpenExport(run.info.run_id, create_host_path(path), None if is_final else Partition())
     directory_id = client.registry.call(request, control.ExportOpened).directory_id
     frame_count = get_frame_extent(run.get_status(0))
-    settings = control.ExportSettings(run.info.run_id, directory_id, Partition(), frame_count, follows, False, is_final)
+    settings = control.ExportSettings(
+        run.info.run_id, directory_id, Partition(), frame_count, follows, allows_incomplete, is_final
+    )
     destination = ExportDestination(path, data_name=directory.layout.data_name, wedge_size=directory.wedges.wedge_size)
     return Slot(client, settings, destination)
 

@@ -8,6 +8,7 @@
 
 **Fix.** An exclusion with the registry's own reason for an unsent frame becomes a late frame. For a reason that an operator gave, the files of 0.3.3 are the same for a late frame and a
 rejected one, so the import keeps the exclusion and lists the frames. The manifest stores the migration's warnings, and the import repeats them.
+The first attempt stored the count of unverified wedge files, which an interrupted migration no longer knows.
 
 **Cost.** None.
 

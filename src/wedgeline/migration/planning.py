@@ -59,6 +59,8 @@ class RunPlan:
     has_damaged_description: bool = False
     has_old_wedge_files: bool = False
     limits: list[str] = field(default_factory=list)  # Each text names data that no checksum confirms.
+    # The manifest gets these limits. They follow from files that stay until it exists, so an interruption loses none.
+    stored_limits: list[str] = field(default_factory=list)
 
     @property
     def data_names(self) -> set[str]:
@@ -185,6 +187,9 @@ def _plan_unmigrated_run(
         run.limits.append(f"the files in {layout.attachment_directory.name} have no checksum")
     if master and not master.is_verified:
         run.limits.append(f"the frame count and the exclusions in {layout.master_path.name} have no checksum")
+    run.stored_limits = run.limits.copy()
+    if descriptor.registry_id == UNKNOWN_REGISTRY_ID:
+        run.stored_limits.append("nothing shows which run a wedge file from before 0.3.0 belongs to")
     return run
 
 

@@ -147,7 +147,7 @@ def _create_manifest(run: RunPlan, directory: RunDirectory) -> Manifest:
         earlier_frames=_subtract_frames(earlier_frames or [], frames),
         discarded_frames=list_intervals(discarded_frames),
         accepted_wedges=list_intervals(convert_results(directory)) if run.is_archived else [],
-        migration_warnings=run.limits or msgspec.UNSET,
+        migration_warnings=run.stored_limits or msgspec.UNSET,
     )
     if (master := run.master) is None:
         index = read_old_result_index(run.layout.results_path)
