@@ -14,6 +14,7 @@ from wedgeline.protocol.control import AcceptedResult, ChunkEntry
 from wedgeline.protocol.records import ObjectPointer, Row
 from wedgeline.registry.dump import load_dump
 from wedgeline.registry.model.packed_parts import PartMissError, ReadPart
+from wedgeline.registry.runs.code_identity import describe_code_difference
 from wedgeline.registry.runs.labels import get_label_version, get_labels
 from wedgeline.registry.status.queries import describe_results
 
@@ -62,6 +63,7 @@ class DumpReader:
             pause_reason=run.record.pause_reason,
             labels=get_labels(self._state, run),
             label_version=get_label_version(self._state, run),
+            code_difference=describe_code_difference(run.record),
             pause_positions=(position, position),
             lost_frames={LOST_REASON: copies.find_lost_frames()},
         )

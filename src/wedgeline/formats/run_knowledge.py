@@ -83,10 +83,11 @@ class RunKnowledge:
     late_frames: BitMap = field(default_factory=BitMap)  # The field has the meaning of `Manifest.late_frames`.
     labels: dict[str, str] | None = None  # None means that this source does not know them.
     label_version: int = 0
-    pause_positions: tuple[Position, Position] | None = None  # This and the next three are as in `Manifest`.
+    pause_positions: tuple[Position, Position] | None = None  # This and the next four are as in `Manifest`.
     earlier_wedges: BitMap = field(default_factory=BitMap)
     lost_frames: Reasons = field(default_factory=dict)
     migration_warnings: Sequence[str] = ()
+    code_difference: str | None = None
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -114,6 +115,7 @@ class RunKnowledge:
             get_interval_numbers(manifest.earlier_wedges),
             group_gaps(manifest.lost_frames),
             manifest.migration_warnings or (),
+            manifest.code_difference or None,
         )
 
     def find_uncovered_frames(self, wedge_size: int) -> BitMap:
@@ -231,6 +233,7 @@ def create_manifest(
         discarded_frames=list_intervals(discarded_frames),
         accepted_wedges=list_intervals(BitMap().union(*(each.accepted_wedges for each in own))),
         earlier_wedges=list_intervals(BitMap().union(*(each.earlier_wedges for each in own)) - found.result_wedges),
+        code_difference=next(filter(None, (each.code_difference for each in own)), None) or UNSET,
         pause_reason=pause_source.pause_reason,
         pause_positions=pause_source.pause_positions or UNSET,
         migration_warnings=list(dict.fromkeys(text for each in own for text in each.migration_warnings)) or UNSET,

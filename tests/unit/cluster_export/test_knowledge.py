@@ -112,3 +112,44 @@ def test_stage_inherits_the_exclusions_that_only_its_parent_has():
     stage = msgspec.structs.replace(DESCRIPTOR, run_id=3, parent_run_id=1)
     inferred = knowledge.infer_knowledge(stage, {1: [RunKnowledge(exclusions={"ice": BitMap([1])})]})
     assert create_stable_manifest([inferred], FoundFrames(BitMap(range(3)))).excluded_frames == [Gap(1, 1, "ice")]
+
+
+def test_merge_keeps_every_field_of_a_manifest():
+    """A new field of `Manifest` needs a value here, and a rule in `run_knowledge`."""
+    fields = {
+        "format_version": 1,
+        "descriptor": DESCRIPTOR,
+        "generation": 5,
+        "data_name": "run",
+        "file_wedge_size": 4,
+        "frame_count": 12,
+        "is_finished": True,
+        "finish_reason": "the shutter closed",
+        "is_frame_count_uncertain": True,
+        "gaps": [Gap(8, 8, "unsent"), Gap(9, 9, knowledge.CONFLICT_REASON)],
+        "lost_frames": [Gap(2, 2, "corrupt")],
+        "earlier_frames": [Gap(3, 3, "in another archive")],
+        "excluded_frames": [Gap(1, 1, "not delivered"), Gap(8, 8, "ice")],
+        "late_frames": [(1, 1)],
+        "discarded_frames": [(4, 4)],
+        "accepted_wedges": [(0, 1)],
+        "earlier_wedges": [(1, 1)],
+        "pause_reason": "check",
+        "conflicting_frames": [(9, 9)],
+        "confirmed_frames": [(0, 1)],
+        "labels": {"sample": "lysozyme"},
+        "label_version": 3,
+        "metadata_chunk_count": 2,
+        "lost_metadata_frames": [(0, 5)],
+        "pending_frames": msgspec.UNSET,  # No archiver is left to write them, so they count as lost.
+        "code_difference": "numpy",
+        "lost_chunks": {7: [(0, 5)]},
+        "confirmed_chunk_ids": [6, 7],
+        "masked_chunk_ids": [9],
+        "pause_positions": (Position(1, 2), Position(1, 3)),
+        "rejected_gaps": [(8, 8)],
+        "migration_warnings": ["no checksum"],
+    }
+    assert fields.keys() == set(Manifest.__struct_fields__)
+    merged = knowledge.merge_manifests([Manifest(**fields), Manifest(descriptor=DESCRIPTOR)])
+    assert merged == Manifest(**fields | {"generation": 6})
