@@ -1544,6 +1544,23 @@ AdminRequest = (
     | SyncReceiver
 )
 Request = WorkerRequest | AdminRequest
+# These change no durable state, so an exception in one fails only that call. Clients poll them.
+QueryRequest = (
+    GetClusterStatus
+    | GetWorkerDemand
+    | GetRunStatus
+    | SearchRuns
+    | ListRunRows
+    | ListRunStatuses
+    | GetListPage
+    | GetGaps
+    | GetWedgeMap
+    | GetWedgeHistory
+    | GetResult
+    | ListResults
+    | GetFrameTable
+    | ListChunks
+)
 Reply = (
     Failure
     | Done
@@ -1612,6 +1629,7 @@ class Call(msgspec.Struct, frozen=True, array_like=True):
     seen_position: Position
     request: msgspec.Raw
     position_proof: bytes = b""
+    abandoned_call_id: int = 0  # The client awaits no answer to this earlier call, so it is skipped if it still waits.
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):

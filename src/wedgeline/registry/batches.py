@@ -19,6 +19,7 @@ from wedgeline.registry.schema import Record, encode_stored
 BATCH_OPERATION_LIMIT = 2000
 BATCH_SIZE_LIMIT = 2 << 20
 MAX_GROUP_SIZE = 4 << 20
+MAX_QUEUED_BYTES = 128 << 20  # This limit applies to the writes and answers of all clients together.
 
 
 @dataclass(slots=True)
@@ -29,6 +30,7 @@ class Batch:
     # Each entry holds a connection id and a framed `Answer`.
     answers: list[tuple[int, bytes]] = field(default_factory=list)
     byte_count: int = 0
+    answer_bytes: int = 0
     urgent_answer_count: int = 0  # These answers are due to requests that are not deferrable.
 
 
@@ -39,6 +41,7 @@ class BatchQueue:
         self._operation_limit = operation_limit
         self._size_limit = size_limit
         self._closed: deque[Batch] = deque()
+        self._closed_bytes = 0  # The writes and answers of `_closed` have this many bytes.
         self.written_ids: set[int] = set()  # `ChangeFeed` takes the `first_id` of each written record from this set.
         self._open_batch(Position(last_position.epoch, last_position.batch + 1))
 
@@ -55,6 +58,11 @@ class BatchQueue:
     def is_deferrable(self) -> bool:
         """Whether the next batch still has room, and has answers of which none is urgent."""
         return bool(self._open.answers) and not (self._closed or self._open.urgent_answer_count)
+
+    @property
+    def is_full(self) -> bool:
+        """Whether no further call may be read until a batch has been taken."""
+        return self._closed_bytes + self._open.byte_count + self._open.answer_bytes >= MAX_QUEUED_BYTES
 
     def put_record(self, record: Record) -> None:
         key = record.key
@@ -77,6 +85,7 @@ class BatchQueue:
 
     def add_answer(self, connection_id: int, data: bytes, is_deferrable: bool = False) -> None:
         self._open.answers.append((connection_id, data))
+        self._open.answer_bytes += len(data)
         self._open.urgent_answer_count += not is_deferrable
 
     def end_group(self) -> None:
@@ -88,7 +97,9 @@ class BatchQueue:
         """Return the oldest batch, which may be empty."""
         if not self._closed:
             self._close_batch()
-        return self._closed.popleft()
+        batch = self._closed.popleft()
+        self._closed_bytes -= batch.byte_count + batch.answer_bytes
+        return batch
 
     def take_heartbeat(self) -> Batch:
         """Return an empty batch that precedes the queued ones, which move to later positions. None may have answers."""
@@ -101,4 +112,5 @@ class BatchQueue:
 
     def _close_batch(self) -> None:
         self._closed.append(self._open)
+        self._closed_bytes += self._open.byte_count + self._open.answer_bytes
         self._open_batch(Position(self.position.epoch, self.next_batch_number))

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import cast
 
 from wedgeline.config import Role
@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 PAUSE_SIZE = 4 << 20  # With this many unsent bytes, no further request is read.
 MAX_UNSENT_SIZE = 4 * MAX_CONTROL_MESSAGE_SIZE  # With this many unsent bytes, the connection is closed.
+MAX_TOTAL_UNSENT_SIZE = 1 << 30  # With this many on all connections together, those with the most are closed.
 MAX_WAITING_SIZE = 64 << 10  # With this many bytes that wait for their turn, no further one is read.
 CALLS_PER_TURN = 64  # After this many calls, or TURN_SECONDS, other connections have their turn.
 TURN_SECONDS = 0.02  # Further calls wait for the next turn of the loop, so that a burst of them delays no heartbeat.
@@ -29,7 +30,9 @@ class TurnQueue:
     Workers have a queue of their own, so that too many of them make no receiver or sender seem silent.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, accepts_calls: Callable[[], bool] = lambda: True) -> None:
+        """No turn starts while `accepts_calls` returns False. Call `resume_turns` when that may have changed."""
+        self._accepts_calls = accepts_calls
         # The queues are indexed by `is_worker`. Each callback is paired with the time at which it was added.
         self._queues: tuple[deque[tuple[float, Callable[[], None]]], ...] = (deque(), deque())
         self._loop = asyncio.get_running_loop()
@@ -37,7 +40,10 @@ class TurnQueue:
 
     def add_callback(self, callback: Callable[[], None], is_worker: bool) -> None:
         self._queues[is_worker].append((time.monotonic(), callback))
-        if not self._is_scheduled:
+        self.resume_turns()
+
+    def resume_turns(self) -> None:
+        if not self._is_scheduled and any(self._queues) and self._accepts_calls():
             self._is_scheduled = True
             self._loop.call_soon(self._run_callbacks)
 
@@ -49,13 +55,12 @@ class TurnQueue:
     def _run_callbacks(self) -> None:
         deadline = time.monotonic() + TURN_SECONDS
         try:
-            while any(self._queues) and time.monotonic() < deadline:
+            while any(self._queues) and time.monotonic() < deadline and self._accepts_calls():
                 for queue in filter(None, self._queues):
                     queue.popleft()[1]()
         finally:
-            self._is_scheduled = any(self._queues)
-            if self._is_scheduled:
-                self._loop.call_soon(self._run_callbacks)
+            self._is_scheduled = False
+            self.resume_turns()
 
 
 class ClientConnection(asyncio.Protocol):
@@ -65,10 +70,12 @@ class ClientConnection(asyncio.Protocol):
         self._turns = turns
         self._transport: asyncio.Transport | None = None
         self._parser = MessageParser(call_decoder)
+        self._calls: deque[Call] = deque()  # These calls are decoded, and wait for their turn.
         self._is_writing_paused = False
         self._is_reading_paused = False
         self._is_turn_scheduled = False
         self._is_turn_over = False  # The last turn has ended at one of its limits.
+        self._has_further_call = False  # `_parser` may hold a whole call that did not fit into `_calls`.
         self._is_new = True
         self.is_worker = False
         self.closed = asyncio.Event()
@@ -105,8 +112,12 @@ class ClientConnection(asyncio.Protocol):
     def send_answer(self, data: bytes) -> None:
         if self._transport and not self._transport.is_closing():
             self._transport.write(data)
-            if self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE:
+            if self.unsent_size > MAX_UNSENT_SIZE:
                 self.abort()
+
+    @property
+    def unsent_size(self) -> int:
+        return self._transport.get_write_buffer_size() if self._transport else 0
 
     def close(self) -> None:
         """Read nothing more, and close after the answers so far have been sent."""
@@ -131,7 +142,7 @@ class ClientConnection(asyncio.Protocol):
             return
         self._is_turn_over = False
         self.receive_calls(self._iter_calls(time.monotonic() + time_limit))
-        if self._is_turn_over and self._parser.buffered_size:
+        if self._is_turn_over and (self._calls or self._parser.buffered_size):
             self._set_reading_paused(True)
             self._schedule_turn()
         elif self._is_reading_paused:
@@ -139,19 +150,44 @@ class ClientConnection(asyncio.Protocol):
 
     def _iter_calls(self, deadline: float) -> Iterator[Call]:
         """Yield the calls of one turn. `deadline` is compared after each call, so it covers the time to handle it."""
-        try:
-            for call_count, call in enumerate(self._parser, 1):
-                yield call
-                if not self._parser.buffered_size:
-                    return
-                if call_count == CALLS_PER_TURN or time.monotonic() >= deadline:
-                    self._is_turn_over = True
-                    return
-        except ProtocolError as error:
+        error = self._decode_calls()
+        while self._calls:
+            yield self._calls.popleft()
+            if time.monotonic() >= deadline and not error:
+                break
+        self._is_turn_over = self._has_further_call or bool(self._calls)
+        if error:
             logger.warning("closing a connection that sent invalid bytes", extra={"error": str(error)})
             self.abort()
+
+    def _decode_calls(self) -> ProtocolError | None:
+        """Decode the calls of one turn, and omit those that their client has abandoned since. Return any error."""
+        self._has_further_call = False
+        try:
+            for call in self._parser:
+                if call.abandoned_call_id:
+                    self._calls = deque(each for each in self._calls if each.call_id != call.abandoned_call_id)
+                self._calls.append(call)
+                if not self._parser.buffered_size:
+                    break
+                if len(self._calls) >= CALLS_PER_TURN:
+                    self._has_further_call = True
+                    break
+        except ProtocolError as error:
+            return error
+        return None
 
     def _set_reading_paused(self, is_paused: bool) -> None:
         self._is_reading_paused = is_paused
         if self._transport and not self._transport.is_closing():
             (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
+
+
+def abort_slow_readers(connections: Collection[ClientConnection]) -> None:
+    """Keep the unsent bytes within `MAX_TOTAL_UNSENT_SIZE`. A client repeats its calls on a new connection."""
+    excess_size = sum(connection.unsent_size for connection in connections) - MAX_TOTAL_UNSENT_SIZE
+    for connection in sorted(connections, key=lambda each: -each.unsent_size) if excess_size > 0 else ():
+        if excess_size <= 0:
+            return
+        excess_size -= connection.unsent_size
+        connection.abort()

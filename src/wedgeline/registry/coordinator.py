@@ -19,7 +19,7 @@ from wedgeline.health.metrics import compute_group_metrics, compute_status_metri
 from wedgeline.observability import MetricValue, start_metrics_server
 from wedgeline.protocol.control import Call
 from wedgeline.protocol.placement import Membership, ReceiverInfo
-from wedgeline.registry.connections import ClientConnection, TurnQueue
+from wedgeline.registry.connections import ClientConnection, TurnQueue, abort_slow_readers
 from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
 from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError, TransactionRefusedError
 from wedgeline.registry.head_toucher import HeadToucher
@@ -74,7 +74,7 @@ class Coordinator:
         self._is_flush_scheduled = False
         self._deferral_timer: asyncio.TimerHandle | None = None
         self._relay_handshake_slots = asyncio.Semaphore(MAX_RELAY_HANDSHAKE_COUNT)
-        self._turns = TurnQueue()
+        self._turns = TurnQueue(lambda: self._core.accepts_calls)
         self._logged_state = (Phase.STANDBY, False)
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._metrics: dict[str, MetricValue] = {}
@@ -91,6 +91,7 @@ class Coordinator:
                 self._run_ticks(),
                 self._watch_store(),
                 self._watch_standbys(),
+                self._watch_readers(),
                 self._watch_guards(probe_guards),
                 self._compact_store(),
             ):
@@ -159,6 +160,7 @@ class Coordinator:
                 self._send_answers(answers)
                 self._execute_output(output)
         self._send_answers(answers)
+        self._turns.resume_turns()
         if core.deferral_deadline is not None and self._deferral_timer is None:
             delay = core.deferral_deadline - time.monotonic() + TIMER_RESOLUTION
             self._deferral_timer = asyncio.get_running_loop().call_later(delay, self._end_deferral)
@@ -220,6 +222,11 @@ class Coordinator:
             if relay_task := self._relay_tasks.pop(connection_id, None):
                 relay_task.cancel()
             self._deliver_event(self._core.close_connection, connection_id)
+
+    async def _watch_readers(self) -> None:
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL)
+            abort_slow_readers(self._connections.values())
 
     def _start_relay(self, relay: StartRelay) -> None:
         connection = self._connections.get(relay.connection_id)

@@ -63,6 +63,10 @@ OUTAGE_SECONDS = 1.0  # After a delay this long, every timer gets a full term.
 MIN_SUSPENSION_TIMEOUT = 3.0
 MAX_SUSPENSION_TIMEOUT = 10.0
 RELAY_REPORT_DELAY = 1.0  # A relay that lasts this long was not caused by a merely slow handshake.
+# etcd limits a read only by its count of keys, so each page of a load takes its count from the sizes in the last one.
+LOAD_PAGE_BYTES = 8 << 20
+FIRST_PAGE_SIZE = 256
+PAGE_GROWTH_FACTOR = 8
 ID_COUNTER_LIMIT = 1 << (ID_COUNTER_BITS - 1)  # An epoch that has used this many ids is ended.
 
 WORKER_REQUEST_TYPES = frozenset(get_args(control.WorkerRequest))
@@ -180,6 +184,11 @@ class CoordinatorCore:
     @property
     def is_active(self) -> bool:
         return self.phase == Phase.ACTIVE and not self._is_suspended and self.halt_reason is None
+
+    @property
+    def accepts_calls(self) -> bool:
+        """While this is false, the driver leaves calls unread. A suspended coordinator answers without a batch."""
+        return not (self.is_active and self.machine and self.machine.state.batches.is_full)
 
     @property
     def stored_key_count(self) -> int:
@@ -526,7 +535,7 @@ class CoordinatorCore:
 
     def _read_first_page(self) -> None:
         load = self._load
-        prefix, page_size = load.record_types[0].format_key(), load.record_types[0].PAGE_SIZE
+        prefix, page_size = load.record_types[0].format_key(), min(load.record_types[0].PAGE_SIZE, FIRST_PAGE_SIZE)
         self._start_read(ReadPage(prefix, prefix, page_size, load.revision, load.member_indexes[0]))
 
     def _load_page(self, request: ReadPage, page: Page) -> None:
@@ -540,7 +549,9 @@ class CoordinatorCore:
         except Exception as error:
             load.error = error
         if page.next_key is not None:
-            self._start_read(replace(request, start_key=page.next_key))
+            fitting_count = LOAD_PAGE_BYTES * len(page.values) // max(sum(map(len, page.values.values())), 1)
+            limit = min(max(fitting_count, 1), PAGE_GROWTH_FACTOR * request.limit, load.record_types[0].PAGE_SIZE)
+            self._start_read(replace(request, start_key=page.next_key, limit=limit))
             return
         del load.record_types[0]
         if load.record_types:

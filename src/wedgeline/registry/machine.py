@@ -79,27 +79,10 @@ MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of un
 CLAIM_BASE_COST = 16
 GRANT_COST = 2
 CLAIM_COST_LIMIT = 5000
-RESTORE_STEP_SIZE = 250  # One step of `iter_restore_steps` handles this many frame sets, in at most about 30 ms.
+RESTORE_STEP_SIZE = 250  # One step of `iter_restore_steps` handles this many short runs, in at most about 30 ms.
 
-_Item = TypeVar("_Item")
+_Item = TypeVar("_Item", FrameSet, Run)
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
-# These change no durable state, so an exception in one fails only that call. Clients poll them.
-QueryRequest = (
-    control.GetClusterStatus
-    | GetWorkerDemand
-    | control.GetRunStatus
-    | control.SearchRuns
-    | control.ListRunRows
-    | control.ListRunStatuses
-    | control.GetListPage
-    | control.GetGaps
-    | control.GetWedgeMap
-    | control.GetWedgeHistory
-    | control.GetResult
-    | control.ListResults
-    | control.GetFrameTable
-    | control.ListChunks
-)
 
 
 class GracePeriod(NamedTuple):
@@ -117,10 +100,13 @@ class HandlerError(Exception):
 
 
 def _iter_steps(function: Callable[[_Item], None], items: list[_Item]) -> Iterator[None]:
-    """Call `function` with each of `items`, and yield after every `RESTORE_STEP_SIZE` of them."""
-    for count, item in enumerate(items, 1):
+    """Call `function` with each of `items`, and yield whenever their costs reach `RESTORE_STEP_SIZE`."""
+    cost = 0
+    for item in items:
         function(item)
-        if count % RESTORE_STEP_SIZE == 0:
+        cost += item.estimate_cost()
+        if cost >= RESTORE_STEP_SIZE:
+            cost = 0
             yield
 
 
@@ -354,7 +340,8 @@ class StateMachine:
         damaged_records.validate_load(state.frame_sets)
         state.history.finish_load()
         self.sessions.finish_load()
-        yield from _iter_steps(self._derive_frame_set_state, sorted(state.changed_frame_set_ids))
+        changed_frame_sets = list(filter(None, map(state.frame_sets.get, sorted(state.changed_frame_set_ids))))
+        yield from _iter_steps(lambda each: self._derive_frame_set_state(each.frame_set_id), changed_frame_sets)
         self._derive_states()
         state.changes.restart_subscriptions()
         for start in range(0, len(state.frame_sets), RESTORE_STEP_SIZE):
@@ -365,10 +352,12 @@ class StateMachine:
 
     def _restore_wedge_states(self, frame_set: FrameSet) -> None:
         state = self.state
+        excluded_counts = [len(run.excluded) for run in state.list_runs(frame_set)]
         with state.damaged_records.record_errors(frame_set.record):
             state.attach_stages(frame_set)
             state.update_all_wedges(frame_set)
-        if frame_set.record.frame_count is not None and len(frame_set.run_ids) == 1:
+        is_settled = excluded_counts == [len(run.excluded) for run in state.list_runs(frame_set)]
+        if frame_set.record.frame_count is not None and (is_settled or len(frame_set.run_ids) == 1):
             state.changed_frame_set_ids.discard(frame_set.frame_set_id)  # No finish or other run can change it.
 
     def finish_restore(self) -> None:
@@ -572,7 +561,7 @@ class StateMachine:
         except Exception as error:
             message = f"internal error in the registry: {error!r:.200}; see the coordinator's log"
             outcome = Failure.create(UnavailableError(message))
-            if not isinstance(call.request, QueryRequest):
+            if not isinstance(call.request, control.QueryRequest):
                 raise HandlerError(call, outcome) from error
             logger.exception("a query failed", extra={"request": type(call.request).__name__})
         self._derive_states()

@@ -41,6 +41,7 @@ from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
 MAX_INLINE_PART_COUNT = 32  # One step makes at most this many inline parts.
+MAX_MERGE_COUNT = 4  # One step merges at most this many blocks of non-hits.
 MAX_LOG_KEY_COUNT = 1000  # One job stops adding log sections once it has this many keys to delete.
 FREE_SMALL_PART_COUNT = 4  # A collection gets this many parts under half their full size after the plain `pack_delay`.
 MAX_MERGED_FAILURE_SIZE = 1 << 20  # The merged failures of one summary take at most this many bytes.
@@ -72,6 +73,10 @@ def summarize_failures(frame_set: FrameSet, sections: list[LogSection]) -> list[
     return [failure for section in sections for failure in section.failures]
 
 
+def _needs_merge(run: Run) -> bool:
+    return run.exclusions.needs_merge(is_final=(run.parent or run).is_drained)
+
+
 class Packer:
     def __init__(self, state: State, has_reservation: Callable[[int], bool]) -> None:
         self._state = state
@@ -82,6 +87,7 @@ class Packer:
         self._loaded_results: list[tuple[RecordSet, int]] = []
         self._subscription = state.changes.create_subscription()
         self._changed_ids: dict[int, None] = {}  # These collections may have a full part.
+        self._merging_run_ids: dict[int, None] = {}  # These stages have small records of non-hits to merge.
         self._inline_part_count = 0  # The present step has made this many.
         self._retry_time = 0.0
         self._loss_scan_time = 0.0
@@ -95,6 +101,8 @@ class Packer:
         self._replace_lost_parts()
         for frame_set in filter(None, map(state.frame_sets.get, self._subscription.take_changes())):
             self._add_changed_ids([frame_set.frame_set_id, *frame_set.run_ids])
+            self._merging_run_ids |= {run.run_id: None for run in state.list_runs(frame_set) if _needs_merge(run)}
+        self._merge_non_hits()
         if state.clock.service < self._retry_time:
             return
         times, idle_time = state.change_times, state.clock.service - state.settings.pack_delay
@@ -110,6 +118,13 @@ class Packer:
             self._changed_ids.pop(collection_id, None)
             if collection_id in times and not self._has_tail(collection_id):
                 del times[collection_id]
+
+    def _merge_non_hits(self) -> None:
+        """Each merge is a write, so a run that needs another one comes back with the next changes."""
+        for run_id in list(itertools.islice(self._merging_run_ids, MAX_MERGE_COUNT)):
+            del self._merging_run_ids[run_id]
+            if (run := self._state.runs.get(run_id)) and _needs_merge(run):
+                run.exclusions.merge_non_hits(self._state.batches)
 
     def _add_changed_ids(self, collection_ids: list[int]) -> None:
         self._changed_ids.update(dict.fromkeys(filter(self._state.change_times.__contains__, collection_ids)))

@@ -456,7 +456,7 @@ class RunRecord(Record):
 class ExclusionRecord(Record):
     KIND = "exclusion"
     KEY_FIELD_COUNT = 2
-    PAGE_SIZE = 64
+    PAGE_SIZE = 4096
     run_id: int
     # The index encodes the reason and a block of frame numbers. Formats 1 and 2 had one record for each reason.
     index: int

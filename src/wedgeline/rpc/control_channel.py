@@ -2,7 +2,7 @@
 
 Rules:
 - Calls use one route: a connection to the active coordinator, directly or through a standby that relays.
-- Every unanswered call is repeated on each new route.
+- Every unanswered call is repeated on each new route. An abandoned query is withdrawn, so that it adds no load.
 - A route is never closed before another has answered, because closing it would revoke the client's leases.
 - A route that answers no `Ping` gives way to any route to the same coordinator. One that answers, but confirms no call,
   gives way only to a higher epoch. A relay also gives way to a direct route. A new connection along the path of the
@@ -140,8 +140,12 @@ class ControlChannel:
     def abandon_call(self, call: OutgoingCall) -> None:
         """Do not repeat `call`, and discard its answer. The parked calls of an earlier route end with that route."""
         is_unanswered = self._calls.pop(call.call_id, None) is not None
-        if is_unanswered and self.route and isinstance(call.request, CANCELLED_REQUEST_TYPES):
+        if not (is_unanswered and self.route):
+            return
+        if isinstance(call.request, CANCELLED_REQUEST_TYPES):
             self._send_untracked_call(self.route.connection_id, control.CancelClaim(format_call_key(call.call_id)))
+        elif isinstance(call.request, control.QueryRequest):
+            self._send_call(self.route.connection_id, UNTRACKED_CALL_ID, encode_value(control.Ping()), call.call_id)
 
     def fail_calls(self, error: WedgelineError) -> None:
         self._actions += [DeliverReply(call, Failure.create(error)) for call in self._calls.values()]
@@ -280,7 +284,7 @@ class ControlChannel:
     def _send_untracked_call(self, connection_id: int, request: control.Request) -> None:
         self._send_call(connection_id, UNTRACKED_CALL_ID, encode_value(request))
 
-    def _send_call(self, connection_id: int, call_id: int, encoded_request: bytes) -> None:
+    def _send_call(self, connection_id: int, call_id: int, encoded_request: bytes, abandoned_call_id: int = 0) -> None:
         position, proof = self._seen
-        call = control.Call(call_id, self.registry_id, position, msgspec.Raw(encoded_request), proof)
+        call = control.Call(call_id, self.registry_id, position, msgspec.Raw(encoded_request), proof, abandoned_call_id)
         self._actions.append(SendCall(connection_id, call))

@@ -1,11 +1,12 @@
 """Reads records from receivers, and writes single objects to two of them."""
 
+import contextlib
 import itertools
 import operator
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -51,6 +52,7 @@ MIN_SEPARATE_SIZE = 256 << 10  # From this mean size on, a system call for each 
 READ_SILENCE_TIMEOUT = 1.0  # `READ_SILENCE_TIMEOUT` and `QUEUE_TIMEOUT` double with each pass over the preference list.
 QUEUE_TIMEOUT = 5.0
 QUEUED_TIMEOUT_FACTOR = 10  # A read that waits behind ingest has not failed, and gets this many timeouts.
+SILENCE_ERRORS = (BlockingIOError, TimeoutError)  # These are the timeouts of `recv` and of `connect`.
 RETRY_DELAY = 0.1
 MAX_WRITE_RETRY_DELAY = 1.0
 
@@ -233,12 +235,13 @@ class RecordClient:
         payloads: dict[int, bytes] = {}
         problems: dict[str, str] = {}
         attempts = self._plan_attempts(block, placement)
+        silent_names: dict[str, set[str]] = defaultdict(set)  # These have timed out, by failure domain.
         round_count = 0
         while True:
             round_count += 1
             scale = compute_backoff(round_count, initial=1, maximum=8)
-            failed_names = set()
-            silent_receivers = _SilentReceivers()
+            failed_names: set[str] = set()
+            probed_domains = set()
             remaining_attempts = deque(attempts)
             while remaining_attempts:
                 receiver, table = remaining_attempts.popleft()
@@ -249,6 +252,16 @@ class RecordClient:
                 request = replace(request, table=table or missing_table)
                 exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
                 silence_timeout = min(READ_SILENCE_TIMEOUT * scale, attempt_timeout)
+                domain = receiver.failure_domain
+                if table is None and len(silent_names[domain]) > 1 and domain not in probed_domains:
+                    probed_domains.add(domain)
+                    remaining_attempts.appendleft((receiver, table))
+                    peers = {each for each, _ in remaining_attempts if each.failure_domain == domain}
+                    peers = {each for each in peers if each.name not in failed_names}
+                    for name, problem in self._probe_receivers(peers, silence_timeout, request, registry_id).items():
+                        failed_names.add(name)
+                        problems[name] = problem
+                    continue
                 try:
                     valid_table, received = self.connections.run_exchange(
                         receiver, silence_timeout, exchange, registry_id
@@ -266,11 +279,9 @@ class RecordClient:
                         deadline = min(time.monotonic() + timeout, latest_deadline)
                     else:
                         self._health.record_failure(receiver)
-                        remaining_attempts = _defer_domain(remaining_attempts, receiver.failure_domain)
-                        if isinstance(error, BlockingIOError | TimeoutError):
-                            for other in silent_receivers.record_timeout(receiver):
-                                failed_names.discard(other.name)
-                                remaining_attempts.appendleft((other, None))
+                        remaining_attempts = _defer_domain(remaining_attempts, domain)
+                        if isinstance(error, SILENCE_ERRORS):
+                            silent_names[domain].add(receiver.name)
                 if all(map(payloads.__contains__, numbers)):
                     return zip(numbers, map(payloads.__getitem__, numbers), strict=True)
                 missing_table = pack_rows(row for row in unpack_rows(missing_table) if row[0] not in payloads)
@@ -293,31 +304,37 @@ class RecordClient:
             receivers = {receiver.name: receiver for receiver in (*(attempt[0] for attempt in attempts), *current)}
             attempts = [(receiver, None) for receiver in self._health.sort_receivers(receivers.values())]
 
+    def _probe_receivers(
+        self, receivers: Collection[ReceiverInfo], timeout: float, request: data.ReadRecords, registry_id: str
+    ) -> dict[str, str]:
+        """Ask `receivers` for the first record of `request`, all at once. Return each silent one's error, by name.
+
+        Asked in turn, the receivers of a dead failure domain would outlast the read, and no second pass could give a
+        slow holder more time.
+        """
+        exchange = partial(_read_records, replace(request, table=request.table[: ROW.size]), 0.0)
+        executor = DaemonExecutor(len(receivers), "wedgeline-probe")
+        try:
+            futures = {
+                receiver: executor.submit(self.connections.run_exchange, receiver, timeout, exchange, registry_id)
+                for receiver in receivers
+            }
+        finally:
+            executor.shutdown()
+        problems = {}
+        for receiver, future in futures.items():
+            with contextlib.suppress(RegistryResetError, *CONNECTION_ERRORS):  # The read itself meets these again.
+                try:
+                    future.result()
+                except SILENCE_ERRORS as error:
+                    self._health.record_failure(receiver)
+                    problems[receiver.name] = describe_error(error)
+        return problems
+
     def _list_write_candidates(self, pointer: ObjectPointer, primaries: Sequence[str]) -> list[ReceiverInfo]:
         placement = Placement(pointer.collection_id, primaries, self._get_membership())
         preferred = placement.get_preference_list(pointer.row[0] // OBJECT_STRIPE_SIZE)
         return self._health.sort_receivers(receiver for receiver in preferred if receiver.state == ReceiverState.ACTIVE)
-
-
-class _SilentReceivers:
-    """The receivers that have timed out in one pass of a read.
-
-    A pass through a large, silent failure domain can outlast the read's timeout, while the other copy is on a receiver
-    that was silent only briefly. So a receiver that is the only silent one of its domain is asked again after the
-    2nd, 4th, 8th (and so on) timeout in another domain. That only adds attempts: the pass omits no receiver.
-    """
-
-    def __init__(self) -> None:
-        self._receivers_by_domain: dict[str, list[ReceiverInfo]] = defaultdict(list)
-
-    def record_timeout(self, receiver: ReceiverInfo) -> list[ReceiverInfo]:
-        """Return the receivers to ask again now."""
-        if receiver in (peers := self._receivers_by_domain[receiver.failure_domain]):
-            return []
-        peers.append(receiver)
-        if len(peers) == 1 or len(peers).bit_count() > 1:
-            return []
-        return [receivers[0] for receivers in self._receivers_by_domain.values() if len(receivers) == 1]
 
 
 def _defer_domain(attempts: Iterable[_Attempt], failure_domain: str) -> deque[_Attempt]:

@@ -18,7 +18,6 @@ from wedgeline.protocol.codec import PREFIX_SIZE
 from wedgeline.protocol.demand import GetWorkerDemand
 from wedgeline.protocol.status import RunListName
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
-from wedgeline.registry.machine import QueryRequest
 from wedgeline.registry.status.catalog import MAX_LISTED_GAP_COUNT
 from wedgeline.registry.status.overview import MAX_SEARCH_LIMIT
 from wedgeline.registry.status.queries import MAX_PAGE_SIZE
@@ -81,7 +80,7 @@ def list_queries(run):
 
 
 def test_every_query_is_measured(run):
-    assert set(get_args(QueryRequest)) <= set(map(type, list_queries(run)))
+    assert set(get_args(control.QueryRequest)) <= set(map(type, list_queries(run)))
 
 
 @pytest.fixture

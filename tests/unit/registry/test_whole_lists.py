@@ -11,7 +11,8 @@ from wedgeline.client.status_lists import complete_lists
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.status import Gap, RunListName
-from wedgeline.registry import bitmaps, packing, paging
+from wedgeline.registry import bitmaps, core, packing, paging
+from wedgeline.registry.schema import ExclusionRecord
 from wedgeline.registry.status import queries
 from wedgeline.rpc.control_channel import OutgoingCall
 
@@ -112,3 +113,33 @@ def test_request_over_the_size_limit_is_refused_before_it_is_sent():
     request = control.ExcludeFrames(1, bytes(limits.MAX_CONTROL_MESSAGE_SIZE), "reason")
     with pytest.raises(InvalidRequestError, match="the size of ExcludeFrames in bytes"):
         OutgoingCall(request, 0.0, print)
+
+
+def test_non_hits_of_a_drained_stage_are_merged_into_few_records(bulk_admin):
+    harness, run = bulk_admin.harness, large_states.create_staged_run(bulk_admin, 1, wedge_size=5000)
+    large_states.save_frames(bulk_admin, run, np.arange(600_000))
+    bulk_admin.finish_run(run)
+    large_states.commit_wedges(bulk_admin, large_states.mark_hits)
+    harness.advance_time(1)
+    assert sum(key.startswith(ExclusionRecord.format_key()) for key in harness.store.values) == 3
+    harness.restart_coordinator()
+    assert bulk_admin.get_status(run).stage_statuses[0].non_hit_frame_count == 360_000
+
+
+def test_load_reads_large_records_in_small_pages(bulk_admin, monkeypatch):
+    monkeypatch.setattr(core, "LOAD_PAGE_BYTES", 1 << 20)
+    harness, run = bulk_admin.harness, bulk_admin.create_run(wedge_size=1)
+    large_states.save_frames(bulk_admin, run, np.arange(1500))
+    while grants := bulk_admin.claim_wedges(limits.MAX_CLAIM_WEDGE_COUNT, duration=3600):
+        for grant in grants:
+            bulk_admin.release_lease(grant, large_states.LONG_TEXT)
+    page_sizes, execute = [], harness.store.execute
+
+    def record_page(request):
+        result = execute(request)
+        page_sizes.append(sum(map(len, getattr(result, "values", {}).values())))
+        return result
+
+    monkeypatch.setattr(harness.store, "execute", record_page)
+    harness.restart_coordinator()
+    assert sum(page_sizes) > 6 << 20 and max(page_sizes) < 2 << 20

@@ -5,6 +5,7 @@ import random
 import threading
 import time
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -83,39 +84,57 @@ def test_read_tries_the_rest_of_a_silent_failure_domain_last(holder_index, expec
     assert len(timed_out_names) == expected_timeout_count
 
 
-@pytest.mark.parametrize("holder_timeout_count", [1, 2, 3, 4])
-def test_read_retries_a_slow_holder_before_the_rest_of_a_silent_failure_domain(holder_timeout_count):
+@pytest.mark.parametrize("has_silent_peer", [False, True])
+@pytest.mark.parametrize(("holder_timeout_count", "holder_seconds"), [(1, 0), (2, 0), (3, 0), (4, 0), (0, 1.5), (0, 3)])
+def test_read_reaches_a_slow_holder_behind_a_silent_failure_domain(
+    monkeypatch, holder_timeout_count, holder_seconds, has_silent_peer
+):
+    """The clock is virtual. Concurrent timeouts advance it once."""
     receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(192)]
-    silent_domain, holder = "rack-5", receivers[0]
-    timed_out_names = []
+    holder, timed_out_names, clock = receivers[0], [], SimpleNamespace(now=0.0)
+    silent_receivers = receivers[5::6] + receivers[6:7] * has_silent_peer
+    reading_thread, probe_receivers = threading.current_thread(), record_client.RecordClient._probe_receivers
 
-    def run_exchange(receiver, *_):
-        if receiver == holder and timed_out_names.count(holder.name) == holder_timeout_count:
+    def advance_clock(seconds):
+        clock.now += seconds
+
+    def run_exchange(receiver, timeout, *_):
+        is_responsive = timed_out_names.count(holder.name) >= holder_timeout_count and timeout > holder_seconds
+        if receiver == holder and is_responsive:
             return pack_rows(ROWS), [b"frame"]
-        if receiver == holder or receiver.failure_domain == silent_domain:
+        if receiver == holder or receiver in silent_receivers:
             timed_out_names.append(receiver.name)
+            advance_clock(timeout * (threading.current_thread() is reading_thread))
             raise BlockingIOError if receiver == holder else TimeoutError  # The timeouts of `recv` and of `connect`.
         return b"", []
 
-    assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
-    assert len(timed_out_names) * record_client.READ_SILENCE_TIMEOUT < record_client.DEFAULT_TIMEOUT
+    def probe_in_one_timeout(client, peers, timeout, *arguments):
+        advance_clock(timeout)
+        return probe_receivers(client, peers, timeout, *arguments)
+
+    monkeypatch.setattr(record_client, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=advance_clock))
+    monkeypatch.setattr(record_client.RecordClient, "_probe_receivers", probe_in_one_timeout)
+    monkeypatch.setattr("wedgeline.rpc.receiver_health.PROBE_INTERVAL", 1e6)
+    records = read_records(lambda: Membership(1, receivers), run_exchange, timeout=record_client.DEFAULT_TIMEOUT)
+    assert records == [(0, b"frame")]
 
 
-def test_retries_of_a_silent_receiver_omit_no_other_receiver_from_the_pass():
+def test_pass_omits_no_receiver_of_a_silent_failure_domain():
     """The holder is the last receiver that the pass asks in a domain whose other receivers are silent."""
     receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(96)]
-    asked_names = []
+    preference_list = Placement(1, (), Membership(1, receivers)).get_preference_list(0)
+    holder, asked_names = [each for each in preference_list if each.failure_domain == "rack-5"][-1], []
 
     def run_exchange(receiver, *_):
         asked_names.append(receiver.name)
-        if len(set(asked_names)) == len(receivers):
+        if receiver == holder:
             return pack_rows(ROWS), [b"frame"]
         if receiver == receivers[0] or receiver.failure_domain == "rack-5":
             raise TimeoutError
         return b"", []
 
     assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
-    assert {name: count for name, count in Counter(asked_names).items() if count > 1} == {"receiver-0": 4}
+    assert Counter(asked_names) == Counter(receiver.name for receiver in [*receivers, holder])
 
 
 class ModelReceivers:

@@ -16,6 +16,7 @@ OTHER_REASON = "excluded"  # This reason replaces a new one once a table has `MA
 BLOCK_SIZE = 1 << 18  # One record covers this many frame numbers. That bounds the bytes that one further frame writes.
 BLOCK_COUNT = limits.MAX_FRAME_COUNT // BLOCK_SIZE
 NON_HIT_BLOCK_SIZE = 1 << 12  # A stage adds non-hits with each result of its parent, so their records are smaller.
+SMALL_BLOCK_COUNT = BLOCK_SIZE // NON_HIT_BLOCK_SIZE
 FIRST_NON_HIT_INDEX = 1 << 32  # The records of all other reasons have lower indexes.
 
 
@@ -26,12 +27,14 @@ class ExclusionTable:
         self._run_id = run_id
         self._record_type = record_type
         self._has_non_hits = has_non_hits
+        self._small_block_indexes = BitMap()  # Each of these blocks of `NON_HIT_BLOCK_SIZE` has a record.
         self.frames = BitMap()
         self.gaps = BitMap()  # The `frames` that were added because they were not saved.
         # The order of the reasons is part of the keys of their records.
         self.by_reason: dict[str, BitMap] = {NON_HIT_REASON: BitMap()} if has_non_hits else {}
 
     def restore_record(self, record: ExclusionRecord) -> None:
+        self._track_record(record)
         self._add_numbers(
             decode_bitmap(record.frames), decode_bitmap(record.gaps) if record.gaps else BitMap(), record.reason
         )
@@ -47,6 +50,7 @@ class ExclusionTable:
             return
         for record in self.create_records(frames, gaps & frames, reason):
             batches.put_record(record)
+            self._track_record(record)
             if not is_atomic:
                 batches.end_group()
         self._add_numbers(frames, gaps & frames, self._limit_reason(reason))
@@ -54,17 +58,40 @@ class ExclusionTable:
     def create_records(self, frames: BitMap, gaps: BitMap, reason: str) -> Iterator[ExclusionRecord]:
         """Yield the records of `reason` for the blocks of `frames`, with `frames` and `gaps` added."""
         reason = self._limit_reason(reason)
-        first_index, block_size = ([*self.by_reason, reason].index(reason) + 1) * BLOCK_COUNT, BLOCK_SIZE
-        if self._has_non_hits and reason == NON_HIT_REASON:
-            first_index, block_size = FIRST_NON_HIT_INDEX, NON_HIT_BLOCK_SIZE
+        block_size = NON_HIT_BLOCK_SIZE if self._has_non_hits and reason == NON_HIT_REASON else BLOCK_SIZE
         for index in bitmaps.find_overlapping_blocks(frames, block_size):
-            numbers = bitmaps.create_range(index * block_size, (index + 1) * block_size)
-            block = (numbers & frames) | (numbers & self.by_reason.get(reason, BitMap()))
-            block_gaps = (block & gaps) | (block & self.gaps)
-            encoded_gaps = bitmaps.serialize_bitmap(block_gaps) if block_gaps else None
-            yield self._record_type(
-                self._run_id, first_index + index, reason, bitmaps.serialize_bitmap(block), encoded_gaps
-            )
+            yield self._create_record(reason, block_size, index, frames, gaps)
+
+    def _create_record(self, reason: str, block_size: int, index: int, frames: BitMap, gaps: BitMap) -> ExclusionRecord:
+        first_index = ([*self.by_reason, reason].index(reason) + 1) * BLOCK_COUNT
+        numbers = bitmaps.create_range(index * block_size, (index + 1) * block_size)
+        block = (numbers & frames) | (numbers & self.by_reason.get(reason, BitMap()))
+        block_gaps = (block & gaps) | (block & self.gaps)
+        return self._record_type(
+            self._run_id,
+            index + (first_index if block_size == BLOCK_SIZE else FIRST_NON_HIT_INDEX),
+            reason,
+            bitmaps.serialize_bitmap(block),
+            bitmaps.serialize_bitmap(block_gaps) if block_gaps else None,
+        )
+
+    def _track_record(self, record: ExclusionRecord) -> None:
+        if record.index >= FIRST_NON_HIT_INDEX:
+            self._small_block_indexes.add(record.index - FIRST_NON_HIT_INDEX)
+
+    def needs_merge(self, is_final: bool) -> bool:
+        """Return whether to call `merge_non_hits`. With `is_final`, no further non-hits are expected."""
+        return len(self._small_block_indexes) > (1 if is_final else 2 * SMALL_BLOCK_COUNT)
+
+    def merge_non_hits(self, batches: BatchQueue) -> None:
+        """Replace the lowest small records by one for their large block, which a takeover reads faster."""
+        index = self._small_block_indexes.min() // SMALL_BLOCK_COUNT
+        merged_indexes = self._small_block_indexes & bitmaps.create_range(0, (index + 1) * SMALL_BLOCK_COUNT)
+        self._small_block_indexes -= merged_indexes
+        batches.put_record(self._create_record(NON_HIT_REASON, BLOCK_SIZE, index, BitMap(), BitMap()))
+        for small_index in merged_indexes:
+            batches.delete_key(self._record_type.format_key(self._run_id, FIRST_NON_HIT_INDEX + small_index))
+        batches.end_group()
 
     def _limit_reason(self, reason: str) -> str:
         return reason if reason in self.by_reason or len(self.by_reason) < MAX_REASON_COUNT else OTHER_REASON

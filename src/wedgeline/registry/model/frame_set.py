@@ -33,6 +33,7 @@ Rows = NDArray[Any]
 
 ROW_TYPE = np.dtype(ROW_FIELDS)
 CHUNK_SIZE = 2048  # One array holds this many rows.
+FRAMES_PER_COST_UNIT = 1 << 18
 MAX_RUN_FAILURE_REASON_COUNT = 256  # This limit is above the number of reasons that one sender can report.
 RECOVERY_READAHEAD_COUNT = 32_768  # Up to this many rows are recovered together with those that a call needs.
 MAX_GAP_TEXT_SIZE = 12 << 20  # The reasons in one list of gaps are truncated to fit into this many bytes.
@@ -214,6 +215,10 @@ class FrameSet:
         if not self.is_finished or self.active_sessions:
             return False
         return not self.awaited_sessions or len(self.saved) == self.extent
+
+    def estimate_cost(self) -> int:
+        """Return what a pass over the bitmaps of all its runs costs, where a short run costs 1."""
+        return len(self.run_ids) * (1 + self.extent // FRAMES_PER_COST_UNIT)
 
     def list_open_sessions(self) -> list[SessionRecord]:
         return [record for record in self.active_sessions.values() if record.state == SessionState.OPEN]

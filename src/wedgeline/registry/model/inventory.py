@@ -29,6 +29,9 @@ from wedgeline.registry.model.replica_policy import COPY_COUNT, METADATA_COPY_CO
 # An assessment costs 1 for each receiver, and as much again for each container of 65,536 numbers. This much takes up to
 # 30 ms. The timer spends it once in each tick, and requests share it once more until the next.
 ASSESSMENT_BUDGET = 1200
+MAX_UNSETTLED_POSITION_COUNT = (
+    4096  # Past this, the newest records settle together, with the latest of their positions.
+)
 MIN_CONTAINER_COST = 6  # Fewer receivers than this hold more numbers each, and cost no less.
 
 
@@ -262,7 +265,8 @@ class Locations(ReplicaPolicy):
             return
         bitmaps.remove_numbers(self.unclaimed, series, numbers)
         if not self._unsettled_by_position or self._unsettled_by_position[-1][0] != position:
-            self._unsettled_by_position.append((position, {}))
+            is_full = len(self._unsettled_by_position) >= MAX_UNSETTLED_POSITION_COUNT
+            self._unsettled_by_position.append((position, self._unsettled_by_position.pop()[1] if is_full else {}))
         for inventory in (self.unsettled, self._unsettled_by_position[-1][1]):
             bitmaps.add_numbers(inventory, series, numbers)
 

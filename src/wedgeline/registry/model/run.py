@@ -27,7 +27,7 @@ from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.acquisition_facts import AcquisitionFacts, decode_acquisition_facts
 from wedgeline.registry.model.activity import WorkerActivity
 from wedgeline.registry.model.exclusions import ExclusionTable
-from wedgeline.registry.model.frame_set import FrameSet, GapClass
+from wedgeline.registry.model.frame_set import FRAMES_PER_COST_UNIT, FrameSet, GapClass
 from wedgeline.registry.model.optional_frames import classify_omissions, classify_optional_frames
 from wedgeline.registry.model.packed_parts import PartCache, PartIndex
 from wedgeline.registry.paging import PAGE_BYTES, take_page
@@ -43,6 +43,7 @@ from wedgeline.registry.schema import (
 )
 
 RESULT_PAGE_SIZE = 1000
+RESULTS_PER_COST_UNIT = 100
 # The first bitmap operation searches this many wedges for a hole. Each further operation doubles the window.
 WATERMARK_WINDOW_SIZE = 1024
 MAX_SUMMED_COUNTER_COUNT = 1024
@@ -158,6 +159,10 @@ class Run:
     @functools.cached_property
     def acquisition_facts(self) -> AcquisitionFacts:
         return decode_acquisition_facts(self.info.metadata_json)
+
+    def estimate_cost(self) -> int:
+        """Return what a pass over its bitmaps and its unpacked results costs, where a short run costs 1."""
+        return 1 + self.frame_set.extent // FRAMES_PER_COST_UNIT + len(self.committed) // RESULTS_PER_COST_UNIT
 
     def get_owner(self) -> "Run":
         """Return the oldest run over the same frames."""

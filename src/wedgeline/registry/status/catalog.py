@@ -35,13 +35,13 @@ from wedgeline.registry.status.run_status import RunReporter
 
 ROW_PAGE_SIZE = 5000
 STATUS_PAGE_SIZE = 500
-MAX_COMPUTED_STATUS_COUNT = 100  # One page has at most this many runs whose status is not cached.
+MAX_COMPUTED_STATUS_COUNT = 100  # One page has at most this many short runs whose status is not cached.
 MAX_LISTED_GAP_COUNT = 100
 CACHED_GAP_LIMIT = 10  # This is the `gap_limit` of `run list --json`.
 TRANSIENT_TITLES = (ARCHIVE_TITLE, DEFECT_TITLE)
 FIRST_STEP_DELAY = 1.0  # The first calls after a takeover precede the steps.
 STEP_INTERVAL = 0.1
-STEP_FRAME_SET_COUNT = 40  # One step caches the statuses of at most this many frame sets.
+STEP_RUN_COUNT = 40  # One step caches the statuses of at most this many short runs.
 
 
 def compute_hit_rate(run: Run) -> float:
@@ -104,8 +104,11 @@ class RunCatalog:
         self.apply_changes()
         if not self._uncached_ids or not self._is_cache_valid(self._describe_storage()):
             return
-        doubtful_ids, runs = self._list_doubtful_ids(), []
-        for frame_set_id in list(itertools.islice(self._uncached_ids, STEP_FRAME_SET_COUNT)):
+        doubtful_ids = self._list_doubtful_ids()
+        runs: list[Run] = []
+        for frame_set_id in list(itertools.islice(self._uncached_ids, STEP_RUN_COUNT)):
+            if sum(run.estimate_cost() for run in runs) >= STEP_RUN_COUNT:
+                break
             del self._uncached_ids[frame_set_id]
             if self._is_settling(frame_set := state.frame_sets[frame_set_id], doubtful_ids):
                 self._uncached_ids[frame_set_id] = None
@@ -157,8 +160,8 @@ class RunCatalog:
         for run in itertools.islice(iter_matching_runs(self._state, after_run_id, where), page_size):
             status = statuses.get(run.run_id)
             if not (status and self._is_status_valid(status, storage)) or _is_doubtful(run.frame_set, doubtful_ids):
-                status, uncached_count = None, uncached_count + 1
-            if uncached_count > MAX_COMPUTED_STATUS_COUNT:
+                status, uncached_count = None, uncached_count + run.estimate_cost()
+            if page and uncached_count > MAX_COMPUTED_STATUS_COUNT:
                 break
             page[run] = status
         return page
