@@ -18,7 +18,7 @@ from wedgeline.client.run import Run
 from wedgeline.protocol import control, data
 from wedgeline.protocol.gaps import list_intervals
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
-from wedgeline.protocol.records import Series, count_overlaps, decode_bitmap
+from wedgeline.protocol.records import RecordSet, Series, count_overlaps, decode_bitmap
 from wedgeline.rpc.connection_pool import receive_reply
 from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
@@ -65,7 +65,11 @@ def _omit_exports(archived: control.ArchivedObjects, exports: control.ExportList
 
 def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = lambda _: None) -> VerificationReport:
     """`on_progress` gets the number of bytes read so far, on any thread."""
-    required = client.registry.call(control.GetRequiredRecords(run.info.run_id), control.RequiredRecords).records
+    required: list[RecordSet] = []
+    while page := client.registry.call(
+        control.GetRequiredRecords(run.info.run_id, required[-1].series if required else None), control.RequiredRecords
+    ).records:
+        required += page
     collection_ids = sorted({records.series.collection_id for records in required})
     membership = client.registry.get_membership()
     receivers, registry_id = membership.receivers, membership.registry_id

@@ -247,7 +247,12 @@ class RunReader(ReadableRun):
 
     def get_wedge_map(self, timeout: float = DEFAULT_TIMEOUT) -> bytes:
         """Return one `WedgeState` byte for each wedge."""
-        return self._call(control.GetWedgeMap(self.info.run_id), control.WedgeMap, timeout).states
+        states = bytearray()
+        while True:
+            page = self._call(control.GetWedgeMap(self.info.run_id, len(states)), control.WedgeMap, timeout)
+            states += page.states
+            if page.is_last_page:
+                return bytes(states)
 
     def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
         after = convert_to_integer("after", after)

@@ -1287,16 +1287,19 @@ class GetWedgeMap(Message, frozen=True):
     """Reply: `WedgeMap`."""
 
     run_id: Identifier
+    first_index: Count = 0  # The page starts at this wedge.
 
 
 class WedgeMap(Message, frozen=True):
     states: bytes  # Each byte is the `WedgeState` of one wedge.
+    is_last_page: bool = True
 
 
 class GetRequiredRecords(Message, frozen=True):
-    """Reply: `RequiredRecords`: every frame and object of the run that must have two copies."""
+    """Reply: `RequiredRecords`, with one page of the series after `after_series`. The last page is empty."""
 
     run_id: Identifier
+    after_series: Series | None = None
 
 
 class RequiredRecords(Message, frozen=True):
@@ -1426,6 +1429,7 @@ class SyncReceiver(Message, frozen=True):
     lists_failed_disk: bool = False  # The inventory may have records of a disk that is not in `health.disk_ids`.
     # This is the receiver's stored list. Its `receivers` are included only if it is that of an earlier registry.
     known_receivers: KnownReceivers | None = None
+    membership_version: int = -1  # The receiver has the membership with this version.
 
 
 class Copy(Message, frozen=True):
@@ -1457,7 +1461,7 @@ ReplicaTask = Copy | Verify | Drop
 class ReceiverDirective(Message, frozen=True):
     """A session may write if its id is in `open_session_ids` or is at least `next_id`."""
 
-    membership: Membership
+    membership: Membership | None  # The membership is None if the request has named its version.
     open_session_ids: list[int]
     next_id: int
     needs_full_inventory: bool = False

@@ -32,10 +32,11 @@ class Admission:
         if deleted_ids := directive.deleted_collection_ids:
             earlier_ids = list(self._deleted_collection_ids)[-MAX_DELETED_ID_COUNT:]
             self._deleted_collection_ids = dict.fromkeys([*earlier_ids, *deleted_ids])
-        self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}
+        if directive.membership:
+            self._receivers = {receiver.name: receiver for receiver in directive.membership.receivers}
         state = self._receivers[self._name].state
         self.refusal = directive.disk_refusal if state == ReceiverState.ACTIVE else f"{self._name} is {state}"
-        self.membership = directive.membership
+        self.membership = directive.membership or self.membership
 
     def is_in_other_domain(self, failure_domain: str | None) -> bool:
         """Whether the registry has put this receiver in another domain than the one that a sender expects."""

@@ -152,6 +152,7 @@ class RegistryLink:
                 known_disks=self._binding.known_disks,
                 lists_failed_disk=context.store.lists_failed_disk,
                 known_receivers=self._binding.describe_known_receivers(),
+                membership_version=context.admission.membership.version,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -177,7 +178,7 @@ class RegistryLink:
         if directive.known_receivers:
             binding.known_receivers, self._save_time = directive.known_receivers, 0.0
         retired_names = binding.retired_names
-        if self._is_retired(directive.membership):
+        if directive.membership and self._is_retired(directive.membership):
             retired_names = sorted({*retired_names, self._info.name})
         if (directive.known_disks, retired_names) != (binding.known_disks, binding.retired_names):
             binding.known_disks, binding.retired_names = directive.known_disks, retired_names

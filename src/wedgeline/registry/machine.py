@@ -12,7 +12,7 @@ import hashlib
 import itertools
 import logging
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -79,9 +79,10 @@ MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of un
 CLAIM_BASE_COST = 16
 GRANT_COST = 2
 CLAIM_COST_LIMIT = 5000
+RESULTS_PER_COST_UNIT = 100
 RESTORE_STEP_SIZE = 250  # One step of `iter_restore_steps` handles this many short runs, in at most about 30 ms.
 
-_Item = TypeVar("_Item", FrameSet, Run)
+_Item = TypeVar("_Item")
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
 
 
@@ -99,15 +100,21 @@ class HandlerError(Exception):
         self.failure = failure
 
 
-def _iter_steps(function: Callable[[_Item], None], items: list[_Item]) -> Iterator[None]:
-    """Call `function` with each of `items`, and yield whenever their costs reach `RESTORE_STEP_SIZE`."""
+def _iter_steps(
+    function: Callable[[_Item], None], items: Iterable[_Item], estimate_cost: Callable[[_Item], int]
+) -> Iterator[None]:
+    """Call `function` with each of `items`, and yield between two of them once they have cost `RESTORE_STEP_SIZE`."""
     cost = 0
     for item in items:
-        function(item)
-        cost += item.estimate_cost()
         if cost >= RESTORE_STEP_SIZE:
             cost = 0
             yield
+        function(item)
+        cost += estimate_cost(item)
+
+
+def _estimate_result_cost(run: Run) -> int:
+    return 1 + len(run.committed) // RESULTS_PER_COST_UNIT
 
 
 class StateMachine:
@@ -333,15 +340,17 @@ class StateMachine:
         state, damaged_records = self.state, self.state.damaged_records
         damaged_records.validate_load(state.frame_sets)
         registry_state.migrate_records(state, self.scheduler, self._converted_records, self._old_records)
-        yield from _iter_steps(state.restore_releases, list(state.frame_sets.values()))
-        yield from _iter_steps(self._finish_run_restore, list(state.runs.values()))
+        yield from _iter_steps(state.restore_releases, list(state.frame_sets.values()), FrameSet.estimate_cost)
+        yield from _iter_steps(self._finish_run_restore, list(state.runs.values()), _estimate_result_cost)
         self._receivers.finish_load()
-        yield from _iter_steps(self._restore_wedge_states, list(state.frame_sets.values()))
+        yield from _iter_steps(self._restore_wedge_states, list(state.frame_sets.values()), FrameSet.estimate_cost)
         damaged_records.validate_load(state.frame_sets)
         state.history.finish_load()
         self.sessions.finish_load()
         changed_frame_sets = list(filter(None, map(state.frame_sets.get, sorted(state.changed_frame_set_ids))))
-        yield from _iter_steps(lambda each: self._derive_frame_set_state(each.frame_set_id), changed_frame_sets)
+        yield from _iter_steps(
+            lambda each: self._derive_frame_set_state(each.frame_set_id), changed_frame_sets, FrameSet.estimate_cost
+        )
         self._derive_states()
         state.changes.restart_subscriptions()
         for start in range(0, len(state.frame_sets), RESTORE_STEP_SIZE):

@@ -7,10 +7,12 @@ from pyroaring import BitMap
 from tests.unit.registry import harness as harness_module
 from tests.unit.registry import large_states
 from tests.unit.registry.harness import PACK_DELAY
+from wedgeline.client.run_reader import RunReader
 from wedgeline.client.status_lists import complete_lists
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
-from wedgeline.protocol.status import Gap, RunListName
+from wedgeline.protocol.placement import Partition
+from wedgeline.protocol.status import Gap, RunListName, WedgeState
 from wedgeline.registry import bitmaps, core, packing, paging
 from wedgeline.registry.schema import ExclusionRecord
 from wedgeline.registry.status import queries
@@ -143,3 +145,26 @@ def test_load_reads_large_records_in_small_pages(bulk_admin, monkeypatch):
     monkeypatch.setattr(harness.store, "execute", record_page)
     harness.restart_coordinator()
     assert sum(page_sizes) > 6 << 20 and max(page_sizes) < 2 << 20
+
+
+def test_wedge_map_is_the_same_in_small_pages(admin, run, monkeypatch):
+    admin.save_frames(run, [*range(35), *range(40, 70)])
+    admin.commit_result(admin.claim_wedge())
+    admin.claim_wedge()
+    reader = RunReader(ModelRegistry(admin), None, run)
+    states = [WedgeState.DONE, WedgeState.LEASED, WedgeState.READY, WedgeState.GAP, *[WedgeState.READY] * 3]
+    assert reader.get_wedge_map() == bytes(states)
+    monkeypatch.setattr(queries, "MAP_PAGE_SIZE", 3)
+    assert reader.get_wedge_map() == bytes(states)
+
+
+def test_required_records_of_interleaved_senders_are_paged(bulk_admin):
+    run = bulk_admin.create_run()
+    for index in range(16):
+        numbers = np.arange(index, large_states.RUN_FRAME_COUNT, 16)
+        large_states.save_frames(bulk_admin, run, numbers, Partition(index, 16))
+    pages, request = [], control.GetRequiredRecords(run.run_id)
+    while records := bulk_admin.call(request).records:
+        pages.append(sum(len(each.decode_numbers()) for each in records if each.series.holds_frames))
+        request = control.GetRequiredRecords(run.run_id, records[-1].series)
+    assert len(pages) > 1 and sum(pages) == large_states.RUN_FRAME_COUNT

@@ -444,7 +444,11 @@ class Locations(ReplicaPolicy):
             bitmaps.add_numbers(self.droppable, series, held & droppable)
             bitmaps.add_numbers(self.unclaimed, series, held - droppable)
         if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
-            holders = [receiver for receiver in self.receivers.values() if series in receiver.inventory]
+            holders = [
+                receiver
+                for receiver in self.receivers.values()
+                if series in receiver.inventory and numbers.intersect(receiver.inventory[series])
+            ]
             previously_lost = numbers & self.lost.get(series, BitMap())
             outcomes = self._assess_records(series, numbers, holders)
             for inventory, members in zip(self.assessments, outcomes, strict=True):

@@ -25,7 +25,7 @@ from collections.abc import Iterable, Iterator
 from pyroaring import BitMap
 
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.records import ObjectPointer, RecordSet, Series, split_object_id
+from wedgeline.protocol.records import ObjectPointer, Series, split_object_id
 from wedgeline.registry import bitmaps
 
 COPY_COUNT = 2
@@ -171,13 +171,6 @@ class ReplicaPolicy(ABC):
         for other in self.list_series(series.collection_id) if series.holds_frames and numbers else ():
             if other.holds_frames and other != series and (superseded := numbers & self.required[other]):
                 yield other, superseded
-
-    def list_required(self, collection_id: int) -> list[tuple[RecordSet, int]]:
-        """Return each series of the collection with its byte count."""
-        return [
-            (RecordSet(series, bitmaps.serialize_bitmap(self.required[series])), byte_count)
-            for series, byte_count in self._byte_counts.get(collection_id, {}).items()
-        ]
 
     def get_mean_size(self, series: Series) -> int:
         """Return 0 if `series` has no required record."""

@@ -43,7 +43,6 @@ from wedgeline.registry.schema import (
 )
 
 RESULT_PAGE_SIZE = 1000
-RESULTS_PER_COST_UNIT = 100
 # The first bitmap operation searches this many wedges for a hole. Each further operation doubles the window.
 WATERMARK_WINDOW_SIZE = 1024
 MAX_SUMMED_COUNTER_COUNT = 1024
@@ -161,8 +160,8 @@ class Run:
         return decode_acquisition_facts(self.info.metadata_json)
 
     def estimate_cost(self) -> int:
-        """Return what a pass over its bitmaps and its unpacked results costs, where a short run costs 1."""
-        return 1 + self.frame_set.extent // FRAMES_PER_COST_UNIT + len(self.committed) // RESULTS_PER_COST_UNIT
+        """Return what a pass over its bitmaps costs, where a short run costs 1."""
+        return 1 + self.frame_set.extent // FRAMES_PER_COST_UNIT
 
     def get_owner(self) -> "Run":
         """Return the oldest run over the same frames."""

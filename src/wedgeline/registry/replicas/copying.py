@@ -161,6 +161,7 @@ class CopyPlanner:
             holder
             for holder in holders
             if holder.is_up
+            and numbers.intersect(holder.inventory[series])
             and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0))[0] <= state.clock.service
         ]
         record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None

@@ -99,7 +99,7 @@ class Receivers:
         if is_next and request.is_complete:
             tasks = run_step("the planning of tasks", lambda: self._reconciler.plan_tasks(receiver, request))
         return control.ReceiverDirective(
-            self._state.membership,
+            None if request.membership_version == self._state.membership.version else self._state.membership,
             self._sessions.list_open_session_ids(),
             self._state.next_id,
             needs_full_inventory=not is_in_stream,

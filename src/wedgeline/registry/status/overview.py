@@ -16,6 +16,7 @@ from wedgeline.registry.frame_sets.report_barrier import find_unconfirmed_frames
 from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.replica_policy import count_records
 from wedgeline.registry.model.run import Run
+from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.replicas.reconciler import Reconciler
 from wedgeline.registry.runs.labels import has_labels
@@ -26,6 +27,7 @@ from wedgeline.registry.status.run_status import RunReporter
 
 NEWEST_RUN_COUNT = 5
 MAX_RUN_COUNT = 100
+MAX_RUN_BYTES = 16 << 20
 GAP_LIMIT = 10
 FAILING_WEDGE_LIMIT = 10
 MAX_SEARCH_LIMIT = 100
@@ -55,6 +57,7 @@ class Overview:
         status = self._describe_cluster(runs)
         for frames, run_status in zip(unconfirmed_frames, status.runs, strict=True):
             mark_pending_gaps(frames, run_status.gaps, run_status.lost_frames)
+        status.runs = take_page(reversed(status.runs), MAX_RUN_BYTES)[::-1]  # The findings cover the omitted ones too.
         return control.ClusterStatusReply(status)
 
     def search_runs(self, _: PendingCall, request: control.SearchRuns) -> control.Reply:

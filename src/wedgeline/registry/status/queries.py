@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.gaps import mark_pending_gaps
+from wedgeline.protocol.records import RecordSet
 from wedgeline.protocol.status import RunListName, RunStatus, WedgeEvent, WedgeState
 from wedgeline.registry import bitmaps
 from wedgeline.registry.frame_sets.report_barrier import (
@@ -30,7 +31,7 @@ MAX_PAGE_SIZE = 100_000
 LIST_PAGE_CONTAINER_COUNT = 128  # The bitmaps of one `ListPage` have this many containers, of up to 8 KiB each.
 TALLY_TIMEOUT = 3.0  # A status waits this long for the tally of its groups, and then says that it lags.
 COPY_COUNT_TIMEOUT = 2.0  # The status of a finished run waits this long for its copies to be counted after a loss.
-MAX_MAP_WEDGE_COUNT = 16 << 20
+MAP_PAGE_SIZE = 2 << 20
 
 
 def describe_results(state: State, run: Run, wedges: list[WedgeRecord]) -> Iterator[control.AcceptedResult]:
@@ -203,11 +204,12 @@ class RunQueries:
     def get_wedge_map(self, call: PendingCall, request: control.GetWedgeMap) -> control.Reply:
         run = self._state.get_run(request.run_id)
         wedge_count = run.wedge_count
-        limits.validate_range("the wedge count of a wedge map", wedge_count, 0, MAX_MAP_WEDGE_COUNT)
+        first = min(request.first_index, wedge_count)
+        indexes = bitmaps.create_range(first, min(first + MAP_PAGE_SIZE, wedge_count))
         unconfirmed_frames = find_unconfirmed_frames(self._state, call, run.frame_set)
-        states = np.full(wedge_count, WedgeState.GAP, np.uint8)
+        states = np.full(len(indexes), WedgeState.GAP, np.uint8)
         blocking_frames = run.frame_set.find_final_gaps() - run.find_nonblocking_frames() - unconfirmed_frames
-        expected_frames = bitmaps.create_range(0, wedge_count * run.info.wedge_size) - blocking_frames
+        expected_frames = bitmaps.expand_blocks(indexes, run.info.wedge_size) - blocking_frames
         for wedges, wedge_state in (
             (bitmaps.find_full_blocks(expected_frames, run.info.wedge_size), WedgeState.FILLING),
             (run.ready, WedgeState.READY),
@@ -216,10 +218,13 @@ class RunQueries:
             (run.full if run.info.processor is None else run.completed, WedgeState.DONE),
             (run.skipped, WedgeState.DONE),
         ):
-            states[bitmaps.convert_to_array(wedges)] = wedge_state
-        return control.WedgeMap(states.tobytes())
+            states[bitmaps.convert_to_array(wedges & indexes) - first] = wedge_state
+        return control.WedgeMap(states.tobytes(), is_last_page=first + len(indexes) == wedge_count)
 
     def get_required_records(self, _: PendingCall, request: control.GetRequiredRecords) -> control.Reply:
         run, locations = self._state.get_run(request.run_id), self._state.locations
-        required = locations.list_required(run.info.frame_set_id) + locations.list_required(run.run_id)
-        return control.RequiredRecords([records for records, _ in required])
+        series_list = sorted(locations.list_series(run.info.frame_set_id) + locations.list_series(run.run_id))
+        later_series = (each for each in series_list if request.after_series is None or each > request.after_series)
+        return control.RequiredRecords(
+            take_page(RecordSet.create(each, locations.required[each]) for each in later_series)
+        )
