@@ -120,3 +120,14 @@ def test_same_installation_in_another_directory_does_not_differ(monkeypatch):
     monkeypatch.setenv("PATH", f"{os.getcwd()}/other/bin:{os.environ['PATH']}")
     assert process_wedge(settings)[1].observed == digests.observed
     assert {"program find-spots", "package solver"} <= digests.observed.keys()
+
+
+def test_running_program_differs_although_only_a_changed_path_finds_it():
+    Path("module").mkdir()
+    shutil.copy(shutil.which("sort"), "module/indexer")
+    wait_for_record = 'until grep -q "program indexer" "$WEDGELINE_MODULE_REPORT"; do sleep 0.02; done'
+    Path("steps").write_text(f"PATH=$PWD/module:$PATH; {wait_for_record} | indexer")
+    with start_slot(CommandProcessor("sh steps")) as process:
+        _, digests = process()
+        append_line("module/indexer")
+        assert list_differences(digests, process()[1]) == ["program indexer"]

@@ -7,6 +7,8 @@ Rules:
   covers all its Python files and native libraries, so it does not depend on which of them an attempt has loaded.
 - A program counts if a recorded Python process, such as the slot's own, starts a command that names it. So does each
   program that a shell script among those names. The worker does not know whether a named program really ran.
+- The executables that the processes of `--command` run are sampled too, which shows those that no word names or that a
+  script finds on another `PATH`. A sample can miss a short process, and a name that a result lacks is not compared.
 - Each use has the signature that the file had then. If the file no longer has it, what was used is unknown, and the
   digest is one that no content has.
 - A name has no directory. Several directories with one name are numbered in the order of their first uses.
@@ -21,6 +23,7 @@ from typing import NamedTuple
 import xxhash
 
 from wedgeline.worker.named_files import CommandFiles
+from wedgeline.worker.process_tree import list_child_pids
 from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 
 # A larger native library counts with its size and this many of its first bytes, which hold its build id.
@@ -29,6 +32,8 @@ READ_SIZE = 1 << 20
 MAX_CACHED_COUNT = 1024
 _CODE_FILE_NAME = re.compile(r".*\.(py|so(\.[\d.]+)?)")
 _SHELL_FIRST_LINE = re.compile(rb"#!.*\b(ba|da|z|k|t?c)?sh\b")
+# One command often runs several interpreters of one name, whose order would depend on the times of the samples.
+_INTERPRETER_NAME = re.compile(r"python[\d.]*t?|(ba|da|z|k|t?c)?sh")
 _COMMENT = re.compile(r"(^|\s)#.*")
 
 
@@ -109,6 +114,31 @@ class InstalledCode:
             digests.add(program.digest)
             for use in recorder.find_programs(program.words, os.get_exec_path()):
                 self._add_program(*use)
+
+
+class ProgramSampler:
+    """Records the executables of a running program and its descendants, if this process tracks its code."""
+
+    def __init__(self, root_pid: int) -> None:
+        self._root_pid = root_pid
+        self._report_path = os.environ.get(recorder.REPORT_VARIABLE)
+        self._recorded: set[tuple[str, bytes]] = set()
+
+    def record_executables(self) -> None:
+        pids = [self._root_pid]
+        while self._report_path and pids:
+            pid = pids.pop()
+            pids += list_child_pids(pid)
+            try:
+                path = os.readlink(f"/proc/{pid}/exe")
+            except OSError:  # The process has exited, or is another user's.
+                continue
+            name, signature = os.path.basename(path), recorder.read_signature(f"/proc/{pid}/exe")
+            if (path, signature) in self._recorded or _INTERPRETER_NAME.fullmatch(name):
+                continue
+            self._recorded.add((path, signature))
+            if signature and signature == recorder.read_signature(path):  # In a container, it is another file's path.
+                recorder.append_record(self._report_path, recorder.PROGRAM_PREFIX + name, path, signature)
 
 
 def _compute_digest(parts: Iterable[bytes]) -> bytes:

@@ -24,11 +24,12 @@ from typing import IO
 
 from wedgeline.errors import WedgelineError
 from wedgeline.protocol.limits import MAX_OBJECT_SIZE
+from wedgeline.worker.installed_code import ProgramSampler
 from wedgeline.worker.shared_memory import SharedMemoryTracker, remove_shared_memory
 from wedgeline.worker.signal_tracer import SignalTracer
 from wedgeline.worker.write_only_pipe import can_override_permissions, create_write_only_pipe, drop_permission_override
 
-TRACKING_INTERVAL = 0.1  # Seconds between two checks of the program's shared memory and of the free space.
+TRACKING_INTERVAL = 0.1  # Seconds between two checks of the program's shared memory, executables and free space.
 EXIT_POLL_INTERVAL = 0.002
 OPEN_STREAM_WARNING_DELAY = 10.0
 READ_SIZE = 1 << 20
@@ -167,11 +168,13 @@ def _wait_for_end(
 ) -> bool:
     """Return whether the file system of `directory` was seen full. Many programs ignore a write that fails."""
     was_disk_full, check_time, warning_time = False, time.monotonic() + TRACKING_INTERVAL, None
+    sampler = ProgramSampler(process.pid)
     while (status := _poll_status(process, tracer)) is None or (status == 0 and not streams.has_ended()):
         streams.read_available(TRACKING_INTERVAL)
         if (now := time.monotonic()) >= check_time:
             check_time = now + TRACKING_INTERVAL
             tracker.record_new_files()
+            sampler.record_executables()
             was_disk_full |= _is_disk_full(directory)
         if status == 0 and now >= (warning_time := warning_time or now + OPEN_STREAM_WARNING_DELAY):
             warning_time = float("inf")
