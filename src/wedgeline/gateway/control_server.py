@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 TRANSFER_TIMEOUT = 60.0
 POLL_INTERVAL = 0.005
+RECORD_WARNING = "the registry has not recorded the name, so a restart of the gateway would leave its series unmarked"
 TRANSIT_WARNING = (
     "the detector does not answer, and may have queued the series of earlier settings; "
     "these settings are discarded if a series arrives before that answer"
@@ -135,10 +136,9 @@ class ControlServer:
             slot.hold_settings(hand_over, now)
         logger.info("the next series gets these settings", extra={"event": "next_run_set", "run": request.name})
         deadline = time.monotonic() + next_run.CONFIRMATION_TIMEOUT
-        if (
-            not name_warning
-        ):  # The record lets a successor mark their series. No acquisition waits out an outage for it.
-            gateway.backlog_keeper.wait_for_record(next_run.NAME_CHECK_TIMEOUT)
+        # No acquisition waits out an outage of the registry for this record.
+        if not name_warning and not gateway.backlog_keeper.wait_for_record(next_run.CONFIRMATION_TIMEOUT):
+            status = replace(status, warnings=[*status.warnings, RECORD_WARNING])
         if not self._wait_for_slot(lambda slot: not slot.awaits_probe, deadline):
             status = replace(status, warnings=[*status.warnings, TRANSIT_WARNING])
         return status

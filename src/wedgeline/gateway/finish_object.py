@@ -13,6 +13,11 @@ class FinishObject:
         self._payload = b""
         self.is_stored = False
 
+    @property
+    def was_sent(self) -> bool:
+        """Whether a receiver may have the finish, which it can also after a timeout."""
+        return bool(self._payload)
+
     def store_finish(self, finish: SeriesFinish, timeout: float) -> None:
         """Sync `finish` on two receivers. A repeat sends the first finish, because an address has one content."""
         if not self.is_stored:

@@ -153,6 +153,13 @@ class SeriesRuns:
                 return run
         return None
 
+    def is_registry_available(self, timeout: float) -> bool:
+        with contextlib.suppress(UnavailableError):
+            for run in self.list_runs():
+                self.client.registry.call(control.GetRun(run.info.run_id), control.RunInfo, timeout)
+            return True
+        return False
+
     def can_store_finish(self) -> bool:
         """Return whether a stored finish can complete the main run."""
         if (main := self._main) is None or main.finish_object is None:
@@ -481,7 +488,7 @@ class SeriesRuns:
             if destination.stop_image_id == MAX_FRAME_COUNT:
                 if run := self._find_existing_run(destination.run):
                     finish_run(run, finish, armed_count)
-            elif destination.finish_object and destination.finish_object.is_stored:  # The registry has applied it.
+            elif destination.finish_object and destination.finish_object.was_sent:  # The registry has applied it.
                 _log_finish(destination.run, finish.reason, armed_count)
 
     def _find_existing_run(self, run: Run) -> Run | None:

@@ -10,6 +10,7 @@ from typing import cast
 
 from pyroaring import BitMap
 
+from wedgeline.backoff import compute_backoff
 from wedgeline.client.run import Run
 from wedgeline.errors import (
     FrameConflictError,
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL = 0.5
 PROBE_TIMEOUT = 1.0  # The finish of a closed series is stored on the receivers after this wait for the registry.
+MAX_STORE_TIMEOUT = 8.0
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 DROP_REASON = (
@@ -235,15 +237,18 @@ class SeriesWriter:
             return self._has_work.wait(IDLE_INTERVAL)
 
     def _store_early_stop(self) -> None:
-        series = self.series
-        if (
-            series.is_closed
-            and series.has_stopped_early
-            and not series.queue.frame_count
-            and self._runs.can_store_finish()
+        """Return when the receivers have the finish, or when they do not answer and the registry does."""
+        series, runs, attempt_count = self.series, self._runs, 0
+        while (
+            series.is_closed and series.has_stopped_early and not series.queue.frame_count and runs.can_store_finish()
         ):
-            with contextlib.suppress(UnavailableError):  # The receivers are down, but the registry may take the finish.
-                self._store_finish(PROBE_TIMEOUT)
+            attempt_count += 1
+            try:
+                self._store_finish(compute_backoff(attempt_count, PROBE_TIMEOUT, MAX_STORE_TIMEOUT))
+                return
+            except UnavailableError:
+                if self._failures or runs.is_registry_available(PROBE_TIMEOUT):
+                    return
 
     def _store_finish(self, timeout: float) -> None:
         for sender in self._runs.list_senders():
