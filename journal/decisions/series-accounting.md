@@ -17,7 +17,7 @@ a restart of the gateway, and a withdrawal of settings whose series was in trans
 
 A PONG can overtake the messages in libzmq's own queue, so it counts only if no message has arrived since its PING. A PING is sent only for a withdrawal or after a discard, because a byte that
 reaches a closed socket resets the connection, and with it any data that the detector's kernel still had to send. A refused connection counts as an answer, so that a simulator that listens only while it sends keeps working.
-It was tested against libzmq through pyzmq, and not against a physical detector. The readers of a JUNGFRAU do not probe.
+It was tested against libzmq through pyzmq, and not against a physical detector. For a JUNGFRAU, the answer of one port suffices, because an acquisition arrives on all of them.
 
 ## Where a successor finds the facts
 

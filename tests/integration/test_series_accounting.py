@@ -223,3 +223,24 @@ def test_frame_numbers_that_pass_between_two_gateways_are_reported(shared_cluste
             skipped_numbers.append(run.get_status().skipped_frame_numbers)
             gateway.stop()
     assert skipped_numbers == [None, None, (105, 109)]
+
+
+def test_acquisition_whose_settings_are_withdrawn_in_transit_takes_no_others(shared_cluster, client, tmp_path):
+    address, names = allocate_control_address(), [create_name() for _ in range(3)]
+    with ScriptedPorts((1, 1), 512) as ports, manage_gateways(tmp_path) as start_gateway:
+        proxy = PartitionProxy(int(ports.endpoints[0].rpartition(":")[2]))
+        options = "--protocol", "sls", f"tcp://127.0.0.1:{proxy.port}", "--control", address
+        gateway = start_gateway(shared_cluster, *options)
+        ports.wait_for_subscriptions(ports.endpoints)
+        with contextlib.closing(proxy), ApiProcess(shared_cluster, tmp_path, "--gateway", address) as api:
+            wait_until(lambda: api.http.put("/next-run", json={"name": names[0]}).is_success)
+            proxy.passes_replies.clear()
+            ports.send_acquisition(range(101, 103), armed_count=2)
+            api.call("DELETE", "/next-run")
+            api.set_next_run(names[1])
+            proxy.heal_partition()
+            assert f"may have been armed for run {names[0]}" in api.wait_for_result(names[1], 409)
+            assert names[0] in wait_for_run(client, f"{gateway.prefix}-101").get_status().settings_error
+            wait_until(lambda: not api.set_next_run(names[2])["warnings"])
+            ports.send_acquisition(range(103, 105), armed_count=2)
+            assert wait_for_run(client, names[2]).metadata["series_id"] == 103

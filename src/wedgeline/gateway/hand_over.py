@@ -12,7 +12,7 @@ Rules:
 - The series of discarded settings may still be armed. So the next series is *marked*, unless the scan has set other
   settings or has withdrawn these.
 - That series may also be in transit. So until a *probe* has shown that the detector has nothing queued, every series is
-  marked and gets no settings. A JUNGFRAU's gateway cannot probe, and assumes that nothing is in transit.
+  marked and gets no settings.
 - Settings with another name are refused while the gateway holds any. So a gateway that lags behind the detector delays
   a scan, and does not give one series the settings of the next.
 """

@@ -15,6 +15,7 @@ from wedgeline.gateway.buffer import ImagePayload
 from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
 from wedgeline.gateway.holder import ImageHolder
 from wedgeline.gateway.messages import Event, ImagesReceived
+from wedgeline.gateway.probe_reporter import ProbeReporter
 from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.source import create_source, drain_sources
 from wedgeline.sender.pool import FramePool
@@ -28,7 +29,7 @@ class Reader:
         # The queue holds the latest answer until the next offer.
         self._answers: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._is_stopping = False
-        self._probe_number, self._probe_status = 0, link.ProbeStatus()
+        self._probe = ProbeReporter(self._source, leader.send_message)
 
     def stop(self, *_: object) -> None:
         self._is_stopping = True
@@ -55,11 +56,7 @@ class Reader:
         self._source.check_link()
         source, can_send = self._source, self._holder.can_send
         self._leader.send_message(link.ReaderStatus(source.is_reachable, can_send, is_drained))
-        source.probe_queue(self._probe_number)
-        probe_status = link.ProbeStatus(source.confirmed_probe_number, source.is_connected)
-        if probe_status != self._probe_status:
-            self._probe_status = probe_status
-            self._leader.send_message(probe_status)
+        self._probe.report_status()
         time.sleep(STATUS_INTERVAL)
 
     def _handle_message(self, message: link.ReaderMessage | link.LeaderMessage) -> None:
@@ -69,7 +66,7 @@ class Reader:
             case link.SendImages() | link.ReleaseImages() | link.SetMembership():
                 self._holder.handle_message(message)
             case link.ProbeQueue(number):
-                self._probe_number = number
+                self._probe.number = number
             case link.StopReading():
                 self.stop()
 

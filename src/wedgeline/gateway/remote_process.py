@@ -39,6 +39,8 @@ class RemoteProcess(threading.Thread, abc.ABC, Generic[_Message]):
         self._membership: Membership | None = None
         self._on_outcomes: OutcomesCallback = lambda *_: None
         self._released_keys: deque[int] = deque()
+        self.confirmed_probe_number = self._probe_number = 0
+        self.is_connected = True  # Unlike `is_reachable`, this stays set while the detector's link is down.
 
     @property
     def is_responsive(self) -> bool:
@@ -59,6 +61,11 @@ class RemoteProcess(threading.Thread, abc.ABC, Generic[_Message]):
         self._on_outcomes = on_outcomes
         self._link.send_message(link.SendImages(keys, batch, receiver, registry_id))
 
+    def probe_queue(self, number: int) -> None:
+        if number != self._probe_number:
+            self._probe_number = number
+            self.send_message(link.ProbeQueue(number))
+
     def request_drain(self) -> None:
         self._link.send_message(link.StopReading())
 
@@ -77,6 +84,8 @@ class RemoteProcess(threading.Thread, abc.ABC, Generic[_Message]):
                     self.is_reachable, self._can_send = message.is_connected, message.can_send
                     self.is_drained |= message.is_drained
                     self._release_images()
+                elif isinstance(message, link.ProbeStatus):
+                    self.confirmed_probe_number, self.is_connected = message.confirmed_number, message.is_connected
                 else:
                     self._handle_message(message)
         except CONNECTION_ERRORS as error:

@@ -26,13 +26,6 @@ class RemoteSource(RemoteProcess[link.ReaderMessage | link.LeaderMessage]):
         self.endpoint = ""
         self._leader = leader
         self._connection: int | None = None
-        self.confirmed_probe_number = self._probe_number = 0
-        self.is_connected = True  # Unlike `is_reachable`, this stays set while the detector's link is down.
-
-    def probe_queue(self, number: int) -> None:
-        if number != self._probe_number:
-            self._probe_number = number
-            self.send_message(link.ProbeQueue(number))
 
     def _describe_process(self) -> str:
         return f"reader of {self.endpoint}"
@@ -54,8 +47,6 @@ class RemoteSource(RemoteProcess[link.ReaderMessage | link.LeaderMessage]):
                 self.endpoint = endpoint
                 self._connection = self._leader.add_source(self)
                 self.send_message(link.OfferAnswered(True))
-            case link.ProbeStatus(number, is_connected):
-                self.confirmed_probe_number, self.is_connected = number, is_connected
             case _:
                 raise ProtocolError(f"a reader sent {type(message).__name__} out of order")
 

@@ -67,7 +67,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
     def __init__(self, client: Client, settings: GatewaySettings) -> None:
         self._index, self._settings = RunIndex(client, settings), settings
         self._lock = threading.RLock()  # The lock protects the tracker, the writer pool, the slot and the clock.
-        self._next_run_slot = slot = NextRunSlot(can_probe=settings.protocol == "stream-v2")
+        self._next_run_slot = slot = NextRunSlot(can_probe=settings.is_controlled)
         self._buffer = ImageBuffer(settings.buffer_bytes, self._shed_sender_frames)
         self._attachment_reader = AttachmentReader(settings.attachment_paths)
         load_kernels()  # Otherwise the first series would wait for their compilation.
@@ -187,6 +187,10 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
         """The caller holds the lock."""
 
     @abc.abstractmethod
+    def _probe_queues(self, number: int) -> bool:
+        """Continue the probe `number`, and return whether it has shown that no series is in transit."""
+
+    @abc.abstractmethod
     def _drain_sources(self, deadline: float) -> None:
         """Stop reading, and return once the tracker has every image that was received, or at `deadline`."""
 
@@ -195,7 +199,9 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
 
     def _handle_tick(self) -> None:
         with self._lock:
-            self._expire_timers(self._advance_clock())
+            self._expire_timers(now := self._advance_clock())
+            if (number := self._next_run_slot.get_pending_probe_number()) and self._probe_queues(number):
+                self._next_run_slot.confirm_probe(number, now)
             self._remove_ended_writers()
             self._wake_writers()
         self._report_problems(time.monotonic())

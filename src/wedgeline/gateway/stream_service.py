@@ -88,17 +88,14 @@ class Gateway(GatewayService[SeriesTracker]):
         if not self._tracker.are_endpoints_known and self._index.earlier_joined_endpoints is not None:
             self._tracker.add_absent_endpoints(self._index.earlier_joined_endpoints, now)
         self._tracker.expire_timers(now)
-        if number := self._next_run_slot.get_pending_probe_number():
-            self._probe_queues(number, now)
 
-    def _probe_queues(self, number: int, now: float) -> None:
+    def _probe_queues(self, number: int) -> bool:
         """Nothing is in transit on a connection that has ended. But without any connection, the detector may wait."""
         sources: list[Source | RemoteSource] = [*self._sources, *self._remote_sources.values()]
         for source in sources:
             source.probe_queue(number)
         pending_sources = [source for source in sources if source.confirmed_probe_number < number]
-        if len(pending_sources) < len(sources) and not any(source.is_connected for source in pending_sources):
-            self._next_run_slot.confirm_probe(number, now)
+        return len(pending_sources) < len(sources) and not any(source.is_connected for source in pending_sources)
 
     def _start_writer(self, series: DetectorSeries) -> None:
         if not series.has_only_end and (series_ids := select_series_ids([series.key.series_id])):

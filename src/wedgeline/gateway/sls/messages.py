@@ -237,6 +237,8 @@ LinkMessage = (
     | link.SendImages
     | link.ReleaseImages
     | link.StopReading
+    | link.ProbeQueue
+    | link.ProbeStatus
     | Failure
 )
 LINK_DECODER: "msgspec.msgpack.Decoder[LinkMessage]" = msgspec.msgpack.Decoder(LinkMessage)

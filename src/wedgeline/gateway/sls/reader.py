@@ -16,6 +16,7 @@ from wedgeline.config import Credential
 from wedgeline.gateway import link, zmtp
 from wedgeline.gateway.child import STATUS_INTERVAL, follow_leader, run_child
 from wedgeline.gateway.messages import MessageRejected
+from wedgeline.gateway.probe_reporter import ProbeReporter
 from wedgeline.gateway.processes import RESTART_DELAY, LeaderAddress, connect_to_leader
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
@@ -71,6 +72,7 @@ class Reader:
         self._source = Source(
             endpoint, FramePool(), self._handle_parts, self._handle_loss, self._handle_disconnection, zmtp.SUBSCRIBE
         )
+        self._probe = ProbeReporter(self._source, self._leader.send_message)
         self._parser, self._encoder = PortParser(), PieceEncoder()
         self._lock = threading.Lock()  # The lock protects the port, the outlets and the routes.
         self._has_image = threading.Condition(self._lock)
@@ -107,6 +109,7 @@ class Reader:
             self._status_time = now
             self._source.check_link()
             self._leader.send_message(link.ReaderStatus(self._source.is_reachable))
+        self._probe.report_status()
         with self._lock:
             self._port.report_progress()
             for message in self._port.shedder.collect_messages(self._port.occupancy, now):
@@ -148,6 +151,8 @@ class Reader:
                     self._port.shedder.start_shedding(time.monotonic())
                     fields = {"event": "shedding_started", "endpoint": self._source.endpoint}
                     logger.warning("a port loses images: this reader sheds pieces while it is behind", extra=fields)
+                case link.ProbeQueue(number):
+                    self._probe.number = number
                 case link.StopReading():
                     self.stop()
 

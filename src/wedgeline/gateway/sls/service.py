@@ -349,6 +349,12 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             self._report_losses()
             self._report_overload(now)
 
+    def _probe_queues(self, number: int) -> bool:
+        """An acquisition arrives on every port, so one port's answer suffices, and a hung port delays no scan."""
+        for reader in self._readers.values():
+            reader.probe_queue(number)
+        return any(each.is_connected and each.confirmed_probe_number >= number for each in self._readers.values())
+
     def _report_overload(self, now: float) -> None:
         """A reader that does not answer reads nothing either, and cannot say so."""
         self._overloaded_reader_count = sum(
