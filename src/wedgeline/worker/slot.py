@@ -100,6 +100,7 @@ class Slot:
         self._commit_executor = DaemonExecutor(MAX_COMMIT_THREAD_COUNT, "commit")
         self._commit_times: dict[Future[None], float] = {}  # Each background commit is sent at this time.
         self._first_failure_count = 0  # This many wedges have failed for the first time since the slot's last result.
+        self._is_backoff_due = False  # An attempt has failed since the last backoff.
         self._request_key: str | None = None
         self._draft_error: str | None = None
         self.refusal: control.NoWork | None = None  # The answer to the latest claim, unless that was a grant.
@@ -109,10 +110,7 @@ class Slot:
 
     def serve_wedges(self) -> None:
         try:
-            # One failing wedge says nothing about the worker, and neither does a wedge that has failed before. Those
-            # must not delay the other wedges, and the registry spaces their retries.
-            stopping = self._context.stopping
-            while not stopping.wait(compute_backoff(self._first_failure_count - 1, INITIAL_BACKOFF, MAX_BACKOFF)):
+            while not self._context.stopping.wait(self._take_backoff()):
                 if self._context.draining.is_set():
                     return
                 if self._ensure_child() and (leases := self._claim_wedges()):
@@ -122,6 +120,18 @@ class Slot:
         finally:
             self._commit_executor.shutdown()
             self._child.close()
+
+    def _take_backoff(self) -> float:
+        """Return the seconds to wait before the next claim, which are 0 unless an attempt has just failed.
+
+        The registry counts a slot without a claim or a lease only just after a failure. One failing wedge says nothing
+        about the worker, and neither does a wedge that has failed before. Those must not delay the other wedges, and
+        the registry spaces their retries.
+        """
+        if not self._is_backoff_due:
+            return 0.0
+        self._is_backoff_due = False
+        return compute_backoff(self._first_failure_count - 1, INITIAL_BACKOFF, MAX_BACKOFF)
 
     def count_leases(self) -> int:
         return sum(not attempt.has_ended for attempt in self.attempts)
@@ -271,6 +281,7 @@ class Slot:
 
     def _report_failure(self, attempt: Attempt, failure: messages.Failed) -> None:
         self._first_failure_count += attempt.lease.grant.failure_count == 0
+        self._is_backoff_due = True
         send_reports(self._context.client.registry, failure.loss_reports)
         self._leases.report_failure(attempt, failure.reason, failure.traceback)
 
