@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shlex
 import signal
 import socket
 import threading
@@ -50,8 +51,11 @@ FIND_COLOR_SCRIPT = """(state) => {
 
 
 @contextlib.contextmanager
-def serve_in_process(client):
-    with StatusMonitor(client, 60) as monitor, DashboardServer(monitor, "127.0.0.1", 0, "secret") as server:
+def serve_in_process(client, merges=None):
+    with (
+        StatusMonitor(client, 60) as monitor,
+        DashboardServer(monitor, "127.0.0.1", 0, "secret", merges=merges) as server,
+    ):
         threading.Thread(target=server.serve_forever).start()
         try:
             yield server.url
@@ -311,7 +315,7 @@ def test_page_shows_labels_as_text_and_lists_the_runs_that_have_one(page, url, c
     expect(page.locator("#labels b")).to_have_text(["007", sample])
     page.locator("#labels button").last.dispatch_event("click")
     expect(page.locator("#runs .label")).to_have_text([runs[1].name, runs[0].name])
-    expect(page.locator("#runs .labels").last).to_have_text(f"delay=007, sample={sample}")
+    expect(page.locator("#runs .labels").last).to_have_text(f"delay=007 {shlex.quote(f'sample={sample}')}")
     expect(page.locator("#labels img, #runs img")).to_have_count(0)
     runs[0].set_labels({"sample": None})
     expect(page.locator("#labels button")).to_have_text(["delay=007"])
@@ -347,6 +351,20 @@ def test_wedges_without_frames_do_not_count_as_done(page, url, client):
     expect(page.locator("#legend [data-state=done] b")).to_have_text("1")
     expect(page.locator("#legend [data-state=skipped] b")).to_have_text("3")
     expect(page.locator("#tile-progress .caption")).to_have_text("50%")
+    page.locator("#wedge-index").fill("1")
+    expect(page.locator("#wedge-summary")).to_have_text("skipped, frames 10 to 19")
+
+
+def test_history_is_that_of_the_entered_index_or_of_no_wedge(page, url, client):
+    run = create_unique_run(client)
+    send_frames(run, range(20))
+    page.goto(f"{url}?run={run.name}")
+    expect(page.locator("#run-name")).to_have_text(run.name)
+    page.locator("#wedge-index").press_sequentially("12")
+    expect(page.locator("#history")).to_have_text("The run has no wedge 12.")
+    expect(page.locator("#wedge-summary")).to_have_text("")
+    send_frames(run, range(20, 130))
+    expect(page.locator("#wedge-summary")).to_have_text("ready, frames 120 to 129")
 
 
 def test_refresh_keeps_the_focus_and_the_selected_text(page, url, client):

@@ -8,9 +8,11 @@ import pytest
 from playwright.sync_api import expect
 
 import wedgeline
-from tests.support import run_cli, wait_until
+from tests.integration.test_dashboard import serve_in_process
+from tests.support import indexing_program, run_cli, wait_until
 from tests.support.dashboard import LIST_CLIPPED_ELEMENTS_SCRIPT, open_page, send_request, start_dashboard
 from tests.support.monitoring import UNSAFE_TEXT, claim_wedge, create_unique_run, run_json_command
+from tests.support.workers import WorkerPool
 from wedgeline.dashboard import merge_service
 from wedgeline.dashboard.merge_service import MergeService
 from wedgeline.synthetic.crystals import is_laser_on
@@ -123,10 +125,60 @@ def test_page_joins_the_groups_of_a_run_and_its_stage_and_plots_the_growing_merg
 
     page.locator("#related-runs").get_by_role("link", name=stage.name).click()
     expect(page.locator("#related-runs")).to_have_text(f"Stage of {run.name}")
-    expect_row(page, "groups", 0, ["All frames", "48", "48", "100.0%", "45", "45", "93.8% of 48"])
+    expect_row(page, "groups", 0, ["All frames", "48", "48", "-", "45", "45", "93.8% of 48"])
     expect(page.locator("#merge-groups [data-column=Crystals]")).to_have_text(["45", "22", "23"])
     page.locator("#related-runs a").click()
     expect(page.locator("#run-name")).to_have_text(run.name)
+
+
+@pytest.mark.parametrize("has_stage", [False, True], ids=["run", "stage"])
+@pytest.mark.parametrize("output_format", ["crystfel", "dials"])
+def test_page_shows_the_groups_and_the_merge_of_an_external_program(
+    page, url, shared_cluster, client, tmp_path, output_format, has_stage
+):
+    """Of each 20 frames, 12 are hits, and 9 of those have one crystal. The laser is on in the even frames."""
+    run = create_grouped_run(client, 2, lambda number: number % 2 == 0, has_stage)
+    run.finish()
+    for _ in range(2 * has_stage):
+        commit_hits(client, run, indexing_program.HIT_COUNT)
+    indexing_run = client.get_run(f"{run.name}.index") if has_stage else run
+    with WorkerPool(shared_cluster, tmp_path) as pool:
+        pool.processor = indexing_run.processor
+        options = "--command", indexing_program.format_command(output_format), "--format", output_format
+        pool.start_worker(*options, "--scratch", tmp_path, PYTHONPATH=str(Path(__file__).parents[2]))
+        indexing_run.wait_until_complete(120)
+    page.goto(f"{url}?run={run.name}")
+    expect_row(page, "groups", 0, ["All frames", "40", "24", "60.0%", "18", "18", "75.0% of 24"])
+    expect_row(page, "groups", 1, ["False", "20", "12", "60.0%", "8", "8", "66.7% of 12"])
+    expect_row(page, "groups", 2, ["True", "20", "12", "60.0%", "10", "10", "83.3% of 12"])
+    expect(page.locator("#tile-hit_rate .value")).to_have_text("60.0%")
+    expect(page.locator("#merge-note")).to_have_text(re.compile(f"^2 results of {indexing_run.name} .*final$"))
+    for index, (label, numbers) in enumerate(
+        [("All crystals", range(9)), ("False", (1, 3, 5, 7)), ("True", range(0, 9, 2))]
+    ):
+        # Each crystal has the reflections (0, 0, 4) and (1, 2, 3), and a unit cell that depends on its group.
+        mean_length = sum(indexing_program.get_cell(number)[0] for number in numbers) / len(numbers)
+        cells = [str(2 * len(numbers)), re.compile("%$"), f"{2 * len(numbers):.1f}", "-"]
+        expect_row(page, "merge-groups", index, [label, *cells, re.compile(f"^{mean_length:.2f}±")])
+    expect(page.locator("#plot-completeness .curve")).to_have_count(3)
+
+    page.goto(f"{url}?run={indexing_run.name}")
+    expect(page.locator("#tile-counter-crystals .value")).to_have_text("18")
+    expect(page.locator("#tile-hit_rate .value")).to_have_text("-" if has_stage else "60.0%")
+
+
+def test_one_tab_opens_more_runs_than_the_limit_of_merges(page, shared_cluster, client, monkeypatch):
+    monkeypatch.setattr(merge_service, "MAX_MERGE_COUNT", 1)
+    monkeypatch.setattr(merge_service, "VIEW_EXPIRY_SECONDS", float("inf"))
+    service = MergeService(shared_cluster.worker_config_path, "P422")
+    runs = [create_grouped_run(client, 1) for _ in range(2)]
+    with serve_in_process(client, service) as url:
+        for run in runs:
+            commit_crystals(client, run)
+            run.finish()
+            page.goto(f"{url}?run={run.name}")
+            expect(page.locator("#merge-note")).to_have_text(re.compile(f"^1 result of {run.name} .*final$"))
+        assert "other runs are being merged" in service.get_view(runs[0].get_status(), "other tab").note
 
 
 def test_group_names_stay_text_and_fit_a_phone(page, url, client):

@@ -66,6 +66,22 @@ def test_python_processor_that_reads_one_frame(pool):
     assert not run.get_result(0).is_complete
 
 
+@pytest.mark.parametrize("kind", ["python", "report", "lease"])
+def test_crystal_counts_without_a_crystal_give_a_warning(pool, tmp_path, kind):
+    run = create_grouped_run(pool, METADATA[:4])
+    if kind == "lease":
+        claim_wedge(pool).commit(b"", hit_frames=[0, 1], crystal_counts={})
+    elif kind == "python":
+        (pool.directory / f"{pool.name}.py").write_text(PARTIAL_PROCESSOR.replace("= 2", "= 0"))
+        pool.start_worker()
+    else:
+        command = shlex.join(["sh", "-c", 'printf %s "$0" > "$1"', '{"crystal_counts": {}}']) + " {report}"
+        pool.start_worker("--command", command, "--scratch", tmp_path)
+    status = run.wait_until_complete(120)
+    assert status.counters == {"indexed": 0}
+    assert "Nothing indexed" in [finding.title for finding in status.findings]
+
+
 def test_program_with_a_report(pool, tmp_path):
     run = create_grouped_run(pool, METADATA[:4])
     report = json.dumps({"hit_frames": [1, 3], "crystal_counts": {"1": 3}})

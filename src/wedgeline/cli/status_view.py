@@ -8,7 +8,7 @@ from rich.text import Text
 
 from wedgeline.cli.terminal import escape_text
 from wedgeline.health import indicators
-from wedgeline.health.findings import LIST_LIMIT, shorten_reason
+from wedgeline.health.findings import LIST_LIMIT, shorten_gap_reason
 from wedgeline.health.group_table import GroupTable, create_group_table
 from wedgeline.health.indicators import Indicator, Level
 from wedgeline.health.run_rules import format_frame_range
@@ -67,7 +67,7 @@ def _render_wedge_map(wedge_map: bytes, skipped_count: int, width: int) -> Itera
 
 
 def _iter_run_faults(run: RunStatus) -> Iterator[Indicator]:
-    exclusions = [gap for gap in run.excluded_frames if not (run.parent and gap.reason == NON_HIT_REASON)]
+    exclusions = [gap for gap in run.excluded_frames if gap.reason != NON_HIT_REASON]
     for label, gaps, frame_count, level in (
         ("Gap", run.blocking_frames, run.blocking_frame_count, Level.WARNING),
         ("Overdue", run.overdue_frames, run.overdue_frame_count, Level.WARNING),
@@ -75,7 +75,7 @@ def _iter_run_faults(run: RunStatus) -> Iterator[Indicator]:
         ("Excluded", exclusions[:LIST_LIMIT], 0, Level.NEUTRAL),
     ):
         for gap in gaps:
-            yield Indicator(label, format_frame_range(gap), shorten_reason(gap.reason), level)
+            yield Indicator(label, format_frame_range(gap), shorten_gap_reason(gap.reason), level)
         if frame_count > sum(gap.last_frame - gap.first_frame + 1 for gap in gaps):
             yield Indicator("", "...", f"see `wedgeline gaps {run.name}`")
     for wedge in run.failing_wedges[:LIST_LIMIT]:
@@ -111,8 +111,11 @@ def render_status(cluster: ClusterStatus, run: RunStatus | None, wedge_map: byte
     if run is None:
         parts += ["No runs", _render_indicators(cluster_indicators)]
     else:
+        finding = indicators.describe_finding("", run.findings[0])
+        if indicators.find_cluster_finding(cluster, run.findings[0]):
+            finding = Indicator("", finding.value, "see above", finding.level)
         parts += [
-            _render_finding(f"Run {run.name} ({run.health}): ", indicators.describe_finding("", run.findings[0])),
+            _render_finding(f"Run {run.name} ({run.health}): ", finding),
             *([render_text(f"Labels: {format_labels(run.labels)}")] if run.labels else []),
             _render_indicators(
                 [*indicators.list_run_indicators(run).values(), *cluster_indicators, *_iter_run_faults(run)]

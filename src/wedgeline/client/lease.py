@@ -8,12 +8,13 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+from pyroaring import BitMap
 
 from wedgeline.client.archive_reader import iter_archived_frames, report_losses
 from wedgeline.client.commits import Commit, commit_results, create_stale_token_error
 from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.prefetch_retry import iter_with_prefetch_retry
-from wedgeline.client.validation import encode_hit_frames, validate_counters, validate_crystals
+from wedgeline.client.validation import add_indexed_counter, encode_hit_frames, validate_counters, validate_crystals
 from wedgeline.errors import (
     InvalidRequestError,
     ProtocolError,
@@ -211,11 +212,14 @@ class Lease:
         collected the `groups` itself passes them instead.
         """
         convert_timeout(timeout)  # An invalid argument must not bind the token to these bytes.
+        counts, indexed = validate_crystals(crystal_counts or {}, indexed_frames, self.frame_numbers)
         if groups is None:
-            groups = self._collect_groups(crystal_counts or {}, indexed_frames, timeout)
+            groups = self._collect_groups(counts, indexed, timeout)
         view = get_byte_view("result", result)
         validate_range("the size of the result", len(view), 0, MAX_OBJECT_SIZE)
         valid_counters = validate_counters({} if counters is None else counters)
+        if crystal_counts is not None or indexed:
+            add_indexed_counter(valid_counters, len(indexed))
         encoded_hit_frames = encode_hit_frames(hit_frames, self.frame_numbers)
         pointer = ObjectPointer.create(self.grant.run_id, self.token, view)
         with self._commit_lock:
@@ -241,14 +245,11 @@ class Lease:
         if commit.error:
             raise commit.error
 
-    def _collect_groups(
-        self, crystal_counts: Mapping[int, int], indexed_frames: Iterable[int], timeout: float
-    ) -> dict[str, FrameGroup]:
+    def _collect_groups(self, counts: dict[int, int], indexed: BitMap, timeout: float) -> dict[str, FrameGroup]:
         def fetch_frames(source: control.Grant) -> Iterator[Frame]:
             self.renew(timeout)  # The read gets a whole lease duration, and a stale lease reads nothing.
             return self._iter_frames(source, timeout)
 
-        counts, indexed = validate_crystals(crystal_counts, indexed_frames, self.frame_numbers)
         if self._collector is None:
             return {}
         self._collector.read_remaining_frames(fetch_frames)

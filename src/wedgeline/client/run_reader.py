@@ -14,7 +14,7 @@ from wedgeline.client.archive_reader import ArchiveReadError, report_losses
 from wedgeline.client.lease import Frame, decode_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
 from wedgeline.client.readable_run import LOSS_QUERY_TIMEOUT, ReadableRun
-from wedgeline.client.status_lists import complete_lists
+from wedgeline.client.status_lists import complete_lists, fetch_wedge_map
 from wedgeline.errors import (
     IncompleteRunError,
     UnavailableError,
@@ -247,12 +247,7 @@ class RunReader(ReadableRun):
 
     def get_wedge_map(self, timeout: float = DEFAULT_TIMEOUT) -> bytes:
         """Return one `WedgeState` byte for each wedge."""
-        states = bytearray()
-        while True:
-            page = self._call(control.GetWedgeMap(self.info.run_id, len(states)), control.WedgeMap, timeout)
-            states += page.states
-            if page.is_last_page:
-                return bytes(states)
+        return fetch_wedge_map(lambda request: self._call(request, control.WedgeMap, timeout), self.info.run_id)[0]
 
     def _iter_result_pages(self, after: int, follow: bool, timeout: float) -> Iterator[control.ResultList]:
         after = convert_to_integer("after", after)

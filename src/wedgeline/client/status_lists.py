@@ -3,13 +3,14 @@
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Callable, Iterator
 from operator import attrgetter
 
 from pyroaring import BitMap
 
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import mark_pending_gaps
-from wedgeline.protocol.records import decode_bitmap, iter_ranges
+from wedgeline.protocol.records import decode_bitmap, decode_optional_bitmap, iter_ranges
 from wedgeline.protocol.status import Gap, RunListName, RunStatus
 from wedgeline.rpc.registry_client import RegistryClient
 
@@ -29,6 +30,35 @@ def complete_lists(
             complete_lists(registry, stage_id, stage, gap_limit, timeout)
 
 
+def fetch_excluded_frames(registry: RegistryClient, run_id: int, reason: str, timeout: float | None) -> BitMap:
+    """Return the frames that the run excludes for `reason`."""
+    frames = BitMap()
+    for page in _iter_pages(registry, run_id, RunListName.EXCLUDED_FRAMES, timeout):
+        frames.update(*(decode_bitmap(data) for page_reason, _, data in page.classes if page_reason == reason))
+    return frames
+
+
+def fetch_wedge_map(call: Callable[[control.GetWedgeMap], control.WedgeMap], run_id: int) -> tuple[bytes, BitMap]:
+    """Return one `WedgeState` byte for each wedge, and the indexes of the skipped wedges."""
+    states, skipped_wedges = bytearray(), BitMap()
+    while True:
+        page = call(control.GetWedgeMap(run_id, len(states)))
+        states += page.states
+        skipped_wedges |= decode_optional_bitmap(page.skipped_wedges)
+        if page.is_last_page:
+            return bytes(states), skipped_wedges
+
+
+def _iter_pages(
+    registry: RegistryClient, run_id: int, list_name: RunListName, timeout: float | None
+) -> Iterator[control.ListPage]:
+    next_number: int | None = 0
+    while next_number is not None:
+        page = registry.call(control.GetListPage(run_id, list_name, next_number), control.ListPage, timeout)
+        yield page
+        next_number = page.next_number
+
+
 def _select_short_lists(status: RunStatus, gap_limit: int | None) -> list[RunListName]:
     return [name for name in status.truncated_lists if gap_limit is None or len(getattr(status, name)) < gap_limit]
 
@@ -39,15 +69,15 @@ def _fetch_list(
     """Return the first `limit` entries of the list, and whether those are all."""
     classes: defaultdict[tuple[str, bool], BitMap] = defaultdict(BitMap)
     unconfirmed_frames, is_incomplete = BitMap(), False
-    next_number: int | None = 0
-    # One range more than `limit` proves that no later page continues the last one that is returned.
-    while next_number is not None and (limit is None or sum(map(_count_ranges, classes.values())) <= limit):
-        page = registry.call(control.GetListPage(run_id, list_name, next_number), control.ListPage, timeout)
+    for page in _iter_pages(registry, run_id, list_name, timeout):
         for reason, is_pending, data in page.classes:
             classes[reason, is_pending] |= decode_bitmap(data)
         if page.unconfirmed_frames:
             unconfirmed_frames |= decode_bitmap(page.unconfirmed_frames)
-        next_number, is_incomplete = page.next_number, is_incomplete or page.is_incomplete
+        is_incomplete |= page.is_incomplete
+        # One range more than `limit` proves that no later page continues the last one that is returned.
+        if limit is not None and sum(map(_count_ranges, classes.values())) > limit:
+            break
     read_count = None if limit is None else limit + 1
     entries: list[Gap] | list[int]
     if list_name is RunListName.LOST_RESULT_WEDGES:

@@ -59,6 +59,12 @@ def validate_crystals(
     return counts, decode_bitmap(_encode_wedge_frames("indexed_frames", indexed_frames, frame_numbers)) | BitMap(counts)
 
 
+def add_indexed_counter(counters: dict[str, int], indexed_frame_count: int) -> None:
+    """Call for a result that reports crystals. Status knows only by this counter that its processor indexes."""
+    if len(counters) < MAX_COUNTER_COUNT:
+        counters.setdefault("indexed", indexed_frame_count)
+
+
 def _encode_wedge_frames(parameter: str, numbers: Iterable[int], frame_numbers: Iterable[int]) -> bytes:
     data = encode_frame_numbers(parameter, numbers)
     if other_frames := decode_bitmap(data) - BitMap(frame_numbers):

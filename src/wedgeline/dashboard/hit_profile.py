@@ -5,16 +5,19 @@ Rules:
 - Each result is fetched once, by its cursor, so a live run costs only its new results.
 - A *bin* is a range of whole wedges. Its size doubles whenever the run would need more than `MAX_BIN_COUNT` bins.
 - A frame counts only if it was processed and its result counts hits. A bin without such a frame has no rate.
+- The rules of health/hit_rate.py apply: discarded non-hits count, and frames that were selected as hits have no rate.
 """
 
 import threading
 import time
 
 import msgspec
+from pyroaring import BitMap
 
+from wedgeline.client.status_lists import fetch_excluded_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap
-from wedgeline.protocol.status import RunStatus
+from wedgeline.protocol.status import DISCARDED_REASON, RunStatus
 from wedgeline.rpc.registry_client import RegistryClient
 
 MAX_BIN_COUNT = 512
@@ -27,6 +30,7 @@ class HitProfileView(msgspec.Struct, frozen=True):
     frame_counts: list[int]  # The list has the number of counted frames for each bin.
     hit_counts: list[int]
     is_loading: bool  # Further results exist that the counts do not include yet.
+    has_selected_frames: bool = False  # The frames were selected as hits, so the lists are empty.
 
 
 def _sum_pairs(counts: list[int]) -> list[int]:
@@ -44,19 +48,25 @@ class HitProfile:
 
     def __init__(self, registry: RegistryClient, run_id: int, wedge_size: int, timeout: float) -> None:
         self._registry, self._run_id, self._wedge_size, self._timeout = registry, run_id, wedge_size, timeout
-        self._lock = threading.Lock()  # The lock guards the fields that `_clear_bins` sets.
+        self._lock = threading.Lock()  # The lock guards all the further fields.
         self._clear_bins()
+        self._discarded_frames = BitMap()
+        self._omitted_non_hit_count = 0  # The status had this count when `_discarded_frames` was fetched.
 
     def _clear_bins(self) -> None:
         self._cursor = 0
         self._bin_size = self._wedge_size
         self._frame_counts: list[int] = []
         self._hit_counts: list[int] = []
+        self._counted_numbers = BitMap()  # These are the frame numbers of the wedges whose result counts hits.
+        self._uncounted_numbers = BitMap()  # These are those of the other results.
 
     def update_view(self, status: RunStatus) -> HitProfileView:
         """Add the results that `status` counts. It lacks the frame count that a later result of a short wedge needs."""
         deadline = time.monotonic() + UPDATE_SECONDS
         frame_extent = status.wedge_count * status.wedge_size if status.frame_count is None else status.frame_count
+        if status.has_selected_frames:
+            return HitProfileView(self._wedge_size, frame_extent, [], [], is_loading=False, has_selected_frames=True)
         with self._lock:
             if status.is_finished and len(self._frame_counts) > -(-frame_extent // self._bin_size):
                 self._clear_bins()  # `finish --stopped-early` has lowered the count, so the bins can be smaller.
@@ -68,13 +78,25 @@ class HitProfile:
                 for result in results:
                     self._add_result(result, frame_extent)
                 self._cursor += len(results) + page.lost_count
-            return HitProfileView(
-                self._bin_size,
-                frame_extent,
-                self._frame_counts.copy(),
-                self._hit_counts.copy(),
-                self._cursor < status.completed_wedge_count,
+            is_loading, size = self._cursor < status.completed_wedge_count, self._bin_size
+            non_hits = self._fetch_discarded_non_hits(status, is_loading)
+            frame_counts = [
+                count + non_hits.range_cardinality(index * size, (index + 1) * size)
+                for index, count in enumerate(self._frame_counts)
+            ]
+            return HitProfileView(size, frame_extent, frame_counts, self._hit_counts.copy(), is_loading)
+
+    def _fetch_discarded_non_hits(self, status: RunStatus, is_loading: bool) -> BitMap:
+        """Return the discarded frames of the counted wedges, and of the skipped ones that the watermark has passed."""
+        if status.omitted_non_hit_count != self._omitted_non_hit_count:
+            self._discarded_frames = fetch_excluded_frames(
+                self._registry, self._run_id, DISCARDED_REASON, self._timeout
             )
+            self._omitted_non_hit_count = status.omitted_non_hit_count
+        numbers = self._counted_numbers.copy()
+        if not is_loading:
+            numbers.add_range(0, status.watermark * self._wedge_size)
+        return (self._discarded_frames & numbers) - self._uncounted_numbers
 
     def _extend_bins(self, frame_extent: int) -> None:
         while frame_extent > MAX_BIN_COUNT * self._bin_size:
@@ -84,10 +106,12 @@ class HitProfile:
             counts += [0] * (-(-frame_extent // self._bin_size) - len(counts))
 
     def _add_result(self, result: control.AcceptedResult, frame_extent: int) -> None:
-        if (hit_count := _count_hits(result)) is None:
-            return
         first_frame = result.wedge_index * self._wedge_size
         stop_frame = min(first_frame + self._wedge_size, frame_extent)
+        if (hit_count := _count_hits(result)) is None:
+            self._uncounted_numbers.add_range(first_frame, stop_frame)
+            return
+        self._counted_numbers.add_range(first_frame, stop_frame)
         frame_count = stop_frame - first_frame
         if result.excluded_frames is not None:
             frame_count -= decode_bitmap(result.excluded_frames).range_cardinality(first_frame, stop_frame)

@@ -3,7 +3,8 @@
 Rules:
 - A request never waits for a merge. It gets the latest report of the process.
 - At most `MAX_MERGE_COUNT` merges are kept, each with one report. The least recently viewed one makes room for another,
-  but not while its page is open, because two pages would then restart each other's merges.
+  but not while its page is open, because two pages would then restart each other's merges. A page is
+  closed once its browser tab asks for another merge, or has been silent for `VIEW_EXPIRY_SECONDS`.
 - A merge that has ended starts again when the run has further results, fewer lost ones or further added metadata, or
   no longer has the gaps or the uncertain count that the merge has warned of. It also does `RETRY_SECONDS` after a
   failure.
@@ -32,10 +33,12 @@ RETRY_SECONDS = 30.0
 
 
 class _MergeProcess:
-    """`view` starts as `previous_view`, so that a restart does not clear the page."""
+    """`view` starts as that of the `previous` process, so that a restart does not clear the page."""
 
-    def __init__(self, command: list[str], run: RunStatus, previous_view: MergeView | None) -> None:
-        self.view = previous_view or MergeView(f"Starting the merge of {run.name}")
+    def __init__(self, command: list[str], run: RunStatus, previous: "_MergeProcess | None") -> None:
+        self.view: MergeView = previous.view if previous else MergeView(f"Starting the merge of {run.name}")
+        # This maps the id of each tab that shows the merge to the time of its last request.
+        self.tab_times: dict[str, float] = previous.tab_times if previous else {}
         self.view_time = time.monotonic()
         self._lock = threading.Lock()  # The lock guards the next two fields.
         self._process: subprocess.Popen[bytes] | None = None
@@ -108,22 +111,27 @@ class MergeService:
         # The merges are keyed by the name and the creation time of the run.
         self._merges: dict[tuple[str, float], _MergeProcess] = {}
 
-    def get_view(self, run: RunStatus) -> MergeView:
+    def get_view(self, run: RunStatus, tab_id: str = "") -> MergeView:
+        """`tab_id` identifies the browser tab that shows the merge. A request without one closes no other page."""
         key = (run.name, run.creation_time)
         with self._lock:
+            for other in self._merges.values():
+                other.tab_times = {
+                    other_id: view_time
+                    for other_id, view_time in other.tab_times.items()
+                    if not (tab_id and other_id == tab_id) and time.monotonic() - view_time < VIEW_EXPIRY_SECONDS
+                }
             merge = self._merges.get(key)
             if merge is None and len(self._merges) >= MAX_MERGE_COUNT and not self._evict_merge():
                 return MergeView(f"{MAX_MERGE_COUNT} other runs are being merged; close one of their pages")
             if merge is None or merge.needs_restart(run):
-                previous_view = merge.view if merge else None
-                merge = self._merges[key] = _MergeProcess([*self._command, run.name], run, previous_view)
-            merge.view_time = time.monotonic()
+                merge = self._merges[key] = _MergeProcess([*self._command, run.name], run, merge)
+            merge.view_time = merge.tab_times[tab_id] = time.monotonic()
             return merge.view
 
     def _evict_merge(self) -> bool:
         """Return False if every merge has an open page."""
-        key = min(self._merges, key=lambda key: self._merges[key].view_time)
-        if time.monotonic() - self._merges[key].view_time < VIEW_EXPIRY_SECONDS:
+        if not (keys := [key for key, merge in self._merges.items() if not merge.tab_times]):
             return False
-        self._merges.pop(key).stop()
+        self._merges.pop(min(keys, key=lambda key: self._merges[key].view_time)).stop()
         return True

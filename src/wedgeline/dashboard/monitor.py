@@ -12,6 +12,7 @@ from typing import Any, Self, cast
 import msgspec
 
 from wedgeline.client.client import Client
+from wedgeline.client.status_lists import fetch_wedge_map
 from wedgeline.dashboard import views
 from wedgeline.dashboard.hit_profile import HitProfile, HitProfileView
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
@@ -172,10 +173,12 @@ class StatusMonitor:
         limit = min(run.wedge_size, MAX_FAULT_PAGE_SIZE)
         faults = self._fetch_faults(run.info.run_id, frames.start, limit)
         request = control.GetGaps(run.info.run_id, frames.start, limit, is_excluded=True)
+        exclusions = self._client.registry.call(request, control.GapList, self._timeout).gaps
         return views.create_history_view(
             run.get_wedge_history(wedge_index, self._timeout),
             create_faults(faults.missing_frames, "missing") + create_faults(faults.lost_frames, "unreachable"),
-            create_faults(self._client.registry.call(request, control.GapList, self._timeout).gaps, "excluded"),
+            create_faults([gap for gap in exclusions if gap.reason != control.NON_HIT_REASON], "excluded")
+            + create_faults([gap for gap in exclusions if gap.reason == control.NON_HIT_REASON], "skipped"),
         )
 
     def _register_view(self, run_name: str) -> None:
@@ -229,11 +232,13 @@ class StatusMonitor:
         try:
             run = self._client.get_run(run_name, self._timeout)
             status = run.get_status(LIST_LIMIT + 1, self._timeout)
-            wedge_map = run.get_wedge_map(self._timeout)
+            wedge_map, skipped_wedges = fetch_wedge_map(
+                lambda request: self._client.registry.call(request, control.WedgeMap, self._timeout), run.info.run_id
+            )
         except (RunNotFoundError, InvalidRequestError) as error:
             return PolledRun(error=str(error))
         samples = self._samples.get((run_name, status.creation_time), ())
-        return PolledRun(status, views.create_run_view(status, wedge_map, samples))
+        return PolledRun(status, views.create_run_view(status, wedge_map, samples, skipped_wedges))
 
     def _fetch_run_status(self, run_name: str) -> RunStatus:
         return self._client.get_run(run_name, self._timeout).get_status(0, self._timeout)

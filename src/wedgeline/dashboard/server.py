@@ -11,7 +11,7 @@ import socketserver
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from importlib import resources
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -64,6 +64,11 @@ class RunQuery(msgspec.Struct):
 
 class NamedRunQuery(msgspec.Struct):
     run: str
+
+
+class MergeQuery(msgspec.Struct):
+    run: str
+    tab: Annotated[str, msgspec.Meta(max_length=64)] = ""
 
 
 class PreviewQuery(msgspec.Struct):
@@ -165,9 +170,9 @@ class _RequestHandler(BaseHTTPRequestHandler):
             run_name = msgspec.convert(parameters, NamedRunQuery).run
             self._send_json(HTTPStatus.OK, self.server.monitor.get_hit_profile(run_name))
         elif path == "/api/merge":
-            run = self.server.monitor.get_run_status(msgspec.convert(parameters, NamedRunQuery).run)
-            merges = self.server.merges
-            self._send_json(HTTPStatus.OK, merges.get_view(run) if merges else MergeView(MERGE_HINT))
+            merge_query = msgspec.convert(parameters, MergeQuery)
+            run, merges = self.server.monitor.get_run_status(merge_query.run), self.server.merges
+            self._send_json(HTTPStatus.OK, merges.get_view(run, merge_query.tab) if merges else MergeView(MERGE_HINT))
         elif path == "/api/preview" and previews is not None:
             self._send_json(HTTPStatus.OK, previews.get_preview(msgspec.convert(parameters, PreviewQuery).run))
         elif path == "/api/preview.png" and previews is not None:

@@ -6,16 +6,18 @@ import msgspec
 import numpy as np
 
 from wedgeline.health import indicators
-from wedgeline.health.findings import shorten_reason
-from wedgeline.health.group_table import GroupTable, create_group_table, has_crystals, select_indexing_run
+from wedgeline.health.findings import shorten_gap_reason
+from wedgeline.health.group_table import GroupTable, create_group_table, select_indexing_run
 from wedgeline.health.history import RECENT_SECONDS
 from wedgeline.health.indicators import Indicator
+from wedgeline.health.result_rules import has_crystals
 from wedgeline.health.run_rules import format_frame_range
 from wedgeline.protocol import control
 from wedgeline.protocol.labels import format_labels
 from wedgeline.protocol.status import ClusterStatus, Gap, RunStatus
 
 FAULT_PAGE_SIZE = 20
+SKIPPED_STATE = 7  # The index of "skipped" in `STATES` of wedge_map.js. `WedgeState` has such a wedge as done.
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -86,7 +88,7 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     wedge_size: int
     frame_count: int | None
     planned_wedge_count: int
-    skipped_wedge_count: int
+    progress: float  # This fraction of the wedges is done, in the run or in its slowest stage.
     map_states: list[int]  # The wedge map, run-length encoded.
     map_lengths: list[int]
     fault_counts: str
@@ -94,7 +96,7 @@ class RunView(msgspec.Struct, frozen=True, kw_only=True):
     parent: str | None
     stages: list[str]
     groups: GroupTable | None  # The table is None unless the run has `group_by`.
-    hit_run: str | None  # The parent of a stage, or else the run itself if one of its results counts hits.
+    hit_run: str | None  # The parent of a stage, or else the run itself if its results give a hit rate.
     merged_run: str | None  # The run itself or else its first stage that has indexed a frame.
 
 
@@ -124,7 +126,7 @@ class HistoryView(msgspec.Struct, frozen=True):
 def create_sample(sample_time: float, cluster: ClusterStatus, run: RunStatus) -> Sample:
     values = {
         "ingest": None if run.is_recovering else run.ingest_bytes_per_second,
-        "backlog": run.backlog_wedge_count,
+        "backlog": indicators.count_backlog_wedges(run),
         "workers": None if run.is_recovering else run.worker_count,
         "needed_workers": run.needed_worker_count,
         "space": None if indicators.has_unconfirmed_receiver(cluster) else cluster.free_frame_bytes,
@@ -151,7 +153,7 @@ def create_run_page(result: control.RunSearchResult) -> RunPage:
             indicators.describe_finding(run.name, run.findings[0]),
             indicators.NO_VALUE if run.parent else indicators.format_mean_rate(run, "hits"),
             run.is_archived,
-            ", ".join(f"{key}={value}" for key, value in run.labels.items()),
+            format_labels(run.labels),
         )
         for run in result.runs
     ]
@@ -160,7 +162,7 @@ def create_run_page(result: control.RunSearchResult) -> RunPage:
 
 def create_gap_fault(gap: Gap, condition: str, wedge_size: int) -> Fault:
     label = f"Frame{'s' * (gap.last_frame > gap.first_frame)} {format_frame_range(gap)} {condition}"
-    return Fault(gap.first_frame // wedge_size, "gap", label, shorten_reason(gap.reason))
+    return Fault(gap.first_frame // wedge_size, "gap", label, shorten_gap_reason(gap.reason))
 
 
 def create_fault_page(faults: control.FaultList, wedge_size: int) -> FaultPage:
@@ -180,10 +182,13 @@ def create_fault_page(faults: control.FaultList, wedge_size: int) -> FaultPage:
     return FaultPage([fault for first_frame, fault in entries if first_frame < next_frame], next_frame)
 
 
-def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample]) -> RunView:
+def create_run_view(
+    run: RunStatus, wedge_map: bytes, samples: Iterable[Sample], skipped_wedges: Iterable[int] = ()
+) -> RunView:
     indexing_run = select_indexing_run(run)
     counts_hits = "hits" in run.counters or run.unmarked_wedge_count < run.completed_wedge_count
-    states = np.frombuffer(wedge_map, np.int8)
+    states = np.frombuffer(wedge_map, np.int8).copy()
+    states[np.fromiter(skipped_wedges, np.int64)] = SKIPPED_STATE
     starts = np.flatnonzero(np.diff(states, prepend=np.int8(-1)))
     return RunView(
         name=run.name,
@@ -193,7 +198,7 @@ def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample])
         wedge_size=run.wedge_size,
         frame_count=run.frame_count,
         planned_wedge_count=max(indicators.count_planned_wedges(run), len(states)),
-        skipped_wedge_count=run.skipped_wedge_count,
+        progress=indicators.compute_progress(run),
         map_states=states[starts].tolist(),
         map_lengths=np.diff(starts, append=len(states)).tolist(),
         fault_counts=indicators.describe_fault_counts(run),
@@ -201,7 +206,7 @@ def create_run_view(run: RunStatus, wedge_map: bytes, samples: Iterable[Sample])
         parent=run.parent,
         stages=run.stages,
         groups=create_group_table(run),
-        hit_run=run.parent or (run.name if counts_hits else None),
+        hit_run=run.parent or (run.name if counts_hits and not run.has_selected_frames else None),
         merged_run=indexing_run.name if indexing_run and has_crystals(indexing_run) else None,
     )
 

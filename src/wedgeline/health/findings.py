@@ -28,7 +28,9 @@ class StorageStatus:
     free_frame_bytes: int
     is_registry_full: bool
     used_bytes: int  # The writable receivers use this many bytes, both copies included.
-    ingest_bytes_per_second: float  # Both ingest rates are sums over all runs, and are 0 while rates are unreliable.
+    # Both ingest rates are sums over all runs, and are 0 while rates are unreliable. This one and `expected_bytes`
+    # count the disk space for one copy, with the headers and the padding, which can exceed a small frame's payload.
+    ingest_bytes_per_second: float
     ingest_frames_per_second: float
     # The runs with a sender have yet to send this many bytes. The value is None if that is unknown for one of them.
     expected_bytes: float | None
@@ -90,6 +92,12 @@ def describe_disk_remedy(names: Sequence[str]) -> str:
         f"restart {format_list(names)} with every disk mounted, or run "
         f"`wedgeline receiver accept-disks {names[0] if len(names) == 1 else 'NAME'}` if a disk is gone"
     )
+
+
+def shorten_gap_reason(reason: str) -> str:
+    """Keep the start of a long reason, which names the cause of a gap, and the end, which may name a remedy."""
+    reason, half_length = " ".join(reason.split()), REASON_LENGTH_LIMIT // 2
+    return reason if len(reason) <= REASON_LENGTH_LIMIT else f"{reason[:half_length]} ... {reason[-half_length:]}"
 
 
 def shorten_reason(reason: str) -> str:

@@ -2,7 +2,9 @@
 
 import msgspec
 
+from wedgeline.health.hit_rate import format_percentage
 from wedgeline.health.indicators import NO_VALUE
+from wedgeline.health.result_rules import has_crystals
 from wedgeline.protocol.groups import (
     MAX_GROUP_COUNT,
     MISSING_GROUP,
@@ -23,10 +25,6 @@ class GroupTable(msgspec.Struct, frozen=True):
     rows: list[list[str]]  # The total, then each group.
 
 
-def has_crystals(run: RunStatus) -> bool:
-    return run.counters.get("indexed", 0) > 0 or any(group.indexed_count for group in run.groups.values())
-
-
 def select_indexing_run(run: RunStatus) -> RunStatus | None:
     """Return the first of `run` and its stages that has a crystal, or else the last that has the counter `indexed`."""
     runs = [run, *run.stage_statuses]
@@ -37,7 +35,7 @@ def select_indexing_run(run: RunStatus) -> RunStatus | None:
 def _format_hit_cells(group: GroupStatus, has_all_non_hits: bool) -> list[str]:
     if group.hit_rate is None:
         return [NO_VALUE, NO_VALUE]
-    return [f"{group.hit_count:,}", f"{group.hit_rate:.1%}" if has_all_non_hits else NO_VALUE]
+    return [f"{group.hit_count:,}", format_percentage(group.hit_rate) if has_all_non_hits else NO_VALUE]
 
 
 def _format_indexing_cells(group: GroupStatus | None, is_stage: bool) -> list[str]:
@@ -45,7 +43,7 @@ def _format_indexing_cells(group: GroupStatus | None, is_stage: bool) -> list[st
     if group is None:
         return [NO_VALUE] * 3
     hit_count = group.frame_count if is_stage else 0 if group.hit_rate is None else group.hit_count
-    rate = f"{group.indexed_count / hit_count:.1%} of {hit_count:,}" if hit_count else NO_VALUE
+    rate = f"{format_percentage(group.indexed_count / hit_count)} of {hit_count:,}" if hit_count else NO_VALUE
     return [f"{group.indexed_count:,}", f"{group.crystal_count:,}", rate]
 
 
@@ -71,7 +69,9 @@ def create_group_table(run: RunStatus) -> GroupTable | None:
         notes.append(f"the results of {format_count(total.unmarked_frame_count, 'frame')} do not name their hits")
     if OVERFLOW_GROUP in run.groups:
         notes.append(f"there are more than {MAX_GROUP_COUNT} values, and {OVERFLOW_GROUP} sums the later ones")
-    if run.omitted_non_hit_count:
+    if run.has_selected_frames:
+        notes.append("the frames were selected as hits, so they have no hit rate")
+    elif run.omitted_non_hit_count:
         non_hits = format_count(run.omitted_non_hit_count, "discarded non-hit")
         notes.append(f"{non_hits} in no group, so the groups have no hit rate")
     if any(MISSING_GROUP in split_joint_name(name, len(keys)) for name in run.groups):
@@ -83,8 +83,9 @@ def create_group_table(run: RunStatus) -> GroupTable | None:
         cells = *_format_hit_cells(group, has_all_non_hits), *_format_indexing_cells(indexing, is_stage)
         return [label, f"{group.frame_count:,}", *cells]
 
-    rows = [format_row("All frames", total, True, indexing_total)]
+    rows = [format_row("All frames", total, not run.has_selected_frames, indexing_total)]
+    are_non_hits_grouped = not (run.has_selected_frames or run.omitted_non_hit_count)
     for name, group in run.groups.items():
         indexing = indexing_groups.get(name, GroupStatus()) if indexing_total and has_same_names else None
-        rows.append(format_row(name, group, not run.omitted_non_hit_count, indexing))
+        rows.append(format_row(name, group, are_non_hits_grouped, indexing))
     return GroupTable("; ".join(notes), COLUMNS, rows)

@@ -9,8 +9,9 @@ from wedgeline.health import space
 from wedgeline.health.demand import is_read_bound
 from wedgeline.health.findings import SEVERITIES, shorten_reason
 from wedgeline.health.history import RECENT_SECONDS
+from wedgeline.health.hit_rate import count_run_hits, format_percentage
 from wedgeline.health.result_rules import count_offered_hits
-from wedgeline.health.run_rules import UNCONFIRMED_TITLES, is_ingesting
+from wedgeline.health.run_rules import NEUTRAL_TITLES, count_excluded_frames, is_ingesting
 from wedgeline.protocol.limits import MAX_COUNTER_COUNT
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import (
@@ -25,7 +26,8 @@ from wedgeline.protocol.status import (
 )
 from wedgeline.units import format_count, format_duration, format_size
 
-NEUTRAL_TITLES = ("Waiting for frames", "Waiting for parent", "Recovering", *UNCONFIRMED_TITLES)
+# A run's finding with one of these titles is covered by the cluster's, whose figures change from one reply to the next.
+CHANGING_CLUSTER_TITLES = (*space.SHORTAGE_TITLES, space.ARCHIVE_TITLE, "Disks full", "One copy")
 NO_VALUE = "-"
 
 
@@ -50,15 +52,28 @@ def describe_finding(label: str, finding: Finding) -> Indicator:
     )
 
 
+def find_cluster_finding(cluster: ClusterStatus, run_finding: Finding) -> Finding | None:
+    """Return the warning or critical finding of the cluster itself that `run_finding` repeats, if there is one."""
+    for finding in cluster.findings if run_finding.health != Health.OK else ():
+        is_alike = (finding.title, finding.health, finding.run_name) == (run_finding.title, run_finding.health, None)
+        if is_alike and (finding.title in CHANGING_CLUSTER_TITLES or finding.detail == run_finding.detail):
+            return finding
+    return None
+
+
 def select_headline(cluster: ClusterStatus, run: RunStatus | None) -> Indicator:
-    """Return the worst finding of `run` and of the cluster itself, unless only another run has a critical one."""
+    """Return the worst finding of `run` and of the cluster itself, unless only another run has a critical one.
+
+    The label is the name of `run` only if the finding is its own. A run may repeat a finding of the cluster.
+    """
     shared = [finding for finding in cluster.findings if finding.health != Health.OK and not finding.run_name]
     if run and Health.CRITICAL not in (run.health, *(finding.health for finding in shared)):
         other = next((finding for finding in cluster.findings if finding.run_name not in (None, run.name)), None)
         if other and other.health == Health.CRITICAL:
             return Indicator("", f"{other.title} in another run", other.detail, Level.CRITICAL)
     if run and all(SEVERITIES[finding.health] <= SEVERITIES[run.health] for finding in shared):
-        return describe_finding(run.name, run.findings[0])
+        original = find_cluster_finding(cluster, run.findings[0])
+        return describe_finding("", original) if original else describe_finding(run.name, run.findings[0])
     return describe_finding("", shared[0]) if shared else Indicator("", "No runs")
 
 
@@ -96,12 +111,21 @@ def _describe_ingest(run: RunStatus) -> Indicator:
     return Indicator("Ingest", f"{format_size(run.ingest_bytes_per_second)}/s", detail)
 
 
+def count_backlog_wedges(run: RunStatus) -> int:
+    """Return the backlog of `run` and of its stages together."""
+    return sum(status.backlog_wedge_count for status in (run, *run.stage_statuses))
+
+
 def _describe_backlog(run: RunStatus) -> Indicator:
-    detail = "wedge" if run.backlog_wedge_count == 1 else "wedges"
-    if run.backlog_trend != Trend.STEADY:
-        detail += f", {run.backlog_trend}"
-    level = Level.WARNING if run.backlog_trend == Trend.GROWING else Level.NEUTRAL
-    return Indicator("Backlog", f"{run.backlog_wedge_count:,}", detail, level)
+    def format_trend(status: RunStatus) -> str:
+        return "" if status.backlog_trend == Trend.STEADY else f", {status.backlog_trend}"
+
+    wedge_count = count_backlog_wedges(run)
+    detail = ("wedge" if wedge_count == 1 else "wedges") + format_trend(run)
+    for stage in run.stage_statuses:
+        detail += f"; {stage.backlog_wedge_count:,} in {stage.name}{format_trend(stage)}"
+    is_growing = any(status.backlog_trend == Trend.GROWING for status in (run, *run.stage_statuses))
+    return Indicator("Backlog", f"{wedge_count:,}", detail, Level.WARNING if is_growing else Level.NEUTRAL)
 
 
 def _describe_workers(run: RunStatus) -> Indicator:
@@ -131,11 +155,18 @@ def compute_recent_rate(run: RunStatus, name: str) -> float | None:
     """Return the counter's value for each frame, over the latest results."""
     if name not in run.recent_counters or not run.recent_frame_count or run.omitted_non_hit_count:
         return None
+    if name == "hits" and run.has_selected_frames:
+        return None
     return run.recent_counters[name] / run.recent_frame_count
 
 
-def _format_rate(run: RunStatus, name: str, rate: float) -> str:
-    return f"{rate:.1%}" if 0 <= run.counters[name] <= run.completed_frame_count else f"{rate:.3g}/frame"
+def _get_counter(run: RunStatus, name: str) -> int | None:
+    return count_run_hits(run) if name == "hits" else run.counters.get(name)
+
+
+def _format_rate(run: RunStatus, count: int, rate: float) -> str:
+    """`count` is the total of the counter. One that can be a number of frames is shown as a percentage."""
+    return format_percentage(rate) if 0 <= count <= run.completed_frame_count else f"{rate:.3g}/frame"
 
 
 def _count_rated_frames(run: RunStatus, name: str) -> int:
@@ -144,26 +175,38 @@ def _count_rated_frames(run: RunStatus, name: str) -> int:
 
 
 def format_mean_rate(run: RunStatus, name: str) -> str:
-    if name not in run.counters or not run.completed_frame_count:
+    count = _get_counter(run, name)
+    if count is None or not run.completed_frame_count or (name == "hits" and run.has_selected_frames):
         return NO_VALUE
-    return _format_rate(run, name, run.counters[name] / _count_rated_frames(run, name))
+    return _format_rate(run, count, count / _count_rated_frames(run, name))
 
 
 def _describe_counter(run: RunStatus, name: str) -> Indicator:
     label, mean = "Hit rate" if name == "hits" else name, format_mean_rate(run, name)
-    if mean == NO_VALUE:
+    if name == "hits" and run.has_selected_frames:
+        return Indicator(label, NO_VALUE, f"its frames are the hits of {run.parent or 'another run'}")
+    if (count := _get_counter(run, name)) is None or mean == NO_VALUE:
         return Indicator(label, NO_VALUE, f"no {name} counter so far")
-    total = f"{run.counters[name]:,} in {format_count(_count_rated_frames(run, name), 'frame')}"
-    if name == "indexed" and not run.parent and (hit_count := count_offered_hits(run)):
-        total += f", which is {run.counters[name] / hit_count:.1%} of {format_count(hit_count, 'hit')}"
+    if name == "crystals":  # A frame can have several, so a percentage would be mistaken for the indexing rate.
+        return Indicator(label, f"{count:,}", f"in {format_count(run.completed_frame_count, 'processed frame')}")
+    total = f"{count:,} in {format_count(_count_rated_frames(run, name), 'frame')}"
+    if name == "indexed" and not (run.parent or run.has_selected_frames) and (hit_count := count_offered_hits(run)):
+        total += f", which is {format_percentage(count / hit_count)} of {format_count(hit_count, 'hit')}"
     if run.is_finished or (rate := compute_recent_rate(run, name)) is None:
         return Indicator(label, mean, f"mean, {total}")
     period = f"last {RECENT_SECONDS:g} s" if run.seconds_since_result < RECENT_SECONDS else "last results"
-    return Indicator(label, _format_rate(run, name, rate), f"{period}; mean {mean}, {total}")
+    return Indicator(label, _format_rate(run, count, rate), f"{period}; mean {mean}, {total}")
 
 
 def count_wedges_to_process(run: RunStatus) -> int:
     return count_planned_wedges(run) - run.skipped_wedge_count
+
+
+def compute_progress(run: RunStatus) -> float:
+    """Return the fraction of its wedges that `run` has done, or that its slowest stage has."""
+    wedge_count = count_wedges_to_process(run)
+    fraction = run.completed_wedge_count / wedge_count if wedge_count else float(run.skipped_wedge_count > 0)
+    return min([fraction, *map(compute_progress, run.stage_statuses)])
 
 
 def _describe_progress(run: RunStatus) -> Indicator:
@@ -226,6 +269,9 @@ def describe_replication(cluster: ClusterStatus) -> Indicator:
     if not cluster.under_replicated_record_count and not cluster.are_copies_counted:
         detail = f"up to {format_count(cluster.uncounted_record_count, 'record')} to count again"
         return Indicator("Copies", "counting", detail, Level.WARNING)
+    if not cluster.under_replicated_record_count and cluster.archive_only_frame_count:
+        detail = f"no reachable receiver has {format_count(cluster.archive_only_frame_count, 'archived frame')}"
+        return Indicator("Copies", "archive only", detail)
     if not cluster.under_replicated_record_count and cluster.uncounted_record_count:
         detail = f"{format_count(cluster.uncounted_record_count, 'record')} too recent to count"
         return Indicator("Copies", "no repair due", detail, Level.GOOD)
@@ -313,7 +359,8 @@ def describe_run_details(run: RunStatus) -> str:
     if run.parent:
         details.insert(0, f"stage of {run.parent}")
     frame_counts = {
-        "excluded": run.excluded_frame_count,
+        "skipped as non-hits": run.non_hit_frame_count,
+        "excluded": count_excluded_frames(run),
         "archived": run.archived_frame_count,
         "released": run.released_frame_count,
         "discarded": run.discarded_frame_count,

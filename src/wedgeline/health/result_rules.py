@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from wedgeline.health.findings import StorageStatus, format_reprocess_command
+from wedgeline.health.hit_rate import count_run_hits
 from wedgeline.protocol.groups import CONFLICT_GROUP, MISSING_GROUP, list_group_keys, split_joint_name
 from wedgeline.protocol.status import Finding, Health, RunStatus
 from wedgeline.units import format_count
@@ -12,17 +13,25 @@ MIN_UNINDEXED_HIT_COUNT = 20  # While further results are expected, fewer hits c
 MAX_UNCLASSIFIED_FRACTION = 0.1
 
 
-def count_offered_hits(run: RunStatus) -> int:
-    """Return the number of processed frames that an indexer could have indexed. Each frame of a stage counts."""
-    return run.completed_frame_count if run.parent else run.counters.get("hits", run.hit_frame_count)
+def count_offered_hits(run: RunStatus) -> int | None:
+    """Return the number of processed frames that an indexer could have indexed, or None if the hits are unknown.
+
+    Each frame of a stage counts, and each one that was selected as a hit.
+    """
+    return run.completed_frame_count if run.parent or run.has_selected_frames else count_run_hits(run)
+
+
+def has_crystals(run: RunStatus) -> bool:
+    return run.counters.get("indexed", 0) > 0 or any(group.indexed_count for group in run.groups.values())
 
 
 def check_indexing(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
-    """A processor declares that it indexes by reporting the counter `indexed`. A run may leave that to its stages."""
+    """A processor that indexes has the counter `indexed`. A run may leave that to its stages."""
     hit_count, minimum_count = count_offered_hits(run), 1 if run.is_drained else MIN_UNINDEXED_HIT_COUNT
-    if run.counters.get("indexed") == 0 and hit_count >= minimum_count and not run.stages:
+    count, noun = (run.completed_frame_count, "frame") if hit_count is None else (hit_count, "hit")
+    if "indexed" in run.counters and not has_crystals(run) and count >= minimum_count and not run.stages:
         detail = (
-            f"none of {format_count(hit_count, 'hit')} was indexed; check the distance, the beam center and the "
+            f"none of {format_count(count, noun)} was indexed; check the distance, the beam center and the "
             f"unit cell, then use `{format_reprocess_command(run)}` with the corrections"
         )
         yield Finding(Health.WARNING, "Nothing indexed", detail)

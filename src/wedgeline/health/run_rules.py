@@ -12,6 +12,7 @@ from wedgeline.health.findings import (
     describe_disk_remedy,
     format_list,
     format_reprocess_command,
+    shorten_gap_reason,
     shorten_reason,
     sort_findings,
 )
@@ -52,6 +53,8 @@ MANY_LEASES_COUNT = 4  # So many wedges are not all late by chance.
 PERSISTENT_FAILURE_COUNT = 3
 # Nothing is known to be wrong with a run that has work, but nothing shows that it keeps up either.
 UNCONFIRMED_TITLES = ("Starting", "Waiting for results", "At capacity", "Measuring", "Archive lagging")
+# An `ok` run with one of these titles is grey, not green.
+NEUTRAL_TITLES = ("Waiting for frames", "Waiting for parent", "Recovering", "Draining", *UNCONFIRMED_TITLES)
 
 _create_blocker = partial(Finding, prevents_completion=True)
 
@@ -75,6 +78,11 @@ def select_current_run(runs: Sequence[RunStatus]) -> RunStatus | None:
         ),
         default=None,
     )
+
+
+def count_excluded_frames(run: RunStatus) -> int:
+    """Return the number of excluded frames less the non-hits, which the run was never meant to process."""
+    return run.excluded_frame_count - run.non_hit_frame_count
 
 
 def format_frame_range(gap: Gap) -> str:
@@ -351,7 +359,7 @@ def _describe_gap_remedy(run: RunStatus) -> str:
 
 def check_gaps(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.blocking_frame_count:
-        reason = f": {shorten_reason(run.blocking_frames[0].reason)}" if run.blocking_frames else ""
+        reason = f": {shorten_gap_reason(run.blocking_frames[0].reason)}" if run.blocking_frames else ""
         frames = _format_frames(run.blocking_frame_count, run.blocking_frames)
         detail = f"{frames} not saved{reason}; {_describe_gap_remedy(run)}"
         awaits_partition = run.is_finished and run.is_partition_missing
@@ -534,8 +542,8 @@ def _describe_progress(run: RunStatus, storage: StorageStatus) -> tuple[str, str
 
 def report_progress(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]:
     title, detail = _describe_progress(run, storage)
-    if run.excluded_frame_count:
-        detail += f", without {format_count(run.excluded_frame_count, 'excluded frame')}"
+    if excluded_count := count_excluded_frames(run):
+        detail += f", without {format_count(excluded_count, 'excluded frame')}"
     if run.incomplete_frame_count:
         detail += f"; {format_count(run.incomplete_frame_count, 'incomplete frame')}"
     if run.unverified_result_count:
@@ -544,6 +552,8 @@ def report_progress(run: RunStatus, storage: StorageStatus) -> Iterator[Finding]
         detail += "; archived" if run.is_archived else "; not archived yet"
         if run.stages:
             detail += f", counting {', '.join(run.stages)}"
+    if title == "Waiting for frames" and run.saved_frame_count and not run.sender_count and not run.is_finished:
+        detail += f"; no sender is open, so if the acquisition has ended, use `{_format_finish_command(run)}`"
     yield Finding(Health.OK, title, detail)
 
 

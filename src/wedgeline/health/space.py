@@ -129,15 +129,25 @@ def is_releasing(archive: ArchiveStatus) -> bool:
     return archive.releases_frames and describe_archive_fault(archive) is None
 
 
+def _describe_release_loss(archive: ArchiveStatus) -> str:
+    """Return the clause that must follow the advice to add `--release` to the archive's command."""
+    destroys_non_hits = archive.keeps_only_hits and not archive.releases_frames
+    return " (with --keep hits, --release destroys the only copies of the non-hits)" * destroys_non_hits
+
+
 def _describe_space_remedy(archive: ArchiveStatus | None) -> str:
     if archive is None:
         return "export and delete a run, or use `wedgeline archive DIR --release`"
     if not archive.slot_count:
-        return f"no archiver is running; start `{_format_archive_command(archive, adds_release=True)}`"
+        command = _format_archive_command(archive, adds_release=True)
+        return f"no archiver is running; start `{command}`{_describe_release_loss(archive)}"
     if fault := describe_archive_fault(archive):
         return f"the archive has stopped ({fault}); repair it"
     if not archive.releases_frames:
-        return "the archivers only copy frames; restart them with the option --release, or delete an archived run"
+        return (
+            "the archivers only copy frames; restart them with the option --release"
+            f"{_describe_release_loss(archive)}, or delete an archived run"
+        )
     if archive.release_obstacle:
         return f"the archivers have nothing to release ({archive.release_obstacle})"
     if archive.backlog_frame_count:

@@ -3,10 +3,9 @@
 from msgspec.structs import replace
 
 from wedgeline.health.findings import sort_findings
+from wedgeline.health.run_rules import NEUTRAL_TITLES
 from wedgeline.protocol.status import Finding, Health, RunStatus
 
-# While a run has one of these titles, its own progress needs no attention, and that of a stage may.
-SETTLED_TITLES = ("Complete", "Keeping up")
 PARENT_WAIT_TITLES = ("Waiting for parent", "Waiting for frames")
 
 
@@ -15,14 +14,14 @@ def _attribute_finding(stage: RunStatus, finding: Finding) -> Finding:
 
 
 def _find_slower_progress(run: RunStatus) -> list[Finding]:
-    """Return the progress of the first stage that is behind `run`. No finding of either is a warning."""
+    """Return the progress of a stage that is behind a green `run`, a grey one first. No finding is a warning."""
     title = run.findings[0].title
-    for stage in run.stage_statuses if title in SETTLED_TITLES else ():
-        finding = stage.findings[0]
-        is_level = finding.title in (title, "Complete") or (title != "Complete" and finding.title in PARENT_WAIT_TITLES)
-        if not is_level:
-            return [_attribute_finding(stage, finding)]
-    return []
+    if title in NEUTRAL_TITLES:
+        return []
+    level_titles = (title,) if title == "Complete" else (title, "Complete", "Keeping up", *PARENT_WAIT_TITLES)
+    findings = [_attribute_finding(stage, stage.findings[0]) for stage in run.stage_statuses]
+    slower_findings = [finding for finding in findings if finding.title not in level_titles]
+    return sorted(slower_findings, key=lambda finding: finding.title not in NEUTRAL_TITLES)[:1]
 
 
 def add_stages(run: RunStatus, stages: list[RunStatus]) -> None:

@@ -1293,6 +1293,7 @@ class GetWedgeMap(Message, frozen=True):
 class WedgeMap(Message, frozen=True):
     states: bytes  # Each byte is the `WedgeState` of one wedge.
     is_last_page: bool = True
+    skipped_wedges: bytes | None = None  # This roaring bitmap holds the page's done wedges without frames.
 
 
 class GetRequiredRecords(Message, frozen=True):

@@ -163,6 +163,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     excluded_frame_count: int = 0
     # This counts the excluded frames that are not hits of the parent, or of the source run.
     non_hit_frame_count: int = 0
+    has_selected_frames: bool = False  # The run gets only the hits of another run, so it has no hit rate.
     excluded_frames: list[Gap] = []  # Only the first `gap_limit` ranges are listed. They include the optional gaps.
     # This counts the frames of `blocking_frame_count` that `exclude_gaps` would make optional.
     excludable_frame_count: int = 0
@@ -213,8 +214,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     under_replicated_frame_count: int
     under_replicated_object_count: int  # Objects are results, attachments, descriptors and packed records.
     lost_frame_count: int
-    # These frames were saved, but no reachable receiver holds a copy, or they were released and their archive file is
-    # damaged or absent.
+    # These frames were saved, but neither a reachable receiver nor the archive holds a copy.
     lost_frames: list[Gap]
     required_lost_frame_count: int = 0  # This counts the lost frames that are not excluded.
     lost_object_count: int
@@ -433,6 +433,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     seconds_until_full: float | None
     under_replicated_record_count: int
     lost_record_count: int
+    # This counts the frames that are not released, and of which only the archive has a reachable copy.
+    archive_only_frame_count: int = 0
     repair_bytes: int  # Repair needs about this much space.
     repair_shortfall_bytes: int = 0  # Repair and drains lack about this much space, besides the space for new frames.
     repair_eta_seconds: float | None

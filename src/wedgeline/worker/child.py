@@ -23,6 +23,7 @@ from wedgeline.client.grouping import GroupCollector
 from wedgeline.client.lease import Frame, ReadTimer, decode_frame_numbers, get_frame_numbers, iter_table_frames
 from wedgeline.client.object_reader import Attachments, ObjectReader
 from wedgeline.client.validation import (
+    add_indexed_counter,
     encode_hit_frames,
     encode_unclassified_frames,
     validate_counters,
@@ -216,6 +217,8 @@ class JobRunner:
         crystal_counts, indexed_frames = validate_crystals(
             wedge.crystal_counts, wedge.indexed_frames, wedge.frame_numbers
         )
+        if wedge.crystal_counts or indexed_frames:
+            add_indexed_counter(counters, len(indexed_frames))
         groups = {}
         if collector:
             collector.read_remaining_frames(lambda grant: read_timer.iter_timed(fetch_frames(grant)))

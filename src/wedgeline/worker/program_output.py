@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from wedgeline.client.validation import add_indexed_counter
 from wedgeline.formats import dials
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 from wedgeline.formats.crystfel_log import KNOWN_VERSIONS, IndexamajigLog
@@ -47,6 +48,7 @@ def apply_report(content: bytes, wedge: Wedge) -> None:
         wedge.indexed_frames.clear()
         wedge.crystal_counts.clear()
         wedge.crystal_counts.update(report.crystal_counts)
+        add_indexed_counter(wedge.counters, sum(map(bool, report.crystal_counts.values())))
 
 
 def convert_stream(output: bytes, log: IndexamajigLog, wedge: Wedge, input_path: Path) -> bytes:

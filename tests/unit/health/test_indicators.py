@@ -104,3 +104,29 @@ def test_terminal_map_shows_one_failing_wedge_among_240000():
 
 def test_escape_text_removes_control_characters_only():
     assert escape_text("\x1b[2J\n\u202e Å 晶") == "\\x1b[2J\\n\\u202e Å 晶"
+
+
+@pytest.mark.parametrize(("hit_count", "expected"), [(3, "0.027%"), (11_002, "99.973%"), (11_005, "100.0%")])
+def test_hit_rate_is_not_rounded_to_none_or_all(hit_count, expected):
+    run = create_run_status(counters={"hits": hit_count}, completed_frame_count=11_005)
+    assert indicators.list_run_indicators(run)["hit_rate"].value == expected
+
+
+def test_crystals_are_a_count():
+    run = create_run_status(counters={"crystals": 45}, completed_frame_count=100)
+    assert indicators.list_run_indicators(run)["counter-crystals"].value == "45"
+
+
+def test_long_reason_of_a_gap_keeps_its_start():
+    fault = views.create_gap_fault(Gap(0, 9, f"the buffer was full: {'details ' * 100}add a receiver"), "missing", 10)
+    assert fault.reason.startswith("the buffer was full: ")
+    assert fault.reason.endswith("add a receiver")
+
+
+@pytest.mark.parametrize("title", ["Disks filling", "Archive stopped", "One copy"])
+def test_finding_of_the_cluster_is_shown_once_and_without_the_name_of_the_run(title):
+    """The status of the run is a later reply than that of the cluster, so its figures differ."""
+    cluster = create_struct(ClusterStatus, findings=[Finding(Health.WARNING, title, "in 71 s")])
+    run = create_run_status(health=Health.WARNING, findings=[Finding(Health.WARNING, title, "in 70 s")])
+    view = views.create_cluster_view(cluster, run)
+    assert (view.headline.label, view.headline.detail, view.notices) == ("", "in 71 s", [])

@@ -167,3 +167,22 @@ def test_nearly_full_disks_are_the_headline_between_runs(beamline):
 def test_archive_that_hangs_with_only_results_due_is_reported():
     archive = create_archive(unarchived_run_count=1, stalled_seconds=200)
     assert "no file was completed" in (space.describe_archive_fault(archive) or "")
+
+
+@pytest.mark.parametrize("slot_count", [0, 2])
+@pytest.mark.parametrize("keeps_only_hits", [False, True])
+def test_advice_to_release_says_that_keep_hits_then_destroys_frames(slot_count, keeps_only_hits):
+    archive = create_archive(keeps_only_hits=keeps_only_hits, releases_frames=False, slot_count=slot_count)
+    remedy = space.describe_storage_remedy(create_storage(archive))
+    assert "--release" in remedy
+    assert ("destroys the only copies of the non-hits" in remedy) == keeps_only_hits
+
+
+def test_forecast_counts_the_headers_and_the_padding_of_small_frames(beamline):
+    beamline.start_healthy_run()
+    payload_rate = beamline.advance_time(12)[-1].ingest_bytes_per_second
+    frame_size = payload_rate / beamline.admin.get_status(beamline.run).ingest_frames_per_second
+    beamline.harness.receivers[0].entry_overheads = {beamline.run.frame_set_id: (10, round(30 * frame_size))}
+    beamline.advance_time(1)
+    cluster = beamline.admin.get_cluster_status()
+    assert cluster.seconds_until_full == pytest.approx(cluster.free_frame_bytes / (4 * payload_rate), rel=0.02)

@@ -233,7 +233,7 @@ class ModelReceiver:
         self.used_bytes, self.earlier_registry_bytes = 0, {}
         self.disk_id, self.free_bytes = f"disk-{info.name}", 1 << 40
         self.is_running, self.accepts_repair = True, True
-        self.unreadable_collection_ids = []
+        self.unreadable_collection_ids, self.entry_overheads = [], {}
         self.lists_failed_disk = False
         self.known_disks, self.known_receivers = control.KnownDisks(), control.KnownReceivers()
         self.other_disks = {}  # Mount points by disk id.
@@ -287,6 +287,7 @@ class ModelReceiver:
                 *reports,
                 *identity,
                 unreadable_collection_ids=self.unreadable_collection_ids,
+                entry_overheads=self.entry_overheads,
                 known_disks=self.known_disks,
                 lists_failed_disk=self.lists_failed_disk,
                 known_receivers=self.known_receivers,

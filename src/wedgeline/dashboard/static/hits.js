@@ -16,7 +16,11 @@ let bins = [];
 let note = "";
 let pointerFraction = null; // The horizontal position of the pointer in the plot, from 0 to 1.
 
-const formatRate = (rate) => `${(100 * rate).toFixed(1)}%`;
+/** Like `format_percentage` of the server, this rounds no rate between 0 and 1 to 0% or 100%. */
+function formatRate(rate) {
+  const margin = 100 * Math.min(rate, 1 - rate);
+  return `${(100 * rate).toFixed(margin > 0 && margin < 0.1 ? 1 - Math.floor(Math.log10(margin)) : 1)}%`;
+}
 
 function listBins({ bin_size: binSize, frame_extent: frameExtent, frame_counts: frameCounts, hit_counts: hitCounts }) {
   return frameCounts.slice(0, Math.ceil(frameExtent / binSize)).map((frameCount, index) => ({
@@ -96,6 +100,7 @@ export async function updateHits(runName) {
   const hasRates = bins.some((bin) => bin.rate !== null);
   renderChildren("hits-plot", hasRates ? createPlotElements() : []);
   note = hasRates ? `In steps of ${formatNumber(profile.bin_size)} frames` : "No result counts hits yet";
+  if (profile.has_selected_frames) note = `The frames of ${runName} were selected as hits, so they have no hit rate`;
   if (profile.is_loading) note = "Loading further results";
   renderNote();
 }

@@ -16,6 +16,12 @@ const PLOTS = [
   { field: "cc_half", title: "CC1/2", extent: 1 },
 ];
 const LOADING_VIEW = { note: "Loading", problems: [], series: [] };
+const TAB_ID_KEY = "tab-id";
+
+// The tab's storage has the id only between two pages, because a duplicated tab gets a copy of that storage.
+const tabId = sessionStorage.getItem(TAB_ID_KEY) ?? crypto.getRandomValues(new BigUint64Array(1)).join();
+addEventListener("pageshow", () => sessionStorage.removeItem(TAB_ID_KEY));
+addEventListener("pagehide", () => sessionStorage.setItem(TAB_ID_KEY, tabId));
 
 let shownRunName = "";
 let view = LOADING_VIEW;
@@ -92,7 +98,7 @@ export async function updateMerge(runName) {
     renderMerge();
   }
   if (!runName) return;
-  const response = await fetchCurrent("merge", () => ({ run: shownRunName }));
+  const response = await fetchCurrent("merge", () => ({ run: shownRunName, tab: tabId }));
   if (response === null) return;
   if (response instanceof Error) return setText("merge-note", `Not updated: ${response.message}`);
   view = response;

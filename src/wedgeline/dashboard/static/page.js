@@ -19,7 +19,7 @@ const OPTIONAL_LEGEND_STATES = ["skipped", "expected"]; // These are omitted whi
 const EVENT_LEVELS = { granted: "neutral", released: "neutral", revoked: "neutral", committed: "good" }; // Else a failure.
 const EMPTY_RUN = {
   name: "", details: "", map_states: [], map_lengths: [], planned_wedge_count: 0, samples: [], fault_counts: "",
-  skipped_wedge_count: 0, parent: null, stages: [], groups: null, labels: [],
+  progress: 0, parent: null, stages: [], groups: null, labels: [],
 };
 
 // The address always names the run on screen. `history.state` survives a reload, but is not part of a copied link.
@@ -27,6 +27,7 @@ const requestedRunName = history.state?.isFollowing ? null : new URLSearchParams
 const wedgeMap = new WedgeMap(getElement("map"));
 let run = EMPTY_RUN;
 let headline = null;
+let isHeadlineOfRun = false;
 let dataTime = null; // When the registry gave the data that is shown.
 let gapPageStarts = []; // The first frame of each page that was opened after the first page.
 let nextGapFrame = null;
@@ -77,8 +78,11 @@ const renderHistoryNote = (text) => renderChildren("history", [createNote(text)]
 
 async function updateHistory() {
   const wedgeIndex = wedgeMap.selectedIndex;
-  setText("wedge-summary", wedgeIndex === null ? "" : describeWedge(wedgeIndex));
-  if (wedgeIndex === null) return renderHistoryNote("Click a wedge on the map, or enter its index.");
+  forceText("wedge-summary", wedgeIndex === null ? "" : describeWedge(wedgeIndex));
+  if (wedgeIndex === null) {
+    const text = getElement("wedge-index").value;
+    return renderHistoryNote(text ? `The run has no wedge ${text}.` : "Click a wedge on the map, or enter its index.");
+  }
   const wedge = await fetchCurrent("history", () => ({ run: run.name, wedge: wedgeMap.selectedIndex }));
   if (wedge === null) return;
   if (wedge instanceof Error) return renderHistoryNote(`The history is unavailable: ${wedge.message}`);
@@ -124,8 +128,19 @@ function renderMap() {
   getElement("zoom").hidden = !wedgeMap.isZoomed && !(wedgeMap.isGrouped && wedgeMap.selectedIndex !== null);
 }
 
+const hasWedge = (wedgeIndex) => Number.isInteger(wedgeIndex) && wedgeIndex >= 0 && wedgeIndex < wedgeMap.wedgeCount;
+
+/** The history is that of the index in the input field, or of no wedge. */
+function selectEnteredWedge() {
+  const wedgeIndex = getElement("wedge-index").valueAsNumber;
+  if (hasWedge(wedgeIndex)) return selectWedge(wedgeIndex);
+  wedgeMap.selectedIndex = null;
+  renderMap();
+  updateHistory();
+}
+
 function selectWedge(wedgeIndex) {
-  if (!Number.isInteger(wedgeIndex) || wedgeIndex < 0 || wedgeIndex >= wedgeMap.wedgeCount) return;
+  if (!hasWedge(wedgeIndex)) return;
   wedgeMap.selectWedge(wedgeIndex);
   getElement("wedge-index").value = wedgeIndex;
   renderHistoryNote("Loading");
@@ -151,7 +166,7 @@ function renderGroups(groups) {
 }
 
 function renderRun(latestRun, space) {
-  if (latestRun.name !== run.name || wedgeMap.selectedIndex >= latestRun.planned_wedge_count) {
+  if (latestRun.name !== run.name || (wedgeMap.selectedIndex ?? -1) >= latestRun.planned_wedge_count) {
     wedgeMap.selectedIndex = null;
     wedgeMap.setZoom(false);
     getElement("wedge-index").value = "";
@@ -163,18 +178,13 @@ function renderRun(latestRun, space) {
   run = latestRun;
   wedgeMap.setRun(run);
   const counts = wedgeMap.countStates();
-  // The map draws a wedge without frames like one that is done, but no count includes it.
-  counts.skipped = Math.min(run.skipped_wedge_count, counts.done);
-  counts.done -= counts.skipped;
-  const isAllSkipped = counts.skipped > 0 && counts.skipped === wedgeMap.wedgeCount;
-  const progress = isAllSkipped ? [1, 1] : [counts.done, wedgeMap.wedgeCount - counts.skipped];
-  const tiles = createTiles({ ...run.indicators, space }, run.samples, ...progress);
+  const tiles = createTiles({ ...run.indicators, space }, run.samples, run.progress);
   renderChildren("tiles", tiles);
   renderChildren(
     "legend",
     LEGEND_STATES.filter((name) => !OPTIONAL_LEGEND_STATES.includes(name) || counts[name]).map((name) => {
       const count = createElement("b", {}, formatNumber(counts[name]));
-      return createElement("li", { "data-state": name }, createSymbol(name === "skipped" ? "done" : name, 32), name, count);
+      return createElement("li", { "data-state": name }, createSymbol(name, 32), name, count);
     }),
   );
   updateFaults();
@@ -187,6 +197,7 @@ function renderRun(latestRun, space) {
   renderChildren("labels", run.labels.map(createLabelItem));
   renderGroups(run.groups);
   getElement("wedge-index").max = wedgeMap.wedgeCount - 1;
+  if (wedgeMap.selectedIndex === null) return selectEnteredWedge(); // The run may have reached the entered index.
   renderMap();
   updateHistory();
 }
@@ -206,6 +217,11 @@ function renderSnapshot(snapshot) {
   headline = requestedRunName && !snapshot.run ? absence : snapshot.cluster.headline;
   getElement("verdict").dataset.level = headline.level;
   forceText("verdict-value", headline.value);
+  isHeadlineOfRun = Boolean(headline.label);
+  getElement("run-heading").hidden = isHeadlineOfRun || !snapshot.run;
+  // The name follows the headline only if that is the run's own. Otherwise it starts the part about the run.
+  const nameParent = getElement(isHeadlineOfRun ? "headline" : "run-heading");
+  if (getElement("run-name").parentElement !== nameParent) nameParent.append(getElement("run-name"));
   renderChildren("verdict-detail", createSentence(headline.detail));
   if (!requestedRunName && (snapshot.run?.name ?? "") !== run.name) {
     history.replaceState({ isFollowing: true }, "", snapshot.run ? `?${new URLSearchParams({ run: snapshot.run.name })}` : "./");
@@ -226,7 +242,7 @@ function renderFreshness(staleReason) {
   getElement("stale").hidden = !isStale;
   setText("stale", isStale ? `${age}: ${staleReason}` : "");
   forceText("freshness", isStale ? "not live" : `live${getSelection().isCollapsed ? "" : " except selected text"}, ${formatTime(dataTime)}`);
-  document.title = [isStale ? "Stale" : headline?.value, run.name, "wedgeline"].filter(Boolean).join(" | ");
+  document.title = [isStale ? "Stale" : headline?.value, isStale || isHeadlineOfRun ? run.name : "", "wedgeline"].filter(Boolean).join(" | ");
 }
 
 async function pollServer() {
@@ -268,7 +284,7 @@ canvas.addEventListener("click", (event) => openWedge(wedgeMap.findWedge(event))
 canvas.addEventListener("pointermove", (event) => event.pointerType === "mouse" && showTooltip(event));
 canvas.addEventListener("mouseleave", () => (getElement("tooltip").hidden = true));
 canvas.addEventListener("keydown", moveSelection);
-getElement("wedge-index").addEventListener("input", ({ target }) => selectWedge(target.valueAsNumber));
+getElement("wedge-index").addEventListener("input", selectEnteredWedge);
 getElement("wedge-index").addEventListener("change", ({ target }) => target.reportValidity());
 getElement("zoom").addEventListener("click", () => {
   wedgeMap.setZoom(!wedgeMap.isZoomed);

@@ -4,6 +4,7 @@ import { createElement, createSvgElement } from "./dom.js";
 
 const MIN_WINDOW_SECONDS = 30;
 const MAX_SAMPLE_SPACING_SECONDS = 5; // A longer pause is an outage, and interrupts the line.
+const ROUNDING_MARGIN = 1e-9; // In floating point, 100 * 0.29 is below 29.
 const CHARTS = {
   workers: { referenceField: "needed_workers", note: "dashed: needed, " },
   space: { note: "free space, " },
@@ -37,14 +38,14 @@ function createChart(samples, field, { referenceField, note = "" } = {}) {
   return [chart, createElement("p", { class: "caption" }, `${note}last ${duration}`)];
 }
 
-function createProgressBar(doneCount, wedgeCount) {
+function createProgressBar(fraction) {
   return [
-    createElement("progress", { value: doneCount, max: wedgeCount, "aria-label": "Wedges done" }),
-    createElement("p", { class: "caption" }, `${Math.floor((100 * doneCount) / wedgeCount)}%`),
+    createElement("progress", { value: fraction, max: 1, "aria-label": "Wedges done" }),
+    createElement("p", { class: "caption" }, `${Math.floor(100 * fraction + ROUNDING_MARGIN)}%`),
   ];
 }
 
-export function createTiles(indicators, samples, doneCount, wedgeCount) {
+export function createTiles(indicators, samples, progress) {
   return Object.entries(indicators).map(([key, { label, value, detail, level }]) => {
     const tile = createElement(
       "div",
@@ -53,7 +54,7 @@ export function createTiles(indicators, samples, doneCount, wedgeCount) {
       createElement("p", { class: "value" }, value),
       createElement("p", { class: "detail" }, detail),
     );
-    if (key === "progress") tile.append(...createProgressBar(doneCount, wedgeCount || 1));
+    if (key === "progress") tile.append(...createProgressBar(progress));
     else if (samples.length) tile.append(...createChart(samples, key, CHARTS[key]));
     return tile;
   });

@@ -4,9 +4,10 @@
 import { formatNumber } from "./dom.js";
 
 // In the order of WedgeState. "expected" marks wedges that the detector has announced and not yet taken.
-export const STATES = ["filling", "ready", "leased", "done", "failing", "gap", "expected"];
+// A "skipped" wedge has no frames, and is drawn like one that is done.
+export const STATES = ["filling", "ready", "leased", "done", "failing", "gap", "expected", "skipped"];
 const EXPECTED = STATES.indexOf("expected");
-const URGENCY = STATES.map((name) => ["expected", "done", "filling", "ready", "leased", "gap", "failing"].indexOf(name));
+const URGENCY = STATES.map((name) => ["expected", "skipped", "done", "filling", "ready", "leased", "gap", "failing"].indexOf(name));
 const MIN_CELL_PIXELS = 4;
 const MAX_CELL_REM = 2.5;
 const ZOOMED_WEDGE_COUNT = 5000;
@@ -21,7 +22,7 @@ export function createSymbol(name, size) {
   canvas.dataset.key = name;
   const context = canvas.getContext("2d");
   const middle = size / 2;
-  context.fillStyle = context.strokeStyle = getColor(name);
+  context.fillStyle = context.strokeStyle = getColor(name === "skipped" ? "done" : name);
   context.lineWidth = Math.max(1, Math.round(size / 8));
   if (name === "filling") {
     context.strokeRect(context.lineWidth / 2, context.lineWidth / 2, size - context.lineWidth, size - context.lineWidth);

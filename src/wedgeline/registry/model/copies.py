@@ -143,6 +143,11 @@ class FrameCopies:
     def find_archived_frames(self, archive_id: int | None = None) -> BitMap:
         return bitmaps.compute_union(map(self.get_frames, self.list_archive_directories(archive_id)))
 
+    def find_readable_frames(self) -> BitMap:
+        """Return the archived frames, less those that are only in directories which the scrub cannot read."""
+        records = (record for record in self.list_archive_directories() if not record.is_unreadable)
+        return bitmaps.compute_union(map(self.get_frames, records))
+
     def find_run_frames(self, run_id: int) -> BitMap:
         """Return the frames in the archive directories of one run."""
         records = self.list_archive_directories()
@@ -179,7 +184,7 @@ class FrameCopies:
         """Return the path of a directory that the scrub cannot read, and that holds the only copy of a frame."""
         records = self.list_archive_directories()
         for record in filter(lambda record: record.is_unreadable, records):
-            readable = bitmaps.compute_union(self.get_frames(other) for other in records if not other.is_unreadable)
+            readable = self.find_readable_frames()
             if (self.get_frames(record) & self.released.numbers) - self.discarded.numbers - readable:
                 return self.locate_directory(record)[0].directory.format_path()
         return None

@@ -17,6 +17,7 @@ import msgspec
 from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import UnavailableError
+from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import ObjectPointer, decode_bitmap
@@ -349,6 +350,12 @@ class Run:
         """The frames of a skipped wedge are all excluded. With those wedges, the blocks form few ranges."""
         numbers = bitmaps.expand_blocks(self.completed | self.skipped, self.info.wedge_size)
         return (numbers & self.frame_set.saved).difference_cardinality(self.excluded)
+
+    @property
+    def has_selected_frames(self) -> bool:
+        """Whether it omits frames that another run has found to be non-hits, and that its own rates do not count."""
+        by_reason, is_stage = self.exclusions.by_reason, self.info.parent_run_id is not None
+        return bool(by_reason.get(NON_HIT_REASON) or (is_stage and by_reason.get(DISCARDED_REASON)))
 
     def count_omitted_non_hits(self) -> int:
         """Count the discarded frames that processing has passed. The rates of a stage are shares of the hits alone."""

@@ -39,6 +39,12 @@ class Reservation(NamedTuple):
     includes_headroom: bool = False
 
 
+def compute_frame_overhead(state: State, frame_set_id: int) -> float:
+    """Return the mean bytes beyond its payload that a copy of a frame has taken on disk."""
+    totals = [each.entry_overheads.get(frame_set_id, (0, 0)) for each in state.locations.receivers.values()]
+    return sum(byte_count for _, byte_count in totals) / max(sum(frame_count for frame_count, _ in totals), 1)
+
+
 class SpaceBudget:
     def __init__(self, state: State) -> None:
         self._state = state
@@ -52,7 +58,7 @@ class SpaceBudget:
                 includes_headroom = True
             else:
                 payload_bytes += remaining_count * frame_set.saved_bytes / len(frame_set.saved)
-                overhead_bytes += remaining_count * self._compute_frame_overhead(frame_set.frame_set_id)
+                overhead_bytes += remaining_count * compute_frame_overhead(self._state, frame_set.frame_set_id)
 
         def compute_share(byte_count: float) -> int:
             share_bytes = int(FRAME_SIZE_FACTOR * COPY_COUNT * byte_count / max(receiver_count, 1))
@@ -72,11 +78,6 @@ class SpaceBudget:
         expected_counts = (run.info.expected_frame_count or 0 for run in self._state.list_runs(frame_set))
         remaining_count = (frame_set.record.frame_count or max(expected_counts)) - len(frame_set.saved)
         return remaining_count if remaining_count >= 0 else None
-
-    def _compute_frame_overhead(self, frame_set_id: int) -> float:
-        """Return the mean bytes beyond its payload that a copy of a frame has taken on disk."""
-        totals = [each.entry_overheads.get(frame_set_id, (0, 0)) for each in self._state.locations.receivers.values()]
-        return sum(byte_count for _, byte_count in totals) / max(sum(frame_count for frame_count, _ in totals), 1)
 
     def compute_spare_bytes(self, receiver: Receiver, reservation: Reservation, keeps_headroom: bool) -> int:
         """Return the free bytes of `receiver` that repair may take. `keeps_headroom` is false for a second copy."""

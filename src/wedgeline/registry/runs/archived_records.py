@@ -1,5 +1,7 @@
 """Tells readers and workers which records the receivers cannot supply, and where the archive has them."""
 
+import functools
+
 from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from wedgeline.protocol import control
@@ -22,6 +24,18 @@ def _select_absent_frames(state: State, frame_set: FrameSet, frames: BitMap) -> 
         return BitMap()
     lost_frames = frames & state.locations.find_lost_frames(frame_set.frame_set_id)
     return (frames & copies.released.numbers) | (lost_frames and lost_frames & copies.find_archived_frames())
+
+
+def count_archive_only_frames(state: State, lost_records: Inventory) -> int:
+    """Return how many of `lost_records`, which no reachable receiver holds, are frames that the archive supplies."""
+    find_frames = functools.cache(
+        lambda frame_set_id: state.copies.get_frame_copies(frame_set_id).find_readable_frames()
+    )
+    return sum(
+        numbers.intersection_cardinality(find_frames(series.collection_id))
+        for series, numbers in lost_records.items()
+        if series.holds_frames and series.collection_id in state.frame_sets
+    )
 
 
 def locate_archived_frames(state: State, frame_set: FrameSet, frames: BitMap) -> control.ArchivedFrames | None:

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from wedgeline.health.findings import DEFECT_TITLE, StorageStatus
+from wedgeline.health.hit_rate import count_known_hits
 from wedgeline.health.space import ARCHIVE_TITLE, iter_archive_findings
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import validate_range
@@ -45,10 +46,11 @@ STEP_RUN_COUNT = 40  # One step caches the statuses of at most this many short r
 
 
 def compute_hit_rate(run: Run) -> float:
-    """Return -inf for a run that counts no hits. The hits of a stage are those of its parent, so it has no rate."""
-    if "hits" not in run.counters or run.parent:
+    """Return -inf for a run whose row in the list has no rate. The hits of a stage are those of its parent."""
+    hit_count = count_known_hits(run.counters, run.hit_frame_count, len(run.completed) - run.marked_wedge_count)
+    if hit_count is None or not run.completed or run.has_selected_frames or run.parent:
         return -math.inf
-    return run.counters["hits"] / max(run.count_completed_frames() + run.count_omitted_non_hits(), 1)
+    return hit_count / max(run.count_completed_frames() + run.count_omitted_non_hits(), 1)
 
 
 class RunCatalog:

@@ -29,6 +29,7 @@ from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.model import writers
 from wedgeline.registry.model.frame_set import FrameSet, GapClass, list_gaps
 from wedgeline.registry.model.run import COUNTER_LIMIT, Run
+from wedgeline.registry.replicas.space import compute_frame_overhead
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import SenderState, SessionState
 from wedgeline.registry.state import State, StoreStatus
@@ -63,13 +64,13 @@ def count_workers(state: State, busy_worker_ids: set[str], processor: str | None
     return len(busy_worker_ids.union(claim.worker_id for claim in state.parked.list_claims(processor)))
 
 
-def estimate_expected_bytes(run: Run) -> float | None:
-    """Return the bytes of the expected frames that are neither saved nor reported as gaps."""
+def estimate_expected_bytes(run: Run, frame_overhead: float) -> float | None:
+    """Return the disk space for one copy of the expected frames that are neither saved nor reported as gaps."""
     frame_set = run.frame_set
     if run.info.expected_frame_count is None or not frame_set.saved:
         return None
     remaining_count = run.info.expected_frame_count - len(frame_set.saved | frame_set.find_failed_frames())
-    return max(remaining_count, 0) * frame_set.saved_bytes / len(frame_set.saved)
+    return max(remaining_count, 0) * (frame_set.saved_bytes / len(frame_set.saved) + frame_overhead)
 
 
 def select_gaps(gap_classes: list[GapClass], is_pending: bool, frames: BitMap) -> list[GapClass]:
@@ -275,7 +276,10 @@ class Observer:
             self.is_recovering and any(other.frame_set_id < self._first_new_run_id for other in frame_sets)
         ):
             frame_sets = {}
-        expected_bytes = [estimate_expected_bytes(state.runs[min(other.run_ids)]) for other in frame_sets]
+        overheads = {other: compute_frame_overhead(state, other.frame_set_id) for other in frame_sets}
+        expected_bytes = [
+            estimate_expected_bytes(state.runs[min(other.run_ids)], overhead) for other, overhead in overheads.items()
+        ]
         free_bytes: dict[str, int] = {}  # The free bytes are keyed by failure domain.
         for receiver in receivers.values():
             health, domain = receiver.health, receiver.info.failure_domain
@@ -307,7 +311,10 @@ class Observer:
             used_bytes=sum(
                 other.health.used_bytes for other in receivers.values() if other.is_writable and other.health
             ),
-            ingest_bytes_per_second=sum(frame_set.byte_rate.get_rate(now) for frame_set in frame_sets),
+            ingest_bytes_per_second=sum(
+                other.byte_rate.get_rate(now) + other.frame_rate.get_rate(now) * overhead
+                for other, overhead in overheads.items()
+            ),
             ingest_frames_per_second=sum(frame_set.frame_rate.get_rate(now) for frame_set in frame_sets),
             expected_bytes=None if None in expected_bytes else sum(filter(None, expected_bytes)),
             archive=self._archive.describe_archive(),

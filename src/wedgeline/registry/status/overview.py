@@ -19,6 +19,7 @@ from wedgeline.registry.model.run import Run
 from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.replicas.reconciler import Reconciler
+from wedgeline.registry.runs.archived_records import count_archive_only_frames
 from wedgeline.registry.runs.labels import has_labels
 from wedgeline.registry.state import State, StoreStatus
 from wedgeline.registry.status.catalog import RunCatalog
@@ -91,6 +92,7 @@ class Overview:
         )
         is_repair_delayed = any(other.counts_as_replica and not other.is_up for other in locations.receivers.values())
         repair_rate = 0.0 if is_repair_delayed else self._reconciler.copier.byte_rate.get_rate(now)
+        archive_only_count = count_archive_only_frames(state, locations.lost)
         status = ClusterStatus(
             findings=defects + state.gateways.list_findings(state.connection_counts),
             registry_id=state.head.registry_id,
@@ -112,7 +114,8 @@ class Overview:
             seconds_until_full=storage.seconds_until_full,
             under_replicated_record_count=count_records(locations.under_replicated)
             + count_records(locations.unreported_single_copies),
-            lost_record_count=count_records(locations.lost),
+            lost_record_count=count_records(locations.lost) - archive_only_count,
+            archive_only_frame_count=archive_only_count,
             repair_bytes=repair_bytes,
             repair_shortfall_bytes=self._reconciler.compute_repair_shortfall(),
             repair_eta_seconds=repair_bytes / repair_rate if repair_bytes and repair_rate else None,

@@ -219,7 +219,8 @@ class RunQueries:
             (run.skipped, WedgeState.DONE),
         ):
             states[bitmaps.convert_to_array(wedges & indexes) - first] = wedge_state
-        return control.WedgeMap(states.tobytes(), is_last_page=first + len(indexes) == wedge_count)
+        is_last_page = first + len(indexes) == wedge_count
+        return control.WedgeMap(states.tobytes(), is_last_page, bitmaps.serialize_bitmap(run.skipped & indexes))
 
     def get_required_records(self, _: PendingCall, request: control.GetRequiredRecords) -> control.Reply:
         run, locations = self._state.get_run(request.run_id), self._state.locations

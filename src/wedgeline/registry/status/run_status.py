@@ -53,9 +53,12 @@ class RunReporter:
         self._observer = observer
 
     def classify_lost_frames(self, run: Run) -> list[GapClass]:
+        """A frame that no reachable receiver holds is not lost while readers get it from the archive."""
+        copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
+        absent_frames = self._state.locations.find_lost_frames(run.info.frame_set_id)
         frames_by_reason = {
-            LOST_REASON: self._state.locations.find_lost_frames(run.info.frame_set_id),
-            ARCHIVE_LOSS_REASON: self._state.copies.get_frame_copies(run.info.frame_set_id).find_lost_frames(),
+            LOST_REASON: absent_frames and absent_frames - copies.find_readable_frames(),
+            ARCHIVE_LOSS_REASON: copies.find_lost_frames(),
         }
         return [GapClass(reason, False, frames) for reason, frames in frames_by_reason.items() if frames]
 
@@ -160,7 +163,8 @@ class RunReporter:
         wedge_count = run.wedge_count
         blocking_frames = frame_set.find_final_gaps() - run.find_nonblocking_frames()
         lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
-        lost_frames = locations.find_lost_frames(info.frame_set_id) | copies.find_lost_frames()
+        lost_classes = self.classify_lost_frames(run)
+        lost_frames = bitmaps.compute_union(each.frames for each in lost_classes)
         exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
         gateway_lost_frame_count = 0
@@ -201,7 +205,7 @@ class RunReporter:
             gaps=list_first_gaps(RunListName.GAPS, gap_classes),
             under_replicated_frame_count=count_records(locations.under_replicated, True)
             + locations.count_unreported_single_copies(info.frame_set_id),
-            lost_frame_count=count_records(locations.lost, True) + len(copies.find_lost_frames()),
+            lost_frame_count=len(lost_frames),
             archived_frame_count=len(copies.find_archived_frames()),
             released_frame_count=len(copies.released.numbers),
             discarded_frame_count=len(copies.discarded.numbers),
@@ -211,7 +215,7 @@ class RunReporter:
             unverified_result_count=len(run.completed) - run.complete_result_count,
             unreachable_wedge_count=len(find_unreachable_wedges(self._state, run) - run.awaiting_parent),
             unreadable_wedge_count=self._scheduler.count_unreadable_wedges(run),
-            lost_frames=list_first_gaps(RunListName.LOST_FRAMES, self.classify_lost_frames(run)),
+            lost_frames=list_first_gaps(RunListName.LOST_FRAMES, lost_classes),
             under_replicated_object_count=count_records(locations.under_replicated, False),
             lost_object_count=count_records(locations.lost, False),
             watermark=run.watermark,
@@ -246,6 +250,7 @@ class RunReporter:
             lost_series_ids=[] if info.original_run else run.acquisition_facts.lost_series_ids,
             is_short_of_armed_count=_is_short_of_armed_count(run),
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
+            has_selected_frames=run.has_selected_frames,
             excluded_frame_count=sum(len(exclusion.frames) for exclusion in exclusions),
             excluded_frames=list_first_gaps(RunListName.EXCLUDED_FRAMES, exclusions),
             blocking_frame_count=len(blocking_frames),
