@@ -6,6 +6,6 @@
 
 **Fix.** Both record their owner, and `close` and `flush` raise `InvalidRequestError` on that thread.
 
-**Limit.** The locks of futures are not checked, so a handler should still raise instead of calling `close`.
+**Limit.** The locks of futures were not checked. [A later fix](close-in-handler-under-future-locks.md) covers them.
 
 **Test.** `test_signal_handler_that_interrupts_the_holder_of_a_lock_is_refused`.

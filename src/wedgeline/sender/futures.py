@@ -4,17 +4,20 @@ A standard `Future` owns a condition and two lists, and costs several microsecon
 methods from the shared outcome. It initializes its base class only when something needs that state, as
 `concurrent.futures.wait` and `as_completed` do, and is then completed with `set_result` or `set_exception`.
 
-`wait` and `as_completed` hold the conditions of earlier futures while they initialize a later one, which takes the lock
-of its outcome. The holder of that lock must therefore never take a condition that another thread can reach.
+The thread that resolves an outcome takes no lock of a future. A signal handler can interrupt the holder of such a lock
+and then wait for that thread, as `close` does, and an exception that it raises inside `wait` leaves locks held. So an
+outcome has no lock: the resolver stores the result and then reads the registrations, whereas a caller registers and
+then reads the result, so at least one of the two sees the other. The locks of the base class belong to the standard
+library, so a short-lived thread completes it. A caller that acquires its condition earlier completes it first.
 
 A thread waits on a `Waiter`, never on a `threading.Event`: that takes its lock in Python code, where a
 `KeyboardInterrupt` leaves the lock held. `SimpleQueue.get` ignores a timeout that expires inside a signal handler.
 """
 
+import _thread
 import itertools
 import logging
 import math
-import threading
 import time
 from collections import UserList
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -30,48 +33,62 @@ logger = logging.getLogger(__name__)
 DoneCallback = Callable[[Future[None]], object]
 
 
-def _complete_future(future: Future[None], error: WedgelineError | None) -> None:
-    if error:
-        future.set_exception(error)
-    else:
-        future.set_result(None)
+def _run_callback(callback: DoneCallback, future: Future[None], logged_type: type[BaseException]) -> None:
+    try:
+        callback(future)
+    except logged_type:
+        logger.exception("the callback of a frame's future raised")
+
+
+def _complete_bases(futures: list["FrameFuture"]) -> None:
+    for future in futures:
+        future.complete_base()
 
 
 class BatchOutcome:
     """One outcome for all frames, unless the batch was split: then `partial_errors` has each frame's, by index."""
 
     def __init__(self) -> None:
-        self.lock = threading.RLock()
         self.is_resolved = False
         self.error: WedgelineError | None = None
         self.partial_errors: dict[int, WedgelineError | None] = {}
         self.waiters: set[Waiter] = set()
-        self.initialized_futures: list[FrameFuture] = []
-        self.callbacks: list[tuple[FrameFuture, DoneCallback]] = []
+        self.initialized_futures: set[FrameFuture] = set()
+        # Each entry has a key of its own. The thread that removes an entry runs its callback.
+        self.callbacks: dict[object, tuple[FrameFuture, DoneCallback]] = {}
 
     def resolve_frames(self, indexes: Sequence[int] | None, error: WedgelineError | None) -> None:
         """Resolve the frames at `indexes`, or all if that is None, and run their callbacks."""
-        with self.lock:
-            if indexes is None:
-                self.error = error
-                self.is_resolved = True
-                callbacks, self.callbacks = self.callbacks, []
-            else:
-                self.partial_errors.update(dict.fromkeys(indexes, error))
-                callbacks = [entry for entry in self.callbacks if entry[0].done()]
-                self.callbacks = [entry for entry in self.callbacks if not entry[0].done()]
-            done_futures = [future for future in self.initialized_futures if future.done()]
-            self.initialized_futures = [future for future in self.initialized_futures if not future.done()]
-            waiters, self.waiters = self.waiters, set()
-        for future in done_futures:
-            _complete_future(future, future.exception())
-        for waiter in waiters:
+        if indexes is None:
+            self.error = error
+            self.is_resolved = True
+        else:
+            self.partial_errors.update(dict.fromkeys(indexes, error))
+        for waiter in self.waiters.copy():
             waiter.notify()
-        for future, callback in callbacks:
+        if done_futures := [future for future in self.initialized_futures.copy() if future.done()]:
+            self.initialized_futures.difference_update(done_futures)
             try:
-                callback(future)
-            except BaseException:  # `SystemExit` too: it would end this thread, on which every other frame depends.
-                logger.exception("the callback of a frame's future raised")
+                _thread.start_new_thread(_complete_bases, (done_futures,))  # `Thread.start` would wait for it.
+            except RuntimeError:  # The interpreter is exiting, or the process has its limit of threads.
+                _complete_bases(done_futures)
+        for key, (future, callback) in self.callbacks.copy().items():
+            if future.done() and self.callbacks.pop(key, None) is not None:
+                # `SystemExit` too would end this thread, on which every other frame depends.
+                _run_callback(callback, future, BaseException)
+
+
+class _BaseCondition(_thread.RLock):  # type: ignore[misc]
+    """The condition of the base class of `future`. `wait` and `as_completed` acquire it before they read its state."""
+
+    future: "FrameFuture"
+
+    def acquire(self, blocking: bool = True, timeout: float = -1) -> bool:
+        self.future.complete_base()
+        return bool(super().acquire(blocking, timeout))
+
+    def notify_all(self) -> None:
+        """No thread waits on it, because `FrameFuture` overrides `result` and `exception`."""
 
 
 class FrameFuture(Future[None]):
@@ -84,16 +101,32 @@ class FrameFuture(Future[None]):
         self._index = index
 
     def __getattr__(self, name: str) -> Any:
-        with object.__getattribute__(self, "_outcome").lock:
-            if not self._is_base_initialized:
-                base: Future[None] = Future()
-                base.set_running_or_notify_cancel()
-                if is_done := self.done():
-                    _complete_future(base, self.exception())
-                vars(self).update(vars(base), _is_base_initialized=True)
-                if not is_done:
-                    self._outcome.initialized_futures.append(self)
+        outcome = object.__getattribute__(self, "_outcome")
+        if not self._is_base_initialized:
+            base: Future[None] = Future()
+            base.set_running_or_notify_cancel()
+            condition = _BaseCondition()
+            condition.future = self
+            outcome.initialized_futures.add(self)
+            for key, value in (vars(base) | {"_condition": condition}).items():
+                vars(self).setdefault(key, value)  # Another thread may be here too.
+            self._is_base_initialized = True
+            if self.done():
+                outcome.initialized_futures.discard(self)
+                self.complete_base()
         return object.__getattribute__(self, name)
+
+    def complete_base(self) -> None:
+        """Give the base class the outcome, if there is one and it lacks it. That wakes `wait` and `as_completed`."""
+        if not self.done():
+            return
+        with self._condition:
+            if super().done():
+                return
+            if error := self.exception():
+                self.set_exception(error)
+            else:
+                self.set_result(None)
 
     def cancel(self) -> bool:
         return False
@@ -108,15 +141,13 @@ class FrameFuture(Future[None]):
         return self._outcome.is_resolved or self._index in self._outcome.partial_errors
 
     def add_done_callback(self, fn: DoneCallback) -> None:
-        outcome = self._outcome
-        with outcome.lock:
-            if not outcome.is_resolved and self._index not in outcome.partial_errors:
-                outcome.callbacks.append((self, fn))
-                return
-        try:
-            fn(self)
-        except Exception:
-            logger.exception("the callback of a frame's future raised")
+        callbacks, key = self._outcome.callbacks, object()
+        if self.done():
+            _run_callback(fn, self, Exception)
+            return
+        callbacks[key] = (self, fn)
+        if self.done() and callbacks.pop(key, None) is not None:
+            _run_callback(fn, self, Exception)
 
     def result(self, timeout: float | None = None) -> None:
         if error := self.exception(timeout):
@@ -136,15 +167,14 @@ class FrameFuture(Future[None]):
     def _wait_until_done(self, timeout: float | None) -> None:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         outcome, waiter = self._outcome, Waiter()
-        while True:
-            with outcome.lock:
-                outcome.waiters.discard(waiter)
-                if self.done():
-                    return
+        try:
+            outcome.waiters.add(waiter)
+            while not self.done():
                 if time.monotonic() >= deadline:
                     raise TimeoutError
-                outcome.waiters.add(waiter)
-            waiter.wait_for_notification(deadline)
+                waiter.wait_for_notification(deadline)
+        finally:
+            outcome.waiters.discard(waiter)
 
 
 class FutureList(UserList[Future[None]]):

@@ -1,5 +1,8 @@
 import asyncio
+import contextlib
+import itertools
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import FIRST_EXCEPTION, as_completed, wait
@@ -115,3 +118,53 @@ def test_timeout_expires_after_a_slow_signal_handler():
     finally:
         timer.join()
         signal.signal(signal.SIGUSR1, previous_handler)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda futures: wait(futures, 0.001),
+        lambda futures: next(as_completed(futures, 0.001)),
+        lambda futures: futures[0].result(0.001),
+        lambda futures: futures[0].add_done_callback(id),
+    ],
+    ids=["wait", "as_completed", "result", "add_done_callback"],
+)
+def test_resolver_is_not_blocked_by_a_signal_handler_at_any_step_of_a_call(call):
+    """The profile function stands for a handler that calls `close`, which waits for the resolving thread."""
+
+    def run_handler(*_):
+        nonlocal remaining_count
+        remaining_count -= 1
+        if not remaining_count:
+            resolver.start()
+            resolver.join(20)
+            blocked_steps.extend([step] * resolver.is_alive())
+
+    blocked_steps = []
+    for step in itertools.count(1):
+        (outcome, futures), remaining_count, callback_calls = create_futures(2), step, []
+        futures[1].add_done_callback(callback_calls.append)
+        resolver = threading.Thread(target=outcome.resolve_frames, args=(None, None), daemon=True)
+        with contextlib.suppress(TimeoutError):
+            try:
+                sys.setprofile(run_handler)
+                call(futures)
+            finally:
+                sys.setprofile(None)
+        assert blocked_steps == []
+        if remaining_count > 0:
+            break
+        assert (wait(futures, 0).done, callback_calls, len(outcome.callbacks)) == (set(futures), [futures[1]], 0)
+    assert step > 5
+
+
+def test_lock_that_an_interrupted_wait_has_left_held_does_not_block_the_resolver():
+    outcome, (future,) = create_futures(1)
+    future._condition.acquire()
+    resolver = threading.Thread(target=outcome.resolve_frames, args=(None, None), daemon=True)
+    resolver.start()
+    resolver.join(20)
+    is_blocked = resolver.is_alive()
+    future._condition.release()
+    assert not is_blocked
