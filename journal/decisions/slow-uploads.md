@@ -48,10 +48,8 @@ A hung receiver costs more than before only to an upload that has already had su
 An object never waits for the pool: with a queue, twenty stalled uploads would each have to be found slow in turn. Frames and
 repair copies still wait, because that is their backpressure, but they give up their buffers by the same rule. The minimum rate is gone.
 
-The complete spool file is mapped and written from that mapping, so it needs no pooled buffer afterwards. The mapping is private, so
-the entry's header can be written on a full disk. Two costs remain. The file takes disk space for the bytes that have arrived, which
-`capacity` does not count. And if the kernel has evicted its pages and the disk then fails to read them, the checksum of a batch of
-several records ends the receiver with `SIGBUS`, which the cluster survives like any crash.
+The complete spool file was first mapped and written from that mapping, which [a read error turned into `SIGBUS`](../bugs/receivers/spool-read-error-ends-receiver.md).
+It is now read into a pooled buffer. The file takes disk space for the bytes that have arrived, which `capacity` does not count.
 
 Reads of objects had the same flaw: 32 slow readers held all threads. Each read now has a thread, and holds one of 32 slots only until its
 records are in memory.

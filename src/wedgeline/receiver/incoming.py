@@ -3,9 +3,9 @@
 An unfinished payload holds no memory that another one needs:
 
 1. A payload that arrives slowly gives up its pooled buffer as soon as the pool is short. The bytes that have arrived
-   move to a spool file, which takes the rest at the peer's pace and is then mapped as the buffer of the entry.
-2. An object never waits for its pool. If the pool has no room, the object starts in a spool file, or in private memory
-   if it is small. Frames and repair copies do wait, because that is their backpressure.
+   move to a spool file, which takes the rest at the peer's pace. The whole payload is then read into a pooled buffer.
+2. An unfinished object never waits for its pool. If the pool has no room, the object starts in a spool file, or in
+   private memory if it is small. Frames and repair copies do wait, because that is their backpressure.
 
 A spool file has no name and is never synced. Unless memory is short, it stays in the page cache.
 """
@@ -76,8 +76,9 @@ class IncomingEntry:
     """The creator owns one reference to `buffer`.
 
     The constructor raises `TimeoutError` if no byte arrives for `stall_timeout` seconds, and `StorageError`, after it
-    has consumed the payload, if it needs a spool file and cannot write one. An entry with `on_progress` is an upload:
-    it does not wait for `pool`, and it calls `on_progress` after each `CHECK_INTERVAL` in which it has advanced.
+    has consumed the payload, if it needs a spool file and cannot write or read one. An entry with `on_progress` is an
+    upload: it waits for `pool` only once it has arrived, and it calls `on_progress` after each `CHECK_INTERVAL` in
+    which it has advanced. `on_spooled` is called before that wait.
     """
 
     def __init__(
@@ -89,11 +90,12 @@ class IncomingEntry:
         table: bytes,
         stall_timeout: float,
         on_progress: Callable[[], object] | None = None,
+        on_spooled: Callable[[], object] = lambda: None,
     ) -> None:
         self.series = series
         self.table = table
         self.rows, self.size = parse_table(table)
-        self._context, self._on_progress = context, on_progress
+        self._context, self._on_progress, self._on_spooled = context, on_progress, on_spooled
         self._entry_size = layout.get_entry_size(len(self.rows), self.size)
         # A single record is hashed piece by piece, while each piece is in the CPU's cache. With a GIL, the handovers
         # cost more than the cache saves.
@@ -122,7 +124,8 @@ class IncomingEntry:
                             break
                         self._receive_piece(reader, view[self.size - reader.remaining_size :])
                     if reader.remaining_size or not buffer:
-                        return self._spool_payload(reader, view[: self.size - reader.remaining_size], ownership.close)
+                        prefix = view[: self.size - reader.remaining_size]
+                        return self._spool_payload(reader, pool, prefix, ownership.close)
             ownership.pop_all()
             return buffer
 
@@ -132,18 +135,27 @@ class IncomingEntry:
             self._hasher.update(piece)
         return piece
 
-    def _spool_payload(self, reader: _PayloadReader, prefix: memoryview, release_prefix: Callable[[], None]) -> Buffer:
+    def _spool_payload(
+        self, reader: _PayloadReader, pool: BufferPool, prefix: memoryview, release_prefix: Callable[[], None]
+    ) -> Buffer:
         """`prefix` is the part of the payload that has been received."""
-        view, offset = files.allocate_buffer(PIECE_SIZE), layout.get_payload_offset(len(self.rows))
+        view = files.allocate_buffer(PIECE_SIZE)
         try:
             may_use_reserve = self._on_progress is not None
             with self._context.store.create_spool_file(self._entry_size, may_use_reserve) as spool_file:
-                spool_file.write_at(offset, prefix)
+                spool_file.write_at(0, prefix)
                 release_prefix()
                 while reader.remaining_size:
-                    spool_file.write_at(offset + self.size - reader.remaining_size, self._receive_piece(reader, view))
+                    spool_file.write_at(self.size - reader.remaining_size, self._receive_piece(reader, view))
                 self._context.add_total("spooled_bytes", self.size)
-                return UnpooledBuffer(spool_file.map_privately())
+                self._on_spooled()
+                buffer = pool.allocate(self._entry_size)
+                try:
+                    spool_file.read_into(self._slice_payload(buffer))
+                except BaseException:
+                    buffer.release()
+                    raise
+                return buffer
         except StorageError:
             release_prefix()
             while reader.remaining_size:  # The peer reads the error only once it has sent its payload.

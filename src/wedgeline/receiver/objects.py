@@ -75,24 +75,31 @@ class ObjectServer:
         table = pack_rows(pointer.row for pointer in request.pointers)
         duplicate = Connection(connection.socket.dup())
         report_progress = partial(_send_without_waiting, connection, _QUEUED)
+        # A spooled payload waits for its pool, which the disk frees, so its uploader must hear of the disk's progress.
+        add_write = partial(self._add_pending_write, duplicate)
         try:
             entry = IncomingEntry(
-                context, connection, context.object_pool, series, table, DEAD_LINK_TIMEOUT, report_progress
+                context, connection, context.object_pool, series, table, DEAD_LINK_TIMEOUT, report_progress, add_write
             )
         except StorageError as error:
             self._answer_write(duplicate, error)
             return
         except BaseException:
+            with self._pending_lock:
+                self._pending_writes.discard(duplicate)
             duplicate.close()
             raise
-        with self._pending_lock:
-            self._pending_writes.add(duplicate)
-            is_overloaded = len(self._pending_writes) > MAX_PENDING_WRITE_COUNT
-        if is_overloaded:
+        if add_write() > MAX_PENDING_WRITE_COUNT:
             entry.buffer.release()
             self._answer_write(duplicate, UnavailableError(f"{MAX_PENDING_WRITE_COUNT} writes wait for the disk"))
         else:
             entry.start_append(False, partial(self._answer_write, duplicate))
+
+    def _add_pending_write(self, duplicate: Connection) -> int:
+        """Return the number of pending writes."""
+        with self._pending_lock:
+            self._pending_writes.add(duplicate)
+            return len(self._pending_writes)
 
     def _answer_write(self, duplicate: Connection, outcome: EntryLocation | WedgelineError) -> None:
         if isinstance(outcome, EntryLocation):

@@ -1,6 +1,6 @@
 """Temporary storage for a payload that is still arriving."""
 
-import mmap
+import errno
 import os
 import tempfile
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ from wedgeline.storage.directory import DataDirectory
 
 
 class SpoolFile:
-    """A sparse file of `size` bytes without a name, so that a crash leaves nothing behind. It raises `StorageError`."""
+    """A file for `size` bytes without a name, so that a crash leaves nothing behind. It raises `StorageError`."""
 
     def __init__(self, directory: DataDirectory, size: int) -> None:
         self._directory, self._size = directory, size
@@ -32,11 +32,14 @@ class SpoolFile:
                 written_size = os.pwrite(self._file.fileno(), piece, offset)
                 offset, piece = offset + written_size, piece[written_size:]
 
-    def map_privately(self) -> mmap.mmap:
-        """Return a mapping that outlives this object. A write to it copies the page, so it needs no disk space."""
+    def read_into(self, view: memoryview) -> None:
+        """Fill `view` from the start of the file. A mapping would turn a read error into SIGBUS."""
         with self._convert_errors():
-            self._file.truncate(self._size)
-            return mmap.mmap(self._file.fileno(), self._size, access=mmap.ACCESS_COPY)
+            offset = 0
+            while offset < len(view):
+                if not (read_size := os.preadv(self._file.fileno(), [view[offset:]], offset)):
+                    raise OSError(errno.EIO, f"the spool file ends after {offset} bytes")
+                offset += read_size
 
     @contextmanager
     def _convert_errors(self) -> Iterator[None]:

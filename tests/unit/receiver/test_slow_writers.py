@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 import os
 import random
 import socket
@@ -114,3 +115,24 @@ def test_full_disk_is_reported_after_the_whole_payload_was_consumed(receiver, mo
     peer, write = receiver.start_write(OBJECTS, {0: bytes(POOL_SIZE + 1)})
     peer.sendall(bytes(POOL_SIZE + 1))
     assert isinstance(write.exception(TIMEOUT), DiskFullError)
+
+
+@pytest.mark.parametrize("series", [FRAMES, OBJECTS], ids=["frames", "objects"])
+def test_spool_file_that_cannot_be_read_fails_only_its_write(receiver, monkeypatch, series):
+    """A truncated file stands for a disk that fails to read the evicted pages."""
+    payloads, spool_files = {0: bytes(POOL_SIZE), 1: b"payload"}, []
+    create_spool_file = receiver.store.create_spool_file
+
+    def record_spool_file(*arguments):
+        spool_files.append(create_spool_file(*arguments))
+        return spool_files[-1]
+
+    monkeypatch.setattr(receiver.store, "create_spool_file", record_spool_file)
+    monkeypatch.setattr(receiver, "add_total", lambda *_: spool_files[0]._file.truncate(0))  # The payload is whole.
+    monkeypatch.setattr(incoming, "SLOW_BYTES_PER_SECOND", math.inf)
+    monkeypatch.setattr(BufferPool, "has_waiters", True)
+    peer, write = receiver.start_write(series, payloads)
+    wait_until(lambda: spool_files)
+    peer.sendall(b"".join(payloads.values()))
+    assert "cannot spool" in str(write.exception(TIMEOUT))
+    assert receiver.pool.allocate(POOL_SIZE)
