@@ -11,5 +11,6 @@ would also leave them held, because `wait` acquires them in Python code, and the
 A caller that comes before that thread completes the future itself, so `wait(futures, 0)` after `close` still finds each one done.
 
 **Cost.** One thread is started for each batch that was unacknowledged when `wait` or `as_completed` saw it. Other callers pay nothing.
+On a host with ten runnable threads for each core, a `wait` for one frame took 2.5 ms instead of 0.1 ms, which is the delay until the new thread runs.
 
 **Tests.** `test_resolver_is_not_blocked_by_a_signal_handler_at_any_step_of_a_call`, `test_lock_that_an_interrupted_wait_has_left_held_does_not_block_the_resolver`.
