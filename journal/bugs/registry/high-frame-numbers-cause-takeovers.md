@@ -8,4 +8,4 @@
 
 **What remains.** One status of such a run still takes about 0.4 CPU seconds.
 
-**Test.** `test_steps_and_replies_are_bounded[build_high_frame_numbers]`.
+**Test.** `test_status_finds_only_the_ranges_that_it_lists`.

@@ -8,4 +8,4 @@
 
 **Fix.** Wedges of one frame need no expansion. Many ranges are written as run containers of roaring's portable format with NumPy, because pyroaring has no call that adds them. The longest step of that takeover fell to 0.1 CPU seconds.
 
-**Test.** `test_many_ranges_of_blocks_match_their_definition`, and `tests/unit/registry/test_stated_limits.py`.
+**Test.** `test_many_ranges_of_blocks_match_their_definition`, and `test_takeover_makes_no_call_for_each_wedge`.

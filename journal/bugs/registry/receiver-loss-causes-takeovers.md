@@ -16,6 +16,7 @@ The membership record names the receivers that have been down for `repair_delay`
 Past it they get the last assessment, `are_copies_counted` is false, and no loss is final.
 
 **Cost.** A large cluster shows "Counting copies" for some seconds after a loss. Repair still pauses for the 3 s in which a new coordinator awaits the inventories.
-With 24 receivers and 13.2 M frames, the longest step fell from 2 to 0.2 CPU seconds, with no takeover at a load average of 186.
+With 24 receivers and 13.2 M frames, the longest step fell from 2 to 0.2 CPU seconds, with no takeover at a load average of 186. With 96 receiver processes, 16 senders and 1.32 M frames,
+the loss and return of 16 receivers caused no takeover, no call waited over 0.3 s, and every frame had two copies again within 30 s.
 
 **Test.** `tests/unit/registry/test_assessment_budget.py`.

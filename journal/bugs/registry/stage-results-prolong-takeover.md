@@ -8,4 +8,4 @@
 
 **Fix.** The count is three bitmap operations, and the cache is gone. The same kill costs one takeover and 1.4 s.
 
-**Test.** `tests/unit/registry/test_stated_limits.py`.
+**Test.** `test_takeover_makes_no_call_for_each_wedge`.

@@ -139,3 +139,16 @@ def test_time_in_the_queue_of_the_coordinator_is_no_silence(harness, admin, run,
     harness.advance_time(5)
     machine = harness.active_node.core.machine
     assert machine.state.locations.receivers["receiver-0"].is_up == bool(machine.scheduler.leases) == bool(queue_delay)
+
+
+def test_unreported_frame_with_one_copy_counts_at_once_although_the_budget_is_spent(harness, admin, run, monkeypatch):
+    session_id = admin.open_session(run)
+    harness.advance_time(1)
+    monkeypatch.setattr(inventory, "ASSESSMENT_BUDGET", 0)
+    harness.advance_time(0.2)
+    harness.store_frames(run, session_id, range(10))
+    harness.advance_time(0.4)
+    harness.receivers[2].accepts_repair = False
+    harness.receivers[0].stop()
+    harness.advance_time(0.2)
+    assert admin.get_cluster_status().under_replicated_record_count == 10

@@ -9,14 +9,18 @@ import time
 from collections import defaultdict
 from typing import get_args
 
+import numpy as np
 import pytest
 
 from tests.unit.registry import harness as harness_module
 from tests.unit.registry import large_states
+from tests.unit.registry.test_bounded_work import count_calls
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.codec import PREFIX_SIZE
 from wedgeline.protocol.demand import GetWorkerDemand
+from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.status import RunListName
+from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
 from wedgeline.registry.status.catalog import MAX_LISTED_GAP_COUNT
 from wedgeline.registry.status.overview import MAX_SEARCH_LIMIT
@@ -91,13 +95,17 @@ def disable_garbage_collector():
     gc.enable()
 
 
-@pytest.mark.parametrize(
-    "build_state", [value for name, value in vars(large_states).items() if name.startswith("build_")]
-)
-def test_steps_and_replies_are_bounded(monkeypatch, disable_garbage_collector, build_state):
+@pytest.fixture
+def use_bulk_receivers(monkeypatch):
     monkeypatch.setattr(harness_module, "check_invariants", lambda _: None)
     monkeypatch.setattr(harness_module, "describe_durable_state", lambda _: None)
     monkeypatch.setattr(harness_module, "ModelReceiver", large_states.BulkReceiver)
+
+
+@pytest.mark.parametrize(
+    "build_state", [value for name, value in vars(large_states).items() if name.startswith("build_")]
+)
+def test_steps_and_replies_are_bounded(monkeypatch, use_bulk_receivers, disable_garbage_collector, build_state):
     recorder = StepRecorder(monkeypatch)
     harness = harness_module.Harness("abcdef" * 32 if build_state is large_states.build_many_receivers else "abc")
     admin = harness.create_client()
@@ -122,3 +130,68 @@ def test_steps_and_replies_are_bounded(monkeypatch, disable_garbage_collector, b
     print(dict(recorder.reply_sizes))
     assert {kind: seconds for kind, seconds in recorder.seconds.items() if seconds > MAX_STEP_SECONDS} == {}
     assert {kind: size for kind, size in recorder.reply_sizes.items() if size > MAX_REPLY_SIZE} == {}
+
+
+@pytest.mark.parametrize("build_state", [large_states.build_one_frame_wedges, large_states.build_processed_stage])
+def test_takeover_makes_no_call_for_each_wedge(use_bulk_receivers, build_state):
+    harness = harness_module.Harness()
+    admin = harness.create_client()
+    run = build_state(admin)
+    harness.advance_time(harness_module.PACK_DELAY + 1)
+
+    def take_over():
+        harness.restart_coordinator()
+        harness.wait_until(lambda: harness.active_node)
+        admin.get_status(run)
+
+    count_calls(take_over, 100_000)
+
+
+def test_status_finds_only_the_ranges_that_it_lists(use_bulk_receivers, monkeypatch):
+    admin = harness_module.Harness().create_client()
+    run, sizes, find_range_bounds = large_states.build_high_frame_numbers(admin), [], bitmaps.find_range_bounds
+    monkeypatch.setattr(bitmaps, "find_range_bounds", lambda each: sizes.append(len(each)) or find_range_bounds(each))
+    assert len(admin.get_status(run).gaps) == 100
+    assert max(sizes) < 1 << 20
+
+
+def measure_stored_bytes(harness, record_type):
+    return sum(len(value) for key, value in harness.store.values.items() if key.startswith(record_type.format_key()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A takeover reads the non-hits of every kept stage")
+def test_takeover_reads_little_of_a_drained_stage(use_bulk_receivers):
+    harness = harness_module.Harness()
+    admin = harness.create_client()
+    run = large_states.create_staged_run(admin, 1, wedge_size=5000)
+    large_states.save_frames(admin, run, np.arange(200_000))
+    admin.finish_run(run)
+    large_states.commit_wedges(admin, large_states.mark_hits)
+    large_states.commit_wedges(admin, lambda _: {}, "stage-0")
+    harness.advance_time(harness_module.PACK_DELAY + 1)
+    assert measure_stored_bytes(harness, schema.ExclusionRecord) < 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each failing wedge stores its own errors in etcd")
+def test_takeover_reads_an_error_once_for_all_wedges(harness, admin):
+    run = admin.create_run(wedge_size=1)
+    admin.save_frames(run, range(20))
+    for grant in admin.claim_wedges(20):
+        admin.release_lease(grant, large_states.LONG_TEXT)
+    assert measure_stored_bytes(harness, schema.WedgeRecord) < 3 * len(large_states.LONG_TEXT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each report makes a status classify every gap again")
+def test_status_after_a_report_classifies_only_the_new_frames(harness, admin, run, monkeypatch):
+    session_id, sizes, select_partitions = admin.open_session(run, Partition(0, 2)), [], bitmaps.select_partitions
+    admin.report_frames(session_id, [1 << 20])
+    admin.get_status(run)
+    monkeypatch.setattr(harness_module, "check_invariants", lambda _: None)
+    monkeypatch.setattr(
+        bitmaps,
+        "select_partitions",
+        lambda numbers, each: sizes.append(len(numbers)) or select_partitions(numbers, each),
+    )
+    admin.report_frames(session_id, [(1 << 20) + 2])
+    admin.get_status(run)
+    assert max(sizes, default=0) < 1 << 17

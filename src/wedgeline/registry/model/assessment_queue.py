@@ -79,6 +79,10 @@ class AssessmentQueue:
             for marked in (marks.numbers, *marks.inventories.values())
         )
 
+    def find_listed_numbers(self, series: Series) -> BitMap:
+        """Return the marked numbers, except those of `add_inventory` that no pass has taken yet."""
+        return bitmaps.compute_union(marks.numbers for marks in self._list_marks(series))
+
     def estimate_marked_count(self, series: Series) -> int:
         """Return an upper bound, which needs no union of bitmaps."""
         count = 0

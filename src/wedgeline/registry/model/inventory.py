@@ -408,6 +408,10 @@ class Locations(ReplicaPolicy):
         """Return the `numbers` whose last assessment is current."""
         return numbers - self._dirty.select_marked(series, numbers)
 
+    def find_possibly_unclaimed(self, series: Series) -> BitMap:
+        """Return the unclaimed records of `series`, and the records that its receivers have listed since."""
+        return self.unclaimed.get(series, BitMap()) | self._dirty.find_listed_numbers(series)
+
     def is_assessment_overdue(self, series_list: Iterable[Series] | None = None) -> bool:
         """Return whether the counts of copies may lack a loss, or are old. None stands for every series."""
         candidates = self._dirty.series if series_list is None else self._dirty.series & set(series_list)

@@ -68,10 +68,10 @@ class UnreportedFrames:
     def _find_single_copies(self, session: ActiveSession) -> BitMap:
         locations, series = self._state.locations, session.series
         locations.assess_series(series)
-        if series not in locations.unclaimed:
+        if not (frames := locations.find_possibly_unclaimed(series) - session.frame_set.saved):
             return BitMap()
         readable = [receiver for receiver in locations.receivers.values() if receiver.is_readable]
-        once = find_copies(series, locations.unclaimed[series] - session.frame_set.saved, readable, 1)[0]
+        once = find_copies(series, frames, readable, 1)[0]
         return once - find_second_copies(series, once, readable)
 
     def find_repairable_frames(self) -> Inventory:
