@@ -17,6 +17,8 @@ a restart of the gateway, and a withdrawal of settings whose series was in trans
 
 A PONG can overtake the messages in libzmq's own queue, so it counts only if no message has arrived since its PING. A PING is sent only for a withdrawal or after a discard, because a byte that
 reaches a closed socket resets the connection, and with it any data that the detector's kernel still had to send. A refused connection counts as an answer, so that a simulator that listens only while it sends keeps working.
+The first version probed only at the discard. A fast scan under random faults showed that this is too early: the scan, which does not know of the loss, arms its series later,
+and its next `PUT` overtakes that series. So that `PUT` probes again, and holds its settings only afterwards.
 It was tested against libzmq through pyzmq, and not against a physical detector. For a JUNGFRAU, the answer of one port suffices, because an acquisition arrives on all of them.
 
 ## Where a successor finds the facts

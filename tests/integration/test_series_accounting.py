@@ -15,6 +15,14 @@ from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol import control
 
 
+class RecordingProxy(PartitionProxy):
+    """`chunks` has the bytes that have passed in either direction."""
+
+    def __init__(self, endpoint):
+        self.chunks = []
+        super().__init__(int(endpoint.rpartition(":")[2]), lambda data: self.chunks.append(data) or data)
+
+
 def wait_for_run(client, name):
     return wait_until(lambda: next((run for run in client.list_runs() if run.name == name), None))
 
@@ -36,7 +44,7 @@ def beamline(shared_cluster, tmp_path_factory):
 def proxied_beamline(request, shared_cluster, tmp_path):
     """Yield a detector, a proxy through which the gateway reads it, the gateway and the API."""
     with Detector() as detector, Detector() as unused_endpoint, manage_gateways(tmp_path) as start_gateway:
-        proxy, address = PartitionProxy(int(detector.endpoint.rpartition(":")[2])), allocate_control_address()
+        proxy, address = RecordingProxy(detector.endpoint), allocate_control_address()
         endpoint = f"tcp://127.0.0.1:{proxy.port}"
         if request.param == "reader":
             link_address = f"127.0.0.1:{allocate_port()}"
@@ -86,6 +94,19 @@ def test_series_whose_settings_are_withdrawn_in_transit_takes_no_others(proxied_
     wait_until(lambda: not api.set_next_run(names[3])["warnings"])
     detector.send_series(create_series(2, series_id=3))
     assert wait_for_run(client, names[3]).get_status().settings_error is None
+
+
+def test_series_that_is_armed_long_after_its_settings_were_lost_takes_no_others(proxied_beamline, client):
+    (detector, proxy, gateway, api), names = proxied_beamline, [create_name() for _ in range(2)]
+    api.set_next_run(names[0])
+    proxy.end_connections()
+    gateway.wait_for_events("connected", 2)
+    wait_until(lambda: b"PONG" in b"".join(proxy.chunks))
+    proxy.passes_replies.clear()
+    detector.send_series(create_series(2, series_id=1))
+    api.set_next_run(names[1])
+    proxy.heal_partition()
+    assert f"may have been armed for run {names[0]}" in api.wait_for_result(names[1], 409)
 
 
 @pytest.mark.parametrize("history", ["killed", "stopped", "withdrawn"])
@@ -228,7 +249,7 @@ def test_frame_numbers_that_pass_between_two_gateways_are_reported(shared_cluste
 def test_acquisition_whose_settings_are_withdrawn_in_transit_takes_no_others(shared_cluster, client, tmp_path):
     address, names = allocate_control_address(), [create_name() for _ in range(3)]
     with ScriptedPorts((1, 1), 512) as ports, manage_gateways(tmp_path) as start_gateway:
-        proxy = PartitionProxy(int(ports.endpoints[0].rpartition(":")[2]))
+        proxy = RecordingProxy(ports.endpoints[0])
         options = "--protocol", "sls", f"tcp://127.0.0.1:{proxy.port}", "--control", address
         gateway = start_gateway(shared_cluster, *options)
         ports.wait_for_subscriptions(ports.endpoints)

@@ -77,7 +77,7 @@ def find_run_problem(run: Run, status: RunStatus) -> str | None:
 def _get_gateway_delay(request: next_run.GatewayRequest) -> float:
     """Return for how long the gateway may wait for others before it answers `request`."""
     is_change = isinstance(request, next_run.SetNextRun | next_run.WithdrawNextRun)
-    return next_run.NAME_CHECK_TIMEOUT + (next_run.CONFIRMATION_TIMEOUT if is_change else 0.0)
+    return next_run.NAME_CHECK_TIMEOUT + (2 * next_run.CONFIRMATION_TIMEOUT if is_change else 0.0)
 
 
 class Backend:

@@ -46,6 +46,9 @@ class BacklogKeeper(threading.Thread):
         self._adopted_ids: list[int] = []
         self._awaits_predecessor = False  # An earlier gateway is still connected, and has a backlog.
 
+    def wait_for_predecessors(self, timeout: float) -> None:
+        self._index.is_backlog_loaded.wait(timeout)
+
     def wait_for_record(self, timeout: float) -> bool:
         """Return whether the registry has recorded the present name of the next run and lost ids within `timeout`."""
 

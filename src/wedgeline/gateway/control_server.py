@@ -115,15 +115,25 @@ class ControlServer:
         with self._gateway.lock_next_run() as (slot, _):
             return slot.cancel_settings(name)
 
+    def _wait_for_earlier_series(self, is_registry_up: bool) -> str | None:
+        """Let the series of discarded settings arrive before others are held. Return a warning after a timeout."""
+        deadline = time.monotonic() + next_run.CONFIRMATION_TIMEOUT
+        if is_registry_up:  # A predecessor may have lost settings.
+            self._gateway.backlog_keeper.wait_for_predecessors(next_run.CONFIRMATION_TIMEOUT)
+        with self._gateway.lock_next_run() as (slot, _):
+            slot.record_next_point()
+        return None if self._wait_for_slot(lambda slot: not slot.awaits_probe, deadline) else TRANSIT_WARNING
+
     def _set_next_run(self, next_run_json: bytes) -> next_run.NextRunStatus:
         request, gateway = decode_json_body(next_run_json, next_run.NextRun), self._gateway
         hand_over = create_hand_over(request, gateway.settings, self._has_geometry_file)
         with gateway.lock_next_run() as (slot, _):
             slot.validate_name(request.name)  # If a series has taken the name, the registry then has its run.
             earlier_status = slot.get_status(request.name)
-        status = hand_over.record.status
-        if name_warning := self._check_names(hand_over, earlier_status):
-            status = hand_over.record.status = replace(status, warnings=[*status.warnings, name_warning])
+        name_warning, status = self._check_names(hand_over, earlier_status), hand_over.record.status
+        transit_warning = self._wait_for_earlier_series(is_registry_up=name_warning is None)
+        status = replace(status, warnings=[*status.warnings, *filter(None, [name_warning, transit_warning])])
+        hand_over.record.status = status
         with gateway.lock_next_run() as (slot, now):
             self._refuse_if_stopping()
             if slot.get_status(request.name) != earlier_status:  # A series has arrived during the check.
@@ -135,12 +145,9 @@ class ControlServer:
                 )
             slot.hold_settings(hand_over, now)
         logger.info("the next series gets these settings", extra={"event": "next_run_set", "run": request.name})
-        deadline = time.monotonic() + next_run.CONFIRMATION_TIMEOUT
         # No acquisition waits out an outage of the registry for this record.
         if not name_warning and not gateway.backlog_keeper.wait_for_record(next_run.CONFIRMATION_TIMEOUT):
             status = replace(status, warnings=[*status.warnings, RECORD_WARNING])
-        if not self._wait_for_slot(lambda slot: not slot.awaits_probe, deadline):
-            status = replace(status, warnings=[*status.warnings, TRANSIT_WARNING])
         return status
 
     def _check_names(self, hand_over: HandOver, earlier_status: next_run.NextRunStatus | None) -> str | None:

@@ -12,7 +12,7 @@ Rules:
 - The series of discarded settings may still be armed. So the next series is *marked*, unless the scan has set other
   settings or has withdrawn these.
 - That series may also be in transit. So until a *probe* has shown that the detector has nothing queued, every series is
-  marked and gets no settings.
+  marked and gets no settings. Only a probe that follows the scan's next request covers a series that it armed late.
 - Settings with another name are refused while the gateway holds any. So a gateway that lags behind the detector delays
   a scan, and does not give one series the settings of the next.
 """
@@ -144,15 +144,19 @@ class NextRunSlot:
             return None
         self._held = None
         held.record.discard_settings(cause)
-        if self._can_probe:
-            self._in_transit, self._clear_time = held.record, math.inf
-            self._clearing_probe_number = self.request_probe()
+        self._await_probe(held.record)
         return held.record.status
+
+    def record_next_point(self) -> None:
+        """Call when the scan has moved on. It may have armed the series of discarded settings until just now."""
+        if self._latest and self._latest.is_discarded:
+            self._await_probe(self._latest)
 
     def cancel_settings(self, name: str | None) -> NextRunStatus | None:
         """Like `withdraw_settings`, but the scan states that it will arm no series for them."""
         status = self.withdraw_settings(name, "they were withdrawn")
         if name in (None, self.get_unclaimed_name()):
+            self.record_next_point()
             self._latest = None
         return status
 
@@ -198,6 +202,11 @@ class NextRunSlot:
         self.withdraw_settings(None, cause)
         series.earlier_settings.append(held.record)
         return None
+
+    def _await_probe(self, record: StatusRecord) -> None:
+        if self._can_probe:
+            self._in_transit, self._clear_time = record, math.inf
+            self._clearing_probe_number = self.request_probe()
 
     def _is_candidate(self, series: DetectorSeries) -> bool:
         return series.first_message_time > self._acceptance_time and not series.has_only_end

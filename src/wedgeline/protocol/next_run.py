@@ -13,7 +13,7 @@ from wedgeline.protocol.messages import Failure, Message
 CONTROL_PEER_NAME = "gateway-control"  # The handshake covers this name, so no other port accepts such a connection.
 MAX_NEXT_RUN_SIZE = 4 << 20  # The limit applies to a `NextRun` as JSON.
 NAME_CHECK_TIMEOUT = 2.0  # `SetNextRun` waits at most this long for a registry that is down.
-# It then waits at most this long for the detector and the registry. `WithdrawNextRun` waits `NAME_CHECK_TIMEOUT`.
+# It then waits at most this long for the detector, and as long again for the registry's record of the name.
 CONFIRMATION_TIMEOUT = 10.0
 REQUESTED_NAME_KEY = "requested_name"  # The run of a `NextRun` has its `name` under this metadata key.
 
