@@ -55,3 +55,10 @@ It asserts that each piece is stored once, that no mixed frame reaches a writer 
 
 slsReceiver 10.0.1 ran once with its defaults, two virtual modules and a packet filter. Three frames that one port had lost, and one lost packet, cost exactly those rows. A lost first frame left a whole, resumed run.
 A module with its own numbering got a run of its own, and two acquisitions after `nextframenumber 1` were paused. The virtual modules' timestamps are 0, so the comparison of clocks has met only the simulator.
+
+A review of the first version found three faults, each now with a test. The history of acquisitions kept their calibrations in memory. A port whose slsReceiver was restarted got a run of its own. And a trigger that was missed while a reader restarted went unnoticed.
+
+## The rate
+
+`python -m benchmarks.jungfrau rate --rates 560 --seconds 8` ran alternately on one 32-core VM, before those three fixes. A frame took 38.7, 37.2 and 36.4 ms of CPU time before the new rule, and 39.3, 38.0 and 35.6 ms with it.
+The rate held in one of three runs of each. In the run with the most withheld CPU time, which had the new rule, the detector dropped 27 pieces.

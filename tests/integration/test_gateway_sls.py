@@ -38,6 +38,13 @@ from wedgeline.gateway.sls import service
 service.LOOKUP_TIMEOUT = float("inf")
 main()
 """
+LARGE_CALIBRATION_PROGRAM = """
+from wedgeline.__main__ import main
+from wedgeline.gateway.sls import calibration_store
+
+calibration_store.MAX_ATTACHED_SIZE = 0
+main()
+"""
 
 
 @pytest.fixture
@@ -711,3 +718,19 @@ def test_converted_frames_that_their_run_refuses_keep_their_format_and_calibrati
     refusal_run = client.get_run(f"{run.name}-refused")
     assert (refusal_run.processor, refusal_run.image_format.dtype) == (None, "int16")
     assert refusal_run.attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()
+
+
+def test_large_calibration_is_stored_when_it_is_loaded_and_no_run_uploads_it(
+    start_gateway, client, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", LARGE_CALIBRATION_PROGRAM])
+    write_calibration(path := tmp_path / "detector.calibration", 324)
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT, "--calibration", path, "--metadata", "photon_energy_kev=10")
+        for count in (1, 2):
+            name = gateway.wait_for_events("calibration_stored", count)[-1]["run"]
+            ports.send_acquisition([count], armed_count=5000)
+            run = gateway.wait_for_finished_runs(client, count)[str(count)]
+            assert run.metadata["calibration_run"] == name and CALIBRATION_ATTACHMENT not in run.attachments
+            assert client.get_run(name).attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()
+            write_calibration(path, 324 + count)

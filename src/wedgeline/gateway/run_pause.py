@@ -2,7 +2,8 @@
 
 A reason that is known when a run is created goes into its metadata, and the registry creates the run paused, also if it
 binds the grant by itself. A later reason is sent at once, even if the series is already saved. The writer awaits the
-answer before it sends a further image, so no wedge with a doubtful frame is granted first.
+answer before it sends a further image, so no wedge with a doubtful frame is granted first. But frames must be saved
+during an outage too, so it waits only once for each call. The client sends the call again as soon as it has a registry.
 """
 
 import logging
@@ -11,6 +12,7 @@ from concurrent import futures
 
 from wedgeline.client.run import Run
 from wedgeline.protocol import control
+from wedgeline.rpc.registry_waits import record_registry_wait
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +25,7 @@ class RunPause:
     def __init__(self) -> None:
         self.reason: str | None = None
         self._runs: list[Run] = []
-        self._calls: list[futures.Future[control.Reply]] = []  # These calls pause a run, and may be unanswered.
+        self._calls: list[futures.Future[control.Reply]] = []  # These calls pause a run, and nobody has awaited them.
         self._lock = threading.Lock()
 
     def set_reason(self, reason: str | None) -> None:
@@ -40,10 +42,13 @@ class RunPause:
             self._update_run(run, initial_reason)
 
     def wait_for_registry(self, timeout: float) -> bool:
-        """Return whether the registry has answered every call that pauses a run, after at most `timeout` seconds."""
+        """Return whether the registry has answered the new calls that pause a run, after at most `timeout` seconds."""
         with self._lock:
-            calls = self._calls = [call for call in self._calls if not call.done()]
-        return not calls or not futures.wait(calls, timeout).not_done
+            calls, self._calls = self._calls, []
+        if not calls:
+            return True
+        with record_registry_wait():
+            return not futures.wait(calls, timeout).not_done
 
     def _update_run(self, run: Run, previous_reason: str | None) -> None:
         if self.reason != previous_reason:

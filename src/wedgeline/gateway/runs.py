@@ -61,13 +61,13 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import RunStatus
-from wedgeline.rpc.registry_waits import record_registry_wait
 from wedgeline.sender.api import Sender
 from wedgeline.sender.remote import RemotePayload
 
 logger = logging.getLogger(__name__)
 
 MARK_TIMEOUT = 1.0  # Each attempt takes at most this many seconds. The occupancy of the buffer is then checked again.
+PAUSE_TIMEOUT = 10.0  # Images wait this long for the registry to pause their run.
 AMBIGUITY_REASON = (
     "the detector has used the ids of this series for another series too, so the run may hold images of both; "
     "compare the series_date of its images, and give each series its own series_unique_id"
@@ -243,9 +243,7 @@ class SeriesRuns:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
         if (main := self._main) is None:
             return
-        while not self._series.pause.wait_for_registry(0) and self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY:
-            with record_registry_wait():
-                self._series.pause.wait_for_registry(MARK_TIMEOUT)
+        self._series.pause.wait_for_registry(PAUSE_TIMEOUT if self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY else 0)
         # The resumed run has another start message.
         if self._has_late_start(main) and main.start_fingerprint is not None:
             self.leave_conflicting_run(keeps_start=True)

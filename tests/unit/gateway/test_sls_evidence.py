@@ -1,7 +1,9 @@
 """What the gateway of a JUNGFRAU concludes from timestamps, bunch ids, armed counts and the order of each port."""
 
+import weakref
 from datetime import datetime
 
+import numpy as np
 import pytest
 
 from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
@@ -14,6 +16,7 @@ from tests.unit.gateway.test_sls_schedules import (
     run_schedule,
 )
 from wedgeline.gateway.series import FrameCount
+from wedgeline.gateway.sls.detector_files import DetectorFiles, FileSnapshot
 from wedgeline.gateway.sls.doubts import SHIFT_REASON
 
 # The modules start 3 and 70 ms apart, and their oscillators differ by 100 ppm.
@@ -293,3 +296,42 @@ def test_port_that_lags_by_a_whole_acquisition_is_not_joined_to_the_next(differe
     assert_nothing_is_mixed(simulation)
     assert {run.is_paused for run in runs} == {difference == "none"}
     assert not any(run.mixed_ids & run.unpaused_ids for run in runs)
+
+
+@pytest.mark.parametrize("first_number", [1, 5001])
+@pytest.mark.parametrize("has_end", [False, True])
+def test_port_whose_receiver_is_started_again_rejoins_the_running_acquisition(first_number, has_end):
+    """Its `frameIndex` then counts from the first frame after the restart."""
+    acquisition = TrueAcquisition(first_number, 400, period=0.01, dropped={(1, index) for index in range(100, 250)})
+    acquisition.header_changes = {(1, index): {"frame_index": index - 250} for index in range(250, 400)}
+    simulation = Simulation(3)
+    simulation.clocks = UNSYNCHRONIZED_CLOCKS
+    simulation.add_acquisitions([acquisition])
+    if has_end:
+        simulation.schedule(1.2, simulation.insert_end, 1)
+    (run,) = simulation.run()
+    assert [len(run.frames[image_id]) for image_id in (99, 100, 249, 260, 399)] == [3, 2, 2, 3, 3]
+    assert not run.is_paused
+    assert_every_piece_is_stored(simulation)
+
+
+def test_trigger_that_a_module_misses_while_its_reader_restarts_pauses_the_run():
+    simulation = Simulation(3)
+    simulation.clocks = UNSYNCHRONIZED_CLOCKS
+    simulation.add_acquisitions([TrueAcquisition(101, 300, period=0.01, missed_triggers={1: 120})])
+    simulation.schedule(1.0, simulation.kill_reader, 1)
+    (run,) = simulation.run()
+    assert run.is_paused and run.mixed_ids and not run.mixed_ids & run.unpaused_ids
+
+
+def test_closed_acquisitions_keep_no_calibration_in_memory():
+    simulation, references = Simulation(2), []
+
+    def load_files():
+        references.append(weakref.ref(calibration := np.zeros(1)))
+        return DetectorFiles(FileSnapshot(calibration))
+
+    simulation.tracker.matcher.get_files = load_files
+    simulation.add_acquisitions([TrueAcquisition(1 + 5 * index, 5) for index in range(4)])
+    simulation.run()
+    assert [reference() for reference in references] == [None] * 8

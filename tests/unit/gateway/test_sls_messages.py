@@ -18,14 +18,17 @@ from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.messages import (
     AcquisitionInfo,
+    AssignSegment,
     Piece,
     SetAcquisitions,
     SetCalibration,
 )
+from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.sls.reader import Reader
 from wedgeline.gateway.user_data import is_store_only
 from wedgeline.jungfrau.calibration import Calibration, encode_calibration
 from wedgeline.jungfrau.stored_run import get_daq_info
+from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.sender.pool import FramePool
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 from wedgeline.synthetic.sls_stream import Acquisition, SlsPort
@@ -164,3 +167,16 @@ def test_header_of_version_6_has_other_names_and_six_decimals_of_progress():
     header = parse_header(encode_header(LAYOUT, 0, 1, origin=1, bunchId=77, debug=1, progress=0.003333))
     lowest, highest = header.find_armed_counts()
     assert (header.bunch_id, header.daq_info) == (77, 1) and lowest <= 30_000 <= highest
+
+
+def test_end_of_a_port_is_announced_although_its_last_piece_has_left_before_an_earlier_one():
+    port = PortState(lambda event: None)
+    for index, number in enumerate((1, 3)):
+        port.add_image(ImageReceived(parse_header(encode_header(LAYOUT, 0, number, origin=1)), b"x"))
+        port.assign_segment(AssignSegment(index, INFO))
+    port.add_end()
+    next_ids = []
+    for image in reversed([port.take_image(), port.take_image()]):
+        port.release_image(image.segment, image.image_id)
+        next_ids += [watermark.next_image_id for watermark in port.collect_watermarks()]
+    assert next_ids == [0, MAX_FRAME_COUNT]

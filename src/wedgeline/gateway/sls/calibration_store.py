@@ -4,6 +4,9 @@ A calibration is as large as about 70 converted frames, and a raster scan has th
 calibration gets a run of its own, which has no frames. A short run goes without the attachment only while the latest
 check has found that run in the registry.
 
+No frame of a run is saved before its attachments. So a calibration above `MAX_ATTACHED_SIZE` gets its run as soon as it
+is loaded, and long runs name it too.
+
 That run can be deleted, or the registry reset, between the check and the creation of the short run. So it is checked
 again once the registry has the short run, and created if it is absent. From then on, the registry refuses its deletion.
 """
@@ -23,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 MIN_LONG_FRAME_COUNT = 1000
 RETRY_DELAY = 1.0
+MAX_ATTACHED_SIZE = 100 << 20  # This is a calibration of ten modules, whose upload takes about a second.
 SCAN_RUN_COUNT = 3  # This many short runs with one calibration make a scan.
 
 
@@ -49,8 +53,18 @@ class CalibrationStore(threading.Thread):
         with self._changed:
             return self._is_checking_named_one or any(is_named for _, is_named in self._requests.values())
 
+    def record_load(self, calibration: LoadedCalibration) -> LoadedCalibration:
+        """Call for each calibration that is read from its file. Return `calibration`."""
+        if len(calibration.payload) > MAX_ATTACHED_SIZE:
+            self.request_check(calibration, is_named=False)
+        return calibration
+
     def needs_attachment(self, calibration: LoadedCalibration, armed_count: int | None) -> bool:
         """Call once for each converted run. The call never blocks."""
+        if len(calibration.payload) > MAX_ATTACHED_SIZE:
+            if self._stored_checksum != calibration.checksum:
+                self.request_check(calibration, is_named=False)
+            return self._stored_checksum != calibration.checksum
         if armed_count is None or armed_count >= MIN_LONG_FRAME_COUNT:
             return True
         if calibration.checksum != self._scan_checksum:

@@ -194,9 +194,15 @@ class ExposureChecker:
         return verified_ports, unverified_ports
 
 
+def _identify_start(piece: Piece) -> tuple[object, int]:
+    """`start_id` would not do, because it also changes when the port's reader is restarted."""
+    armed_count = piece.acquisition.armed_count
+    return piece.clock.fall_ids, piece.image_id // armed_count if armed_count else 0
+
+
 def _has_new_start(reference: _Reference, pieces: Pieces) -> bool:
     pairs = ((earlier, pieces.get(index)) for index, earlier in reference.pieces.items())
-    return any(piece is not None and piece.clock.start_id != earlier.clock.start_id for earlier, piece in pairs)
+    return any(piece is not None and _identify_start(piece) != _identify_start(earlier) for earlier, piece in pairs)
 
 
 def _find_other_pulses(pieces: Pieces) -> list[int]:

@@ -267,7 +267,10 @@ class SequenceMatcher:
             if is_due:
                 self._remove_sequence(sequence, POSITION_REASON)
             return is_due
-        if acquisition := self._find_acquisition(sequence, self._list_waiting_acquisitions(sequence)):
+        waiting_ones = self._list_waiting_acquisitions(sequence)
+        if acquisition := self._find_interrupted_acquisition(sequence) or self._find_acquisition(
+            sequence, waiting_ones
+        ):
             self._settle_sequence(sequence, acquisition)
             return True
         group, port_count = self._find_group(sequence), sequence.start.layout.port_count
@@ -314,6 +317,23 @@ class SequenceMatcher:
             return False
         is_continued = sequence.is_numbering_continued or other.is_numbering_continued
         return is_continued or self._is_due(sequence) or not sequence.conflicts_with(other)
+
+    def _find_interrupted_acquisition(self, sequence: Sequence) -> Acquisition | None:
+        """Return the port's previous acquisition if other ports still deliver it, with the numbers of `sequence`.
+
+        The port has a new origin if only its own slsReceiver was started again.
+        """
+        predecessor = sequence.predecessor
+        if predecessor is None or sequence.has_restarted or not sequence.has_same_position:
+            return None
+        is_running = any(
+            other.last_frame_number >= sequence.start.first_frame_number
+            and other.activity_time >= sequence.arrival_time - self._timeout / 2
+            and not (other.is_over or other.port.pending)
+            for other in _list_other_members(predecessor)
+        )
+        is_changed = predecessor.may_repeat_numbers and sequence.start.parameters != predecessor.last_parameters
+        return predecessor.acquisition if is_running and not is_changed else None
 
     def _list_waiting_acquisitions(self, sequence: Sequence) -> list[Acquisition]:
         """Return the acquisitions whose frames may still have awaited the port when `sequence` arrived."""
@@ -376,6 +396,8 @@ class SequenceMatcher:
     def _settle_sequence(self, sequence: Sequence, acquisition: Acquisition) -> None:
         if predecessor := sequence.predecessor:
             predecessor.next_origin, sequence.predecessor = sequence.start.origin, None
+            predecessor.attachment_reads = {}
+        sequence.files = DetectorFiles()  # The history would otherwise keep hundreds of calibrations in memory.
         sequence.port.pending.remove(sequence)
         sequence.port.acquisition = acquisition
         if not sequence.side_reason:

@@ -162,7 +162,7 @@ class PortState:
                 watermarks[info.number] = messages.Watermark(info, segment.first_header.port_index, next_id)
             if segment.unsent_ids:
                 held_numbers.add(info.number)
-            elif segment is not self._current:
+            elif segment is not self._current and info.number not in held_numbers:
                 del self._segments[index]
         previous_watermarks, self._watermarks = self._watermarks, watermarks
         return [

@@ -203,8 +203,8 @@ class Reader:
         return _OutgoingPiece(image.segment, image.complete_piece(piece), blocks)
 
     def _select_assembler(self, piece: messages.Piece) -> str | None:
-        """Return the name of the assembler that gets `piece`, or None if its acquisition is closed."""
-        route = self._routes.get(messages.SIDE_NUMBER if piece.side_reason else piece.acquisition.number)
+        """Return the name of the assembler that gets `piece`, or None if any will do, as for a side run."""
+        route = None if piece.side_reason else self._routes.get(piece.acquisition.number)
         return None if route is None else messages.select_assembler(route, piece.image_id)
 
     def _queue_piece(self, outgoing: _OutgoingPiece, may_exceed_limit: bool) -> bool:

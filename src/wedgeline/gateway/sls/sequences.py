@@ -165,9 +165,7 @@ class Acquisition:
         has delivered it from another origin counts differently. After an early stop, the modules can end anywhere.
         """
         members = self.members.values()
-        base = max(
-            (each for each in members if each.start.origin == self.first_frame_number), key=lambda each: each.span
-        )
+        base = min(members, key=lambda each: (abs(each.start.origin - self.first_frame_number), -each.span))
         counts = base.start.armed_counts
         is_complete = counts is None or base.span % counts[0] == 0 or counts[0] <= base.span <= counts[1]
         others = [member for member in members if is_complete and member.start.origin != base.start.origin]

@@ -23,7 +23,7 @@ from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES, MAX_ENDPOINT_COUNT,
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.description import AcquisitionDescriber, describe_side_run, find_earlier_run
-from wedgeline.gateway.sls.detector_files import WatchedFile, load_calibration, load_geometry
+from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile, load_calibration, load_geometry
 from wedgeline.gateway.sls.shedding import compute_period_size
 from wedgeline.gateway.sls.tracker import AcquisitionTracker
 from wedgeline.gateway.source import parse_endpoint
@@ -115,10 +115,10 @@ class LinkedProcess(RemoteProcess[messages.LinkMessage]):
 class SlsGateway(GatewayService[AcquisitionTracker]):
     def __init__(self, client: Client, settings: GatewaySettings, sls_settings: SlsSettings) -> None:
         calibration_path, geometry_path = sls_settings.calibration_path, sls_settings.geometry_path
-        calibration_file = WatchedFile(calibration_path, load_calibration) if calibration_path else None
+        self._calibration_store = CalibrationStore(lambda: self._index.client)
+        calibration_file = WatchedFile(calibration_path, self._load_calibration) if calibration_path else None
         geometry_file = WatchedFile(geometry_path, load_geometry) if geometry_path else None
         self._files = [file for file in (calibration_file, geometry_file) if file]
-        self._calibration_store = CalibrationStore(lambda: self._index.client)
         self._describer = AcquisitionDescriber(settings, self._calibration_store, calibration_file, geometry_file)
         super().__init__(client, settings)
         self._tracker = AcquisitionTracker(
@@ -216,6 +216,9 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             elif self._readers.get(process.endpoint) is process:
                 del self._readers[process.endpoint]
                 self._tracker.remove_reader(process.endpoint, self._advance_clock())
+
+    def _load_calibration(self, payload: bytes, path: Path) -> LoadedCalibration:
+        return self._calibration_store.record_load(load_calibration(payload, path))
 
     def _open_link(self) -> socket.socket:
         leader_socket, process_socket = socket.socketpair()
@@ -419,7 +422,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         self._tick_while(self._calibration_store.has_unchecked_runs, deadline)
         if self._calibration_store.has_unchecked_runs():
             raise UnavailableError(
-                "the calibration of the latest short runs could not be confirmed within the shutdown timeout; "
+                "the calibration of the latest runs could not be confirmed within the shutdown timeout; "
                 "keep its file, in case the run that they name as calibration_run does not exist"
             )
 
