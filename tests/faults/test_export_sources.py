@@ -137,6 +137,18 @@ def test_error_of_one_run_stops_no_other(lost_cluster, tmp_path):
     report = export_cluster(lost_cluster, tmp_path, expected_status=1)
     assert all("staged" in problem for problem in report["problems"])
     assert read_frames(tmp_path / "timed") == create_frames("timed", range(4))
+    assert read_frames(tmp_path / "staged.index") == create_frames("staged", range(4))
+
+
+def test_damaged_manifest_is_named_until_it_is_deleted(lost_cluster, tmp_path):
+    export_cluster(lost_cluster, tmp_path, expected_status=3)
+    (path,) = open_directory(tmp_path / "resumed").layout.list_manifest_paths()
+    corrupt_copies([path], b"frame_count", 1)
+    path = path.rename(path.with_name(f"{1 << 32:020d}-00000000.json"))  # An archiver's generation is this high.
+    (problem,) = export_cluster(lost_cluster, tmp_path, expected_status=1)["problems"]
+    assert f"{path} is damaged" in problem
+    path.unlink()
+    export_cluster(lost_cluster, tmp_path, expected_status=3)
 
 
 @pytest.fixture
@@ -158,6 +170,21 @@ def test_purge_needs_each_frame_in_the_directory_of_every_run(cluster, tmp_path)
     export_cluster(cluster, tmp_path)
     assert purge_cluster(cluster, tmp_path) == {}
     assert read_frames(tmp_path / "run") == read_frames(tmp_path / "run.index") == create_frames("run", range(8))
+
+
+def test_named_run_gets_the_frames_that_a_purge_has_left_only_in_an_unnamed_directory(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        run_id = client.registry.call(control.ReserveRun("run", 0), control.RunReservation).run_id
+        client.registry.call(control.CreateRun(run_id, "run", None, 4, b"{}", {}), control.RunInfo)
+        send_frames(client.get_run("run"), range(10)).finish(10)
+    run_cli("registry", "dump", dump_path := tmp_path / "old.dump", cluster=cluster)
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    (report,) = export_cluster(cluster, path := tmp_path / "export")["runs"].values()
+    assert report["is_unnamed"]
+    assert purge_cluster(cluster, path) == {}
+    export_cluster(cluster, path, "--dump", dump_path)
+    assert read_frames(path / "run") == create_frames("run", range(10))
 
 
 def test_recorded_loss_stays_until_the_frame_is_intact(cluster, tmp_path):

@@ -277,3 +277,12 @@ def test_stage_comes_from_its_newest_directory(client, tmp_path, name, newer_nam
         stage.write_manifest(manifest, generation)
     (stage_run,) = import_run(client, tmp_path / "run", name).list_stages()
     assert [gap.first_frame for gap in stage_run.get_status().excluded_frames] == [1, 4]
+
+
+def test_damaged_newest_manifest_is_named(client, tmp_path, name):
+    layout = create_directory(tmp_path).layout
+    (layout.manifest_directory / f"{9:020d}-00000000.json").write_bytes(
+        layout.list_manifest_paths()[0].read_bytes()[:-9]
+    )
+    message, frame_numbers = import_incomplete_run(client, tmp_path, name)
+    assert ("which is the newest manifest" in message, frame_numbers) == (True, list(range(9)))

@@ -26,7 +26,7 @@ from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.link_stamp import list_record_paths
-from wedgeline.formats.manifest import Manifest, read_manifest, select_manifest
+from wedgeline.formats.manifest import Manifest, find_damaged_manifest, read_manifest, select_manifest
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.jungfrau.attachments import split_calibration
@@ -217,6 +217,8 @@ def _read_run_files(directory: RunDirectory, omissions: list[str]) -> tuple[dict
     manifest = directory.read_manifest()
     assert manifest is not None
     omissions += [f"attachment {name}" for name in directory.descriptor.attachments if name not in attachments]
+    if path := find_damaged_manifest(directory.layout):
+        omissions.append(f"the count, labels and exclusions in the damaged file {path}, which is the newest manifest")
     if get_calibration_run_name(directory.descriptor):  # The new run gets it as an attachment of its own.
         if (calibration := read_shared_calibration(directory)) is None:
             omissions.append(f"attachment {CALIBRATION_ATTACHMENT}")

@@ -7,6 +7,7 @@ interrupted at any point. The manifest comes last, and `purge.py` frees no frame
 import itertools
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -26,6 +27,7 @@ from wedgeline.cluster_export.directories import (
     VERSION_INFIX,
     find_run_directories,
     format_version_id,
+    is_version_directory,
     record_run_error,
     validate_mount,
 )
@@ -38,7 +40,7 @@ from wedgeline.cluster_export.survey import Survey, survey_receivers
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.formats.export_layout import MARKER_NAME
-from wedgeline.formats.manifest import Manifest
+from wedgeline.formats.manifest import Manifest, find_damaged_manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.run_knowledge import (
     DELETED_REASON,
@@ -184,6 +186,11 @@ def _find_damaged_frames(directory: RunDirectory, frames: BitMap) -> BitMap:
     return frames.difference(BitMap(), *(directory.read_wedge(index).frames for index in wedge_indexes))
 
 
+def _iter_frames(directory: RunDirectory, numbers: BitMap) -> Iterator[tuple[int, bytes]]:
+    for wedge_index in find_wedges(numbers, directory.wedges.wedge_size):
+        yield from (frame for frame in directory.iter_frames(wedge_index) if frame[0] in numbers)
+
+
 def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescriptor:
     """Return a run that only stores frames, and has the metadata and the attachments of `run`."""
     suffix = f"{VERSION_INFIX}{version_number}"
@@ -217,7 +224,7 @@ class _RegistryExporter:
         self.catalog, problems = read_catalog(self.source, directories, dumped_runs, tombstones), self.source.problems
         for entry in self.catalog.frame_sets:
             self._refuse_running_registry()
-            with record_run_error(problems, f"run {entry.descriptors[0].name} is not exported in full"):
+            with self._record_error(entry.descriptors[0]):
                 self._export_frame_set(entry)
         for collection_id in self.catalog.other_collection_ids:
             with record_run_error(problems, f"collection {collection_id:#x} is not exported"):
@@ -238,19 +245,28 @@ class _RegistryExporter:
             name = f"{descriptor.name}@{'deleted-' * is_deleted}{descriptor.run_id}-{descriptor.creation_time:.0f}"
             directory = RunDirectory(self.root / name, descriptor)
         directory = directory or choose_run_directory(self.root, descriptor)
+        with name_path_in_errors("read", directory.path):
+            if path := find_damaged_manifest(directory.layout):
+                remedy = "restore it from a backup, or delete it to give up its count, labels and exclusions"
+                self.source.problems[f"the manifest {path} is damaged; {remedy}"] = None
         directory.claim()
         _record_confirmations(directory)
         return directory
 
+    def _record_error(self, descriptor: RunDescriptor) -> AbstractContextManager[None]:
+        return record_run_error(self.source.problems, f"run {descriptor.name} is not exported in full")
+
     def _export_frame_set(self, entry: FrameSetEntry) -> None:
-        directories = [self._claim_directory(entry, descriptor) for descriptor in entry.descriptors]
+        """An error in one directory leaves the others over the same frames, except one in the first's wedge files."""
+        directories: list[RunDirectory] = []
         knowledge: dict[int, list[RunKnowledge]] = {}  # The lists are keyed by run id.
-        for directory in directories:
-            inferred = infer_knowledge(directory.descriptor, knowledge)
-            knowledge[directory.descriptor.run_id] = [*self._collect_knowledge(directory), inferred]
+        for descriptor in entry.descriptors:
+            with self._record_error(descriptor):
+                directory, inferred = self._claim_directory(entry, descriptor), infer_knowledge(descriptor, knowledge)
+                knowledge[descriptor.run_id] = [*self._collect_knowledge(directory), inferred]
+                directories.append(directory)
+                self._export_objects(directory)
         shared = list(itertools.chain(*knowledge.values()))
-        for directory in directories:
-            self._export_objects(directory)
         entries = self.dump.list_chunk_entries(entry.frame_set_id) if self.dump else []
         chunks = export_chunks(ObjectExporter(self.source, entry.frame_set_id, [self.root]), directories, entries)
         self.report.unassigned_object_count += chunks.unassigned_count
@@ -259,15 +275,29 @@ class _RegistryExporter:
             first, *others = group = [each for each in directories if each.wedges.wedge_size == wedge_size]
             found = _load_version_lists(group)
             for other in others:
-                first.link_wedge_files(other.layout, history=_create_history())
+                with self._record_error(other.descriptor):
+                    first.link_wedge_files(other.layout, history=_create_history())
             wedges = self.source.iter_wedge_copies(entry.frame_set_id, wedge_size)
             deferred = self._write_frames(first, wedges, found, find_declared_count(shared), self.dump)
-            for other in others:
-                other.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), _create_history())
+            self._copy_unnamed_frames(entry, first, found)
             for directory in group:
-                self._finish_directory(directory, knowledge[directory.descriptor.run_id], shared, found, chunks)
+                with self._record_error(directory.descriptor):
+                    if directory is not first:
+                        directory.link_wedge_files(first.layout, first.layout.list_wedge_indexes(), _create_history())
+                    self._finish_directory(directory, knowledge[directory.descriptor.run_id], shared, found, chunks)
                 found.written_bytes = 0  # The other directories share the files.
             self._export_versions(entry, first, deferred)
+
+    def _copy_unnamed_frames(self, entry: FrameSetEntry, directory: RunDirectory, found: FoundFrames) -> None:
+        """Add the frames that a purge has left only in `unnamed-ID/`, before their run was known."""
+        for unnamed in entry.directories if not is_unnamed(directory.descriptor) else ():
+            if not is_unnamed(unnamed.descriptor) or is_version_directory(unnamed):
+                continue
+            frames = _scan_frames(unnamed, LinkHistory())[0] - _scan_frames(directory, LinkHistory())[0]
+            frames -= found.conflicting_frames | _load_version_lists([unnamed]).conflicting_frames
+            for wedge_index in find_wedges(frames, directory.wedges.wedge_size):
+                numbers = frames & BitMap(directory.wedges.get_frame_numbers(wedge_index))
+                directory.add_frames(wedge_index, partial(_iter_frames, unnamed, numbers), history=_create_history())
 
     def _collect_knowledge(self, directory: RunDirectory) -> list[RunKnowledge]:
         manifest = directory.read_manifest()

@@ -7,6 +7,7 @@ Only a registry issues generations. A *recovered* manifest, which `export cluste
 or newer than any other, and can know less. So the manifests of a directory that has one are merged, fact by fact.
 """
 
+import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -127,6 +128,14 @@ def iter_manifests(layout: ExportLayout, skips_unreadable: bool = False) -> Iter
 
 def read_manifest(layout: ExportLayout) -> Manifest | None:
     return select_manifest([manifest for _, manifest in iter_manifests(layout)])
+
+
+def find_damaged_manifest(layout: ExportLayout) -> Path | None:
+    """Return a damaged manifest with a higher generation than each intact one, which may therefore be outdated."""
+    for path in layout.list_manifest_paths():
+        with contextlib.suppress(FileNotFoundError):
+            return None if verify_json_checksum(path.read_bytes()) is ChecksumState.VALID else path
+    return None
 
 
 def select_manifest(manifests: Sequence[Manifest]) -> Manifest | None:
