@@ -66,7 +66,8 @@ def test_frames_that_the_receivers_have_lost_are_read_from_the_archive(cluster, 
         node.data_directory.mkdir()
         cluster.start_node(node.name)
     wait_until(lambda: all(receiver.is_up for receiver in client.get_status().receivers))
-    wait_until(lambda: run.get_status().lost_frame_count == 10)
+    wait_until(lambda: client.get_status().archive_only_frame_count == 10)
+    assert run.get_status().lost_frames == []
     assert [frame.payload for frame in run.iter_frames(range(10))] == list(map(create_frame, range(10)))
 
 
