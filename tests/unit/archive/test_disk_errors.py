@@ -34,7 +34,7 @@ from wedgeline.storage import fenced_file
 
 FRAMES = [0, 1, 2, 3, 5]  # The gap gives the second wedge a link file.
 SHARD_COUNT = 4
-# A case takes 0.5 s, and there are about a thousand. Set the variable to 1 to run them all.
+# A case takes 0.5 s, and there are about a thousand. To run them all, set this to 1 and pass `--timeout 0`.
 CASE_INTERVAL = int(os.environ.get("WEDGELINE_DISK_FAULT_INTERVAL", "7"))
 MAX_STEP_COUNT = 60
 VARYING_NAMES = {"generation", "source_checksum", "start_time", "end_time_estimated"}
