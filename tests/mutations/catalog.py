@@ -336,7 +336,7 @@ MUTATIONS = {
     "discard-run-without-hits": Mutation(
         "tests/unit/registry/test_retention.py::test_run_without_a_hit_is_archived_whole_with_a_warning",
         "discarded without a hit",
-        [Replacement("registry/retention/discards.py", "return run.hit_frame_count > 0", "return True")],
+        [Replacement("registry/retention/discards.py", "has_known_hit(run.hit_frame_count, run.counters)", "True")],
     ),
     "release-with-free-space": Mutation(
         "tests/unit/registry/test_archiving.py::test_release_needs_the_option_and_a_lack_of_space",
