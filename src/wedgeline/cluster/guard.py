@@ -130,6 +130,7 @@ class LaunchGuard:
         self.address_confirmed = asyncio.Event()
         self._wait_reason: str | None = None
         self._failure_count = 0
+        self._learner_timer = rejoin.LearnerTimer()
         # This is the change time of the executable that passed the trial for the next launch.
         self._binary_change_time: int | None = None
         self._launch_lock = asyncio.Lock()  # Any task that may start etcd or change its directory holds this lock.
@@ -359,14 +360,27 @@ class LaunchGuard:
         self._set_wait_reason(None)
         await self._check_quorum_version(members)
         for member in members:
-            name = self._names.get(member.peerURLs[0], member.name)
-            # etcd admits one learner at a time, so one whose guard has died would block every other node.
-            if name == self._node.name or (member.isLearner and name not in reports):
+            if self._get_member_name(member) == self._node.name:
                 await peer.remove_member(member.ID)
         self._files.set_log_aside(is_log_kept)
+        await self._remove_other_learner(peer, reports)
         members = await peer.add_learner(own_url)
+        self._learner_timer.record_attempt()
         logger.info("starting etcd", extra={"action": "REJOIN_AS_LEARNER", "reason": "a quorum runs without it"})
         return self._build_command(member.peerURLs[0] for member in members)
+
+    async def _remove_other_learner(self, peer: EtcdMember, reports: dict[str, GuardReport]) -> None:
+        """Remove a learner whose guard is down or that has timed out. Raise `UnavailableError` for any other."""
+        for member in await peer.list_members():  # An earlier list may show a learner that has been promoted since.
+            if member.isLearner:
+                name = self._get_member_name(member)
+                if name in reports and not self._learner_timer.has_timed_out(name, time.monotonic()):
+                    raise UnavailableError(f"waiting for {name} to catch up, because etcd admits one learner at a time")
+                logger.warning("removing a learner that has not caught up", extra={"learner": name})
+                await peer.remove_member(member.ID)
+
+    def _get_member_name(self, member: Any) -> str:
+        return self._names.get(member.peerURLs[0], str(member.name))
 
     async def _check_quorum_version(self, members: list[Any]) -> None:
         """Once this member is removed, etcd raises the cluster version to the oldest version among the others."""
@@ -389,6 +403,7 @@ class LaunchGuard:
         """Return when the member must stop, to get an intact database."""
         await run_until_first_ends(self._wait_until_voter(), self._promote_when_current())
         logger.info("etcd is a voter")
+        self._learner_timer = rejoin.LearnerTimer()
         self._has_new_registry, self._lost_urls = False, []
         self.address_confirmed.set()
         try:

@@ -23,6 +23,30 @@ from wedgeline.registry.history import MAX_EPOCH_COUNT
 from wedgeline.registry.schema import RESET_HINT
 from wedgeline.registry.verification import find_corruption
 
+LEARNER_TIMEOUT = 10.0
+MAX_LEARNER_TIMEOUT = 640.0
+
+
+class LearnerTimer:
+    """Decides when a guard that waits to rejoin removes the learner of another node. No I/O.
+
+    etcd admits one learner at a time, so one that cannot catch up would keep every restarted node from voting. The
+    timeout doubles each time that this guard has been a learner without becoming a voter. A node that cannot catch up
+    therefore yields to healthy ones, and two nodes that are only slow do not remove each other for ever.
+    """
+
+    def __init__(self) -> None:
+        self._timeout = LEARNER_TIMEOUT
+        self._deadlines: dict[str, float] = {}  # The deadlines are keyed by the node name of the learner.
+
+    def has_timed_out(self, learner_name: str, now: float) -> bool:
+        return now >= self._deadlines.setdefault(learner_name, now + self._timeout)
+
+    def record_attempt(self) -> None:
+        """Call when this guard has added its own member as a learner."""
+        self._timeout = min(2 * self._timeout, MAX_LEARNER_TIMEOUT)
+        self._deadlines.clear()
+
 
 class LogRelation(enum.Enum):
     CONTAINED = enum.auto()  # The quorum has every write that the log shows as confirmed.
