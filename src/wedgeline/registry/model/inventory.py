@@ -230,6 +230,8 @@ class Locations(ReplicaPolicy):
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
         self._dirty = AssessmentQueue()
+        # The copies, targets or assessments of these collections have changed. `draining` empties the set in each tick.
+        self.updated_collection_ids: set[int] = set()
         self._remaining_budget = ASSESSMENT_BUDGET
         self.load_position = Position()  # The records that a takeover has loaded are required up to this position.
         # With the present receivers, metadata has this many copies as its target.
@@ -258,6 +260,7 @@ class Locations(ReplicaPolicy):
             self._record_target_change(series, numbers, position)
 
     def _record_target_change(self, series: Series, numbers: BitMap, position: Position | None) -> None:
+        self.updated_collection_ids.add(series.collection_id)
         if position is None:
             for inventory in (*self.assessments, self.unsettled):
                 bitmaps.remove_numbers(inventory, series, numbers)
@@ -359,11 +362,14 @@ class Locations(ReplicaPolicy):
         self.mark_dirty(series, numbers)
 
     def mark_dirty(self, series: Series, numbers: BitMap, may_have_lost_copy: bool = False) -> None:
+        if numbers:
+            self.updated_collection_ids.add(series.collection_id)
         self._dirty.add_numbers(series, numbers, may_have_lost_copy)
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
         self.may_have_lost_copies = True
+        self.updated_collection_ids.update(receiver.inventory.series_by_collection)
         for series, numbers in (*receiver.inventory.items(), *receiver.quarantined.items()):
             self._dirty.add_inventory(series, numbers)
         domains = {other.info.failure_domain for other in self.receivers.values() if other.counts_as_replica}
@@ -430,6 +436,7 @@ class Locations(ReplicaPolicy):
         )
 
     def _assess_slice(self, series: Series) -> None:
+        self.updated_collection_ids.add(series.collection_id)
         container_cost = max(len(self.receivers), MIN_CONTAINER_COST)
         numbers, container_count = self._dirty.take_numbers(series, max(self._remaining_budget // container_cost, 1))
         self._remaining_budget -= container_cost * (1 + container_count)

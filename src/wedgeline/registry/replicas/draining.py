@@ -12,8 +12,12 @@ source. A known disk that is absent, as after a failed mount, may hold any recor
 every record has two copies elsewhere. An unreadable segment counts alike for the records of its collection.
 
 No repair copies the records of an earlier registry, so no drain completes until `cluster purge` has removed them.
+
+A drain examines each collection once, and again after each change to its copies or targets, within a budget for each
+step. It completes only when no collection awaits that, so its result is that of one pass over the whole inventory.
 """
 
+from collections import OrderedDict
 from collections.abc import Iterator
 
 from pyroaring import BitMap
@@ -22,11 +26,13 @@ from wedgeline.errors import PreconditionError
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.records import Series
 from wedgeline.registry import bitmaps
-from wedgeline.registry.model.inventory import Receiver, find_copies
+from wedgeline.registry.model.inventory import IndexedInventory, Receiver, find_copies
 from wedgeline.registry.model.replica_policy import COPY_COUNT, Inventory, count_records
 from wedgeline.registry.replicas.space import SpaceBudget
 from wedgeline.registry.state import State
 from wedgeline.units import format_size
+
+SERIES_SCAN_BUDGET = 128  # One step examines no further collection once it has examined this many series.
 
 
 class Drainer:
@@ -36,41 +42,80 @@ class Drainer:
         self._space = space
         # Each draining receiver maps to the records that its drain has added to `unverified`.
         self._requested: dict[Receiver, Inventory] = {}
-        self.unverified: Inventory = {}  # `trimming` has yet to confirm the other copies of these records.
+        # Each draining receiver maps to the collections in which it held a needed copy at their last examination.
+        self._needed_ids: dict[Receiver, set[int]] = {}
+        self._unexamined_ids: OrderedDict[int, None] = OrderedDict()
+        self._receiver_states: list[object] = []  # The examinations so far have assumed these states.
+        self.unverified = IndexedInventory()  # `trimming` has yet to confirm the other copies of these records.
 
     def request_verifications(self) -> None:
-        locations = self._locations
-        draining = locations.list_draining_receivers()
+        """Take one bounded step."""
+        locations, draining = self._locations, self._locations.list_draining_receivers()
         self._requested = {receiver: self._requested.get(receiver, {}) for receiver in draining}
-        if not draining:
-            self.unverified.clear()
-        for series, numbers in list(self.unverified.items()):
+        self._needed_ids = {receiver: self._needed_ids.get(receiver, set()) for receiver in draining}
+        self._queue_updated_collections()
+        series_count = 0
+        while self._unexamined_ids and series_count < SERIES_SCAN_BUDGET and locations.has_all_inventories():
+            series_count += 1 + self._examine_collection(next(iter(self._unexamined_ids)))
+            self._unexamined_ids.popitem(last=False)
+
+    def _queue_updated_collections(self) -> None:
+        locations = self._locations
+        updated_ids, locations.updated_collection_ids = locations.updated_collection_ids, set()
+        previous_states, self._receiver_states = self._receiver_states, []
+        if not (self._requested or self.unverified):
+            self._unexamined_ids.clear()
+            return
+        self._receiver_states = [
+            (receiver.info, receiver.is_up, receiver.counts_as_replica, receiver.is_writable)
+            for receiver in locations.receivers.values()
+        ]
+        held_ids = (receiver.inventory.series_by_collection for receiver in self._requested)
+        for relevant_ids in (self.unverified.series_by_collection, *held_ids, *self._needed_ids.values()):
+            ids = (
+                filter(relevant_ids.__contains__, updated_ids)
+                if previous_states == self._receiver_states
+                else relevant_ids
+            )
+            self._unexamined_ids.update(dict.fromkeys(sorted(ids)))
+
+    def _examine_collection(self, collection_id: int) -> int:
+        """Update `unverified` and `_needed_ids` for the collection. Return the number of series that were examined."""
+        targets = self._locations.list_writable_receivers()
+        series_count = len(unverified_series := self.unverified.list_series(collection_id))
+        for series in unverified_series:
+            self._cancel_unneeded_verifications(series)
+        for receiver, requested in self._requested.items():
+            self._needed_ids[receiver].discard(collection_id)
+            for series in receiver.inventory.list_series(collection_id) if receiver.is_up else ():
+                series_count += 1
+                if self._select_needed(series, receiver.inventory[series], targets):
+                    self._needed_ids[receiver].add(collection_id)
+                for current_series, numbers in self._iter_records_to_verify(receiver, series):
+                    bitmaps.add_numbers(requested, current_series, numbers)
+                    bitmaps.add_numbers(self.unverified, current_series, numbers)
+        return series_count
+
+    def _cancel_unneeded_verifications(self, series: Series) -> None:
+        locations, numbers, needed = self._locations, self.unverified[series], BitMap()
+        if draining := list(self._requested):
             needed = (numbers & locations.required.get(series, BitMap())) - locations.lost.get(series, BitMap())
             needed |= self._select_unclaimed(series, find_copies(series, numbers - needed, draining, 1)[0])
-            if abandoned := numbers - needed:
-                for records in (self.unverified, *self._requested.values()):
-                    bitmaps.remove_numbers(records, series, abandoned)
-        for receiver, requested in self._requested.items():
-            if receiver.is_up and locations.has_all_inventories():
-                for series, numbers in self._iter_records_to_verify(receiver):
-                    bitmaps.add_numbers(requested, series, numbers)
-                    bitmaps.add_numbers(self.unverified, series, numbers)
+        if abandoned := numbers - needed:
+            for records in (self.unverified, *self._requested.values()):
+                bitmaps.remove_numbers(records, series, abandoned)
 
-    def _iter_records_to_verify(self, receiver: Receiver) -> Iterator[tuple[Series, BitMap]]:
-        """Yield the current addresses of the records on `receiver` that have two other copies, and no request yet.
-
-        Every input can change during a drain: either inventory, the state of another holder, and what is required.
-        """
-        locations, requested = self._locations, self._requested.get(receiver, {})
+    def _iter_records_to_verify(self, receiver: Receiver, series: Series) -> Iterator[tuple[Series, BitMap]]:
+        """Yield the current addresses of the records on `receiver` that have two other copies, and no request yet."""
+        locations, requested, numbers = self._locations, self._requested[receiver], receiver.inventory[series]
         holders = [holder for holder in locations.receivers.values() if holder.counts_as_replica]
-        for series, numbers in receiver.inventory.items():
-            required = numbers & locations.required.get(series, BitMap())
-            superseded = locations.iter_current_addresses(series, numbers - required)
-            needed = required | self._select_unclaimed(series, numbers - required)
-            for current_series, held in ((series, needed), *superseded):
-                unrequested = held - requested.get(current_series, BitMap())
-                if unrequested and (replicated := find_copies(current_series, unrequested, holders)[1]):
-                    yield current_series, replicated
+        required = numbers & locations.required.get(series, BitMap())
+        superseded = locations.iter_current_addresses(series, numbers - required)
+        needed = required | self._select_unclaimed(series, numbers - required)
+        for current_series, held in ((series, needed), *superseded):
+            unrequested = held - requested.get(current_series, BitMap())
+            if unrequested and (replicated := find_copies(current_series, unrequested, holders)[1]):
+                yield current_series, replicated
 
     def _select_unclaimed(self, series: Series, numbers: BitMap) -> BitMap:
         """Return the unclaimed `numbers` that a writer may be counting on, and that have no other address."""
@@ -93,6 +138,8 @@ class Drainer:
                 f"without {name}, fewer than two failure domains would accept copies; add a receiver first"
             )
         targets = [other for other in others if other.is_up]
+        if self._space.has_space_for_all_copies(receiver.inventory, targets):  # This needs no count of copies.
+            return
         records: Inventory = {}
         for series, numbers in receiver.inventory.items():
             required = numbers & locations.required.get(series, BitMap())
@@ -132,7 +179,9 @@ class Drainer:
         refuses_writes = receiver.is_up and receiver.applied_position > receiver.drain_position
         if not (refuses_writes and self._locations.has_all_inventories()) or self.unverified:
             return False
-        if self._holds_needed_copy(receiver) or any(self._iter_records_to_verify(receiver)):
+        if not self._unexamined_ids:
+            self.request_verifications()  # Records may have changed since the last step.
+        if self._unexamined_ids or self.unverified or self._holds_needed_copy(receiver):
             return False
         has_unlisted_records = receiver.has_absent_disk or receiver.unreadable_collection_ids
         return not has_unlisted_records or self._is_everything_replicated(receiver)
@@ -166,10 +215,8 @@ class Drainer:
         quarantined = receiver.quarantined
         if not receiver.is_retrying_reads:
             quarantined = {series: numbers & required.get(series, BitMap()) for series, numbers in quarantined.items()}
-        return bool(self.count_remaining_records(receiver)) or any(
-            self._select_needed(series, numbers, targets)
-            for inventory in (quarantined, receiver.inventory)
-            for series, numbers in inventory.items()
+        return bool(self._needed_ids[receiver] or self.count_remaining_records(receiver)) or any(
+            self._select_needed(series, numbers, targets) for series, numbers in quarantined.items()
         )
 
     def _iter_quarantined_frames(self, receiver: Receiver) -> Iterator[tuple[Series, BitMap]]:

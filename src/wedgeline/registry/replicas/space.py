@@ -109,12 +109,24 @@ class SpaceBudget:
         )
         return all(total_bytes <= byte_limit for total_bytes in itertools.accumulate(byte_counts))
 
-    def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
-        """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
+    def _count_spare_bytes(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool) -> Counter[str]:
+        """Return the bytes that the copies of `records` may take in each failure domain."""
         reservation = self.compute_reservation(len(targets)) if records else Reservation()
         spare_bytes: Counter[str] = Counter()
         for target in targets:
             spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, reservation, keeps_headroom)
+        return spare_bytes
+
+    def has_space_for_all_copies(self, records: Inventory, targets: list[Receiver]) -> bool:
+        """Return whether two failure domains could each take all `records`, wherever the present copies are."""
+        get_mean_size = self._state.locations.get_mean_size
+        record_bytes = sum(len(numbers) * get_mean_size(series) for series, numbers in records.items())
+        spare_bytes = self._count_spare_bytes(records, targets, keeps_headroom=True)
+        return sum(spare >= record_bytes for spare in spare_bytes.values()) >= COPY_COUNT
+
+    def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
+        """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
+        spare_bytes = self._count_spare_bytes(records, targets, keeps_headroom)
         mean_sizes = {series: self._state.locations.get_mean_size(series) for series in records}
         record_bytes = sum(len(numbers) * mean_sizes[series] for series, numbers in records.items())
         if sum(min(spare, record_bytes) for spare in spare_bytes.values()) >= (COPY_COUNT + 1) * record_bytes:

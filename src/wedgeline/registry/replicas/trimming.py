@@ -29,6 +29,7 @@ from wedgeline.registry.state import State
 TRIM_SIZE = 128_000_000
 MAX_STRIPE_COUNT = 128  # One trim covers at most this many stripes.
 SERIES_SCAN_BUDGET = 16  # One step examines at most this many series.
+MIN_VERIFICATION_SIZE = TRIM_SIZE // 16  # A verification for a drain counts as at least this many bytes.
 TRIM_TIMEOUT = 120.0
 RETRY_DELAY = 2.0  # The records of a trim that has ended can be in another trim after this delay.
 
@@ -38,6 +39,7 @@ class Trim:
     series: Series  # The copies to drop belong to this series.
     kept_series: Series  # This series is the required address. It differs from `series` for superseded frames.
     deadline: float
+    cost: int = TRIM_SIZE  # The running trims cost about `TRIM_SIZE` for each receiver at most.
     numbers: BitMap = field(default_factory=BitMap)
     kept: dict[Receiver, BitMap] = field(default_factory=dict)
     # These receivers have not been sent their `Drop` yet.
@@ -62,22 +64,27 @@ class Trimmer:
     # Planning
 
     def plan_trim(self) -> None:
-        """Take one bounded step, which starts one trim at most."""
+        """Take one bounded step, which starts trims with a cost of about `TRIM_SIZE` at most."""
         locations, now = self._locations, self._state.clock.service
         for task_id in [task_id for task_id, trim in self.trims.items() if trim.deadline <= now]:
             self._end_trim(task_id)
         while self._ended_trims and self._ended_trims[0].deadline <= now:
             ended = self._ended_trims.popleft()
             bitmaps.remove_numbers(self._assigned, ended.series, ended.numbers)
-        if len(self.trims) >= len(locations.receivers):
+        cost_limit = min(self._sum_costs() + TRIM_SIZE, len(locations.receivers) * TRIM_SIZE)
+        if self._sum_costs() >= cost_limit:
             return
         self._unscanned_series = self._unscanned_series or [
             series for series in (*locations.unclaimed, *locations.surplus) if self._may_have_candidates(series)
         ] + list(self._unverified)
         for _ in range(min(len(self._unscanned_series), SERIES_SCAN_BUDGET)):
             series = self._unscanned_series.pop()
-            if any(self._start_trim(series, *candidate) for candidate in self._iter_candidates(series)):
+            is_started = any(self._start_trim(series, *candidate) for candidate in self._iter_candidates(series))
+            if is_started and self._sum_costs() >= cost_limit:
                 return
+
+    def _sum_costs(self) -> int:
+        return sum(trim.cost for trim in self.trims.values())
 
     def _may_have_candidates(self, series: Series) -> bool:
         return series in self._locations.surplus or (series.holds_frames and series.origin not in self._sessions.active)
@@ -125,6 +132,8 @@ class Trimmer:
                 dropped -= trim.kept.get(receiver, BitMap())
             bitmaps.add_numbers(trim.dropped, receiver, dropped)
         is_useful = bool(trim.numbers if is_for_drain else trim.dropped)
+        if is_for_drain:
+            trim.cost = max(len(trim.numbers) * record_size, MIN_VERIFICATION_SIZE)
         if is_useful:
             trim.unasked = set(trim.kept)
             trim.unconfirmed = set(trim.kept)
