@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import signal
 import subprocess
@@ -273,3 +274,29 @@ def test_five_nodes_survive_one_lost_host_and_the_restart_of_another(create_clus
         members.kill((lost_index + 2) % 5)  # The quorum now needs the restarted member.
         client.create_run("after", "processor", timeout=120)
         assert [run.name for run in client.list_runs()] == ["before", "during", "after"]
+
+
+def test_restarted_member_replaces_a_learner_that_cannot_catch_up(create_cluster):
+    members = EtcdMembers(create_cluster(receiver_count=0, registry_node_count=5))
+    members.wait_for_voters()
+    peer = EtcdMember(members.config, members.nodes[1])
+    member_id, etcd_pid = members.read_log(4).member_id, members.get_reports()[4].etcd_pid
+
+    def has_learner():
+        with contextlib.suppress(wedgeline.UnavailableError):
+            listed = asyncio.run(peer.list_members())
+            if any(member.isLearner for member in listed):
+                return True
+            if member_id in [member.ID for member in listed]:
+                asyncio.run(peer.remove_member(member_id))
+            asyncio.run(peer.add_learner(get_peer_url(members.nodes[4])))
+        return False
+
+    os.kill(etcd_pid, signal.SIGSTOP)  # Its guard keeps answering.
+    try:
+        wait_until(has_learner)
+        members.kill(0)
+        members.start(0)
+        wait_until(lambda: (report := members.get_reports()[0]) and report.is_voter, 120)
+    finally:
+        os.kill(etcd_pid, signal.SIGCONT)
