@@ -246,7 +246,7 @@ class SenderLoop:
         self.call_soon(partial(self._route_event, events.RepliesReceived(receiver, outcomes)))
 
     def _apply_membership(self, membership: Membership) -> None:
-        if membership.version != self._membership.version:
+        if membership.version > self._membership.version:  # A sender that opens may bring an older version.
             self._membership = membership
             self.streams.apply_membership(membership)
             for driver in self._drivers.values():

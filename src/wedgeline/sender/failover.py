@@ -10,6 +10,8 @@ Rules:
   *stalled* when its storing receiver confirms nothing, on any route, for much longer than the others ever pause. Its
   attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered them all. An
   abandoned attempt still counts if it succeeds.
+- A batch that is retried goes before new ones. One that was refused and exceeds the receiver's credit may fit on no
+  disk, so it waits apart for `OVERSIZE_RETRY_DELAY`, and smaller batches are sent meanwhile.
 - Every timeout is relative, and stalls draw on a retry budget, so general overload ends in backpressure.
 
 See journal/decisions/sender-flow-control.md.
@@ -29,6 +31,7 @@ COPY_COUNT = 2
 BATCH_OVERHEAD_BYTES = 64 << 10
 PAUSE_HALF_LIFE = 2.0
 MIN_BACKLOG_AGE = 0.05  # A receiver whose attempts are all younger than this is not behind.
+OVERSIZE_RETRY_DELAY = 1.0
 
 
 @dataclass(frozen=True)
@@ -62,6 +65,7 @@ class _Batch:
     attempts: list["_Attempt"] = field(default_factory=list)  # These attempts are neither answered nor abandoned.
     tried_names: set[str] = field(default_factory=set)
     is_queued: bool = False
+    oversize_refusal_count: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -123,6 +127,7 @@ class FailoverPolicy:
         self._routes: dict[tuple[str, str], _Route] = {}
         self._batches: dict[int, _Batch] = {}
         self._queue: deque[_Batch] = deque()  # These batches need another attempt.
+        self._delayed: dict[_Batch, float] = {}  # Each of these batches returns to `_queue` at its time.
         self._sends: list[Send] = []
         self._retry_budget = float(settings.retry_budget_bytes)
         self._tick_time: float | None = None
@@ -194,7 +199,12 @@ class FailoverPolicy:
         if batch is None:
             return False
         if failure is not None:
-            self._requeue(batch)
+            is_oversize = batch.cost > peer.credit > 0
+            batch.oversize_refusal_count += is_oversize
+            if is_oversize and batch.oversize_refusal_count > len(self._peers):  # Each receiver has had a turn.
+                self._delayed.setdefault(batch, now + OVERSIZE_RETRY_DELAY)
+            else:
+                self._requeue(batch)
             return False
         batch.copies[name] = route.target.info.failure_domain
         if len(set(batch.copies.values())) < COPY_COUNT:
@@ -237,6 +247,9 @@ class FailoverPolicy:
                 self._stall_route(route)
 
     def retry_batches(self, now: float) -> None:
+        while self._delayed and self._delayed[batch := next(iter(self._delayed))] <= now:
+            del self._delayed[batch]
+            self._requeue(batch)
         while self._queue:
             batch = self._queue[0]
             if batch.batch_id in self._batches:

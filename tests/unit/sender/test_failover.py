@@ -362,3 +362,16 @@ def test_receiver_with_a_full_outbound_link_is_passed_over_only_as_a_primary(mea
     measured_driver.advance_time(0.075)
     assert measured_driver.submit_batch(6, "abcd") == [Send(6, "b", "c")]
     assert measured_driver.submit_batch(7, "dabc") == [Send(7, "d", "a")]
+
+
+def test_batch_that_fits_on_no_disk_does_not_block_smaller_ones():
+    driver = Driver(names=("a", "b"), credit_batch_count=4)
+    sends = driver.submit_batch(0, size=10 * BATCH_SIZE) + driver.submit_batch(1)
+    sent_ids = []
+    for _ in range(200):
+        sent_ids += [send.batch_id for send in sends]
+        for send in sends:
+            for name in filter(None, (send.receiver, send.forward_to)):
+                driver.deliver_outcome(send.receiver, name, send.batch_id, None if send.batch_id else "disk is full")
+        sends = [action for action in driver.advance_time(TICK_INTERVAL) if isinstance(action, Send)]
+    assert 0 in sent_ids[sent_ids.index(1) :]  # It is still retried, because space may have been freed.
