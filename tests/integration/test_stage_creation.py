@@ -126,3 +126,13 @@ def test_reprocessed_run_has_the_stages_with_the_same_corrections(shared_cluster
     run_cli("run", "reprocess", name, f"{name}-d", "--no-stages", cluster=shared_cluster)
     assert client.get_run(f"{name}-d").get_status().stages == []
     assert run.reprocess(f"{name}-e", stage.processor).get_status().stages == []
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_exist_ok_returns_a_run_whose_stage_was_deleted(client, name, is_name_reused):
+    stages = [Stage("index", f"{name}-index")]
+    run = client.create_run(name, name, stages=stages)
+    client.get_run(f"{name}.index").delete(force=True)
+    if is_name_reused:
+        client.create_run(f"{name}.index", None)
+    assert client.create_run(name, name, stages=stages, exist_ok=True).info.run_id == run.info.run_id

@@ -144,8 +144,12 @@ class Client:
                 raise error from cause  # Another run has the name of a stage.
             require_same_parameters(run, request, attachments, image_format, [stage.name for stage in stages])
             for stage in stage_requests:
-                stage_run = Run(self.registry, self.records, self._fetch_run_info(stage.request.name, timeout))
-                require_same_parameters(stage_run, stage.request, stage.attachments, image_format)
+                try:
+                    stage_run = Run(self.registry, self.records, self._fetch_run_info(stage.request.name, timeout))
+                except RunNotFoundError:
+                    continue  # The stage was deleted, which must not stop the senders of its parent.
+                if stage_run.info.parent_run_id == run.info.run_id:  # Otherwise another run has taken its name since.
+                    require_same_parameters(stage_run, stage.request, stage.attachments, image_format)
             return run  # It keeps its stored format, whose encoder may be an earlier one.
         if image_format is not None:
             run.image_format = image_format.bind_to_start(parse_start(all_attachments[START_ATTACHMENT]))

@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from wedgeline.formats.image_format import ImageFormat
 
 BINARY_TYPES = (bytes, bytearray, memoryview)
+RENEWAL_INTERVAL = 1.0
 
 
 class StageRequest(NamedTuple):
@@ -158,12 +159,18 @@ def _store_objects(
     stages: Sequence[StageRequest],
     timeout: float | None,
     source: control.RunInfo | None,
+    on_stored: Callable[[], None] = lambda: None,
 ) -> control.CreateRun:
     """Store the attachments and the descriptors, and return `request` with their pointers and with `ids`."""
 
+    def store_object(run_id: int, object_id: int, payload: Payload, primaries: list[str]) -> ObjectPointer:
+        pointer = records.write_object(run_id, object_id, payload, primaries, timeout or DEFAULT_TIMEOUT)
+        on_stored()
+        return pointer
+
     def store_attachments(ids: control.RunReservation, payloads: Mapping[str, Payload]) -> dict[str, ObjectPointer]:
         return {
-            name: records.write_object(ids.run_id, object_id, payload, ids.primaries, timeout or DEFAULT_TIMEOUT)
+            name: store_object(ids.run_id, object_id, payload, ids.primaries)
             for (name, payload), object_id in zip(payloads.items(), ids.object_ids[: len(payloads)], strict=True)
         }
 
@@ -175,7 +182,7 @@ def _store_objects(
 
     def store_descriptor(info: control.RunInfo) -> ObjectPointer:
         payload = encode_descriptor(RunDescriptor.create(ids.registry_id, info, ids.creation_time))
-        return records.write_object(info.run_id, 0, payload, info.primaries, timeout or DEFAULT_TIMEOUT)
+        return store_object(info.run_id, 0, payload, info.primaries)
 
     creation = msgspec.structs.replace(
         request,
@@ -217,11 +224,22 @@ def register_run(
 ) -> control.RunInfo:
     """Fill in the ids and the stored objects of `request`, and send it. The new run shares the frames of `source`.
 
-    The registry deletes a reservation that stays unused, as it does in a long outage. A new one is made then.
+    The registry deletes a reservation that stays unused, as it does in a long outage. A new one is made then. It
+    cannot tell which reservations belong together, so all of them are renewed while the objects of any are stored.
     """
+    reserved_ids: list[int] = []
+    start_time = renewal_time = time.monotonic()
+
+    def renew_reservations() -> None:
+        nonlocal renewal_time
+        if len(reserved_ids) > 1 and time.monotonic() >= renewal_time + RENEWAL_INTERVAL:
+            renewal_time = time.monotonic()
+            registry.call(control.RenewReservations(reserved_ids), control.Done, timeout)
 
     def reserve_run(name: str, payloads: Mapping[str, Payload], stores_frames: bool) -> control.RunReservation:
-        return registry.call(control.ReserveRun(name, len(payloads), stores_frames), control.RunReservation, timeout)
+        ids = registry.call(control.ReserveRun(name, len(payloads), stores_frames), control.RunReservation, timeout)
+        reserved_ids.append(ids.run_id)
+        return ids
 
     def reserve_stage(stage: StageRequest) -> control.RunReservation:
         return reserve_run(stage.request.name, stage.attachments, stores_frames=False)
@@ -229,11 +247,13 @@ def register_run(
     views = _validate_attachments(attachments)
     if source:
         request = msgspec.structs.replace(request, source_run_id=source.run_id)
-    start_time = time.monotonic()
     while time.monotonic() - start_time <= max(convert_timeout(timeout), DEFAULT_TIMEOUT):
+        reserved_ids.clear()
         reservation = reserve_run(request.name, views, stores_frames=source is None)
         try:
-            creation = _store_objects(records, reservation, reserve_stage, request, views, stages, timeout, source)
+            creation = _store_objects(
+                records, reservation, reserve_stage, request, views, stages, timeout, source, renew_reservations
+            )
             return registry.call(creation, control.RunInfo, timeout)
         except RunNotFoundError:
             if source:  # This raises the error again if it concerns the source run.

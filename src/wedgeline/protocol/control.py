@@ -172,6 +172,12 @@ class ReserveRun(Message, frozen=True):
     reserves_frame_set_id: bool = False  # A run that stores frames of its own sets this flag.
 
 
+class RenewReservations(Message, frozen=True):
+    """Reply: `Done`. Restarts the timeout of the reservations whose creator is still storing objects."""
+
+    run_ids: list[int]
+
+
 class RunReservation(Message, frozen=True):
     run_id: int
     object_ids: list[int]
@@ -1515,6 +1521,7 @@ WorkerRequest = (
 )
 AdminRequest = (
     ReserveRun
+    | RenewReservations
     | CreateRun
     | RenewGrants
     | BindGrant

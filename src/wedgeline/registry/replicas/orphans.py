@@ -15,9 +15,11 @@ grant has ended without an acknowledged frame, and it gets a tombstone.
 
 from pyroaring import BitMap
 
+from wedgeline.protocol import control
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
 from wedgeline.registry.packing import Packer
+from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.scheduler import Scheduler
 from wedgeline.registry.schema import OrphanRecord, TombstoneRecord
 from wedgeline.registry.state import State
@@ -133,6 +135,12 @@ class OrphanCollector:
         self._state.tombstones.add(collection_id)
         self._state.batches.put_record(TombstoneRecord(collection_id))
         self._state.batches.end_group()
+
+    def renew_reservations(self, _: PendingCall, request: control.RenewReservations) -> control.Reply:
+        deadline = self._state.clock.service + self._state.settings.reservation_timeout
+        for run_id in self._reservations.keys() & request.run_ids:
+            self._reservations[run_id] = self._reservations[run_id][0], deadline
+        return control.Done()
 
     def _expire_reservations(self, attachment_counts: dict[int, int]) -> None:
         state, now = self._state, self._state.clock.service

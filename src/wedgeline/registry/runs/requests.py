@@ -12,6 +12,7 @@ from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.model.exclusions import BLOCK_SIZE
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.exclusion import Excluder, plan_inherited_exclusions
@@ -20,6 +21,7 @@ from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
 EXCLUSION_REASON = "excluded by number"
+INCOMPLETE_REASON = "its creation was interrupted before its non-hits were excluded, so delete it and create it again"
 MAX_INITIAL_BITMAP_SIZE = 2 << 20  # This many bytes hold 16 million frames. The bitmap is stored in one transaction.
 MAX_INHERITED_SIZE = 1 << 20
 MAX_INHERITED_RECORD_COUNT = 512
@@ -65,6 +67,9 @@ class RunRequests:
         for run_id, frames_by_reason in exclusions.items():  # They are stored in the transaction of the run.
             for reason, frames in frames_by_reason.items():
                 state.runs[run_id].exclusions.add_frames(state.batches, frames, BitMap(), reason, is_atomic=True)
+        if request.excluded_frames is not None and request.non_hit_frames is not None:
+            # Both may exceed one transaction, so the run is stored as paused until the second is stored.
+            self._store_pause(state.runs[info.run_id], True, INCOMPLETE_REASON)
         self._exclude_initial_frames(request)
         return info
 
@@ -125,6 +130,8 @@ class RunRequests:
             if source:  # No result has classified a late frame, although one past a provisional count is not listed.
                 non_hits -= source.exclusions.gaps
             self._excluder.add_exclusion(run, non_hits, control.NON_HIT_REASON)
+        if run.record.pause_reason == INCOMPLETE_REASON:
+            self._store_pause(run, False, None)
 
     def _validate_new_run(self, request: control.CreateRun) -> None:
         state = self._state
@@ -183,14 +190,16 @@ class RunRequests:
 
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
         run = self._state.get_run(request.run_id)
-        if not request.is_paused and request.reason not in (None, run.record.pause_reason):
-            return control.Done()
-        run.record.is_paused = request.is_paused
-        run.record.pause_reason = (request.reason or run.record.pause_reason) if request.is_paused else None
+        if request.is_paused or request.reason in (None, run.record.pause_reason):
+            self._store_pause(run, request.is_paused, request.reason)
+        return control.Done()
+
+    def _store_pause(self, run: Run, is_paused: bool, reason: str | None) -> None:
+        run.record.is_paused = is_paused
+        run.record.pause_reason = (reason or run.record.pause_reason) if is_paused else None
         run.idle_start_time = self._state.clock.service
         self._state.batches.put_record(run.record)
         self._state.notify_run_waiters(run)
-        return control.Done()
 
     def record_series_facts(self, _: PendingCall, request: control.RecordSeriesFacts) -> control.Reply:
         frame_set = self._state.get_run(request.run_id).frame_set
