@@ -22,6 +22,7 @@ from wedgeline.protocol.codec import MessageParser, encode_message
 from wedgeline.protocol.messages import Failure, Message
 from wedgeline.protocol.placement import Membership
 
+MAX_BACKLOG_COUNT = 1024
 RECEIVE_SIZE = 1 << 20
 MAX_LINK_MESSAGE_SIZE = 2 << 30  # The limit exceeds the size of any start message that a reader accepts.
 
@@ -85,6 +86,10 @@ class ProbeStatus(Message, frozen=True):
     is_connected: bool = True
 
 
+class ReplaceableMessage(Message, frozen=True):
+    """A later message of the same type makes this one unnecessary. A paused peer gets only the latest."""
+
+
 class OfferAnswered(Message, frozen=True):
     is_accepted: bool
 
@@ -117,16 +122,34 @@ _Message = TypeVar("_Message")
 
 
 class Link(Generic[_Message]):
-    """Owns `link_socket`. Any thread may send, and never blocks: offers and the receivers' credit bound the queue."""
+    """Owns `link_socket`. Any thread may send, and never blocks.
+
+    Offers and the receivers' credit bound the queue, except for each `ReplaceableMessage`. Once the queue is long, only
+    the latest of each such type is kept. It still precedes every later message of another kind.
+    """
 
     def __init__(self, link_socket: socket.socket, decoder: "msgspec.msgpack.Decoder[_Message]") -> None:
         self._socket, self._decoder = link_socket, decoder
         self._queue: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._deferred: dict[type, bytes] = {}
+        self._deferred_lock = threading.Lock()
         self._writer = threading.Thread(target=self._write_messages, name="wedgeline-link", daemon=True)
         self._writer.start()
 
     def send_message(self, message: Message) -> None:
-        self._queue.put(encode_message(message))
+        encoded = encode_message(message)
+        with self._deferred_lock:
+            if isinstance(message, ReplaceableMessage) and self._queue.qsize() >= MAX_BACKLOG_COUNT:
+                self._deferred[type(message)] = encoded
+                return
+        self._queue_deferred_messages()
+        self._queue.put(encoded)
+
+    def _queue_deferred_messages(self) -> None:
+        with self._deferred_lock:
+            for encoded in self._deferred.values():
+                self._queue.put(encoded)
+            self._deferred.clear()
 
     def iter_messages(self) -> Iterator[_Message]:
         """Ends with one of `CONNECTION_ERRORS`."""
@@ -147,4 +170,5 @@ class Link(Generic[_Message]):
         with contextlib.suppress(OSError):  # `iter_messages` reports it.
             while all(chunks := [self._queue.get() for _ in range(max(self._queue.qsize(), 1))]):
                 self._socket.sendall(b"".join(chunks), socket.MSG_NOSIGNAL)
+                self._queue_deferred_messages()
             self._socket.sendall(b"".join(chunks), socket.MSG_NOSIGNAL)

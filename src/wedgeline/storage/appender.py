@@ -76,8 +76,11 @@ class Appender:
     def abort_hung_appends(self) -> None:
         for writer in self._writers:
             directory = writer.directory
-            if directory.is_hung and any(other.accepts_writes for other in self._directories):
+            others = [other for other in self._directories if other.accepts_writes]
+            if directory.is_hung and others:
                 writer.abort_appends(directory.describe_problem() or "the disk did not respond")
+            elif directory.write_watchdog.is_stalled and any(_can_take_retries(other, directory) for other in others):
+                writer.abort_appends(f"the disk of data directory {directory.path} has not responded to a write")
 
     def close(self) -> None:
         """Complete the pending appends and finalize every segment."""
@@ -143,7 +146,7 @@ class Appender:
         entry = Entry(write.series, next(self._sequences), write.table, payload_size, buffer)
         may_use_reserve = not write.is_repair and not write.series.holds_frames
         writers = [writer for writer in self._writers if writer.directory.accepts_writes]
-        writers.sort(key=lambda writer: (writer.directory.pending_bytes, writer.directory.used_bytes))
+        writers.sort(key=lambda writer: _rank_directory(writer.directory))
         for writer in writers:
             if writer.directory.reserve_space(entry.used_bytes, may_use_reserve):
                 writer.submit_append(collection, Append(entry, on_done, write.owner), write.is_repair)
@@ -152,6 +155,15 @@ class Appender:
             on_done(StorageError(describe_problems(self._directories) or "the disk did not respond"))
             return
         on_done(DiskFullError(describe_full_disk(entry.used_bytes, may_use_reserve)))
+
+
+def _rank_directory(directory: DataDirectory) -> tuple[bool, int, int]:
+    """The directory with the lowest rank takes the next append."""
+    return directory.write_watchdog.is_stalled, directory.pending_bytes, directory.used_bytes
+
+
+def _can_take_retries(directory: DataDirectory, stalled: DataDirectory) -> bool:
+    return not directory.write_watchdog.is_stalled and directory.get_free_bytes() >= stalled.pending_bytes
 
 
 def _validate_write(write: Write) -> BitMap:

@@ -14,7 +14,7 @@ import logging
 import math
 import threading
 import time
-from collections import defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -71,7 +71,10 @@ class Catalog:
         self._segments: dict[int, Segment] = {}
         self._segment_ids = itertools.count()
         self._suspect_series: set[Series] = set()  # These series may have quarantined records.
-        self._repeats: deque[tuple[float, Series, BitMap]] = deque()  # (time, series, numbers)
+        # The repeats of one series between two syncs share one entry, so a registry outage adds no entries.
+        # The key is (`_sync_count`, series), and the value is (time of the last repeat, numbers). The oldest is first.
+        self._repeats: OrderedDict[tuple[int, Series], tuple[float, BitMap]] = OrderedDict()
+        self._sync_count = 0
         self._syncs: deque[tuple[float, float]] = deque()  # (reply time, request time)
         self._repeat_horizon = math.inf  # Later repeats stay protected. It is infinite without a registry.
 
@@ -266,13 +269,16 @@ class Catalog:
             collection.indexes[series.origin].claimed -= numbers
             if is_repeat:
                 self._expire_repeats()
-                self._repeats.append((time.monotonic(), series, numbers))
+                _, repeated_numbers = self._repeats.pop((self._sync_count, series), (0.0, BitMap()))
+                repeated_numbers |= numbers
+                self._repeats[self._sync_count, series] = time.monotonic(), repeated_numbers
             self._prune_collection(collection, series.origin)
             self._claim_ended.notify_all()
 
     def record_sync(self, request_time: float) -> None:
         with self._lock:
             self._repeat_horizon = min(self._repeat_horizon, request_time)
+            self._sync_count += 1
             self._syncs.append((time.monotonic(), request_time))
             self._expire_repeats()
 
@@ -336,7 +342,7 @@ class Catalog:
                 index = self._get_index(series)
                 numbers = index.select_stored(numbers) - index.claimed
                 self._expire_repeats()
-                for _, repeated_series, repeated_numbers in self._repeats:
+                for (_, repeated_series), (_, repeated_numbers) in self._repeats.items():
                     if repeated_series == series:
                         numbers -= repeated_numbers
                 if not numbers:
@@ -418,8 +424,8 @@ class Catalog:
         cutoff_time = time.monotonic() - REPEAT_PROTECTION_SECONDS
         while self._syncs and self._syncs[0][0] <= cutoff_time:
             _, self._repeat_horizon = self._syncs.popleft()
-        while self._repeats and self._repeats[0][0] <= min(cutoff_time, self._repeat_horizon):
-            self._repeats.popleft()
+        while self._repeats and next(iter(self._repeats.values()))[0] <= min(cutoff_time, self._repeat_horizon):
+            self._repeats.popitem(last=False)
 
     def _remove_segment(self, collection: Collection, segment: Segment) -> None:
         del self._segments[segment.segment_id], collection.segments[segment.segment_id]

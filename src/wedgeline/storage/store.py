@@ -184,7 +184,7 @@ class Store:
         return SpoolFile(directory, size)
 
     def abort_hung_appends(self) -> None:
-        """Fail the appends of each hung directory, if another directory can take their retries. Never blocks."""
+        """Fail the appends of each hung or stalled directory, if another directory can take their retries."""
         self._appender.abort_hung_appends()
 
     def locate(self, collection_id: int, origin: int | None, rows: RecordArray) -> RecordArray:

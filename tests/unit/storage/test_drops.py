@@ -216,3 +216,12 @@ def test_protection_of_a_repeat_counts_from_the_next_sync(store, monkeypatch):
     assert drop_numbers(store, FRAMES, range(2)) == {0}
     now += catalog.REPEAT_PROTECTION_SECONDS
     assert drop_numbers(store, FRAMES, range(2)) == {1}
+
+
+def test_repeats_during_a_registry_outage_share_one_entry_and_stay_protected(store):
+    records = create_records(range(4))
+    store.write_records(FRAMES, records)
+    for number in [0, 1, 2] * 5:
+        store.write_records(FRAMES, {number: records[number]})
+    assert len(store._catalog._repeats) == 1
+    assert store.drop_records(FRAMES, BitMap(records), store.disk_ids) == BitMap([3])

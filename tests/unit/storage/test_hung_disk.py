@@ -19,7 +19,7 @@ from tests.unit.storage.harness import (
 )
 from wedgeline.errors import StorageError
 from wedgeline.protocol.messages import Position
-from wedgeline.storage.watchdog import DISK_TIMEOUT
+from wedgeline.storage.watchdog import DISK_TIMEOUT, Watchdog
 
 RECORDS = create_records(range(4))
 
@@ -97,6 +97,37 @@ def test_aborted_appends_are_retried_on_the_other_disk_and_retain_their_buffers(
         assert store.get_space().problem is None
     with RecordingStore(*paths) as store:
         assert store.read_records(FRAMES) == RECORDS
+
+
+def test_appends_move_to_the_other_disk_long_before_a_disk_counts_as_hung(tmp_path, monkeypatch):
+    with RecordingStore(tmp_path / "stalled", tmp_path / "healthy") as store:
+        stalled, healthy = store._directories
+        with monkeypatch.context() as patch:
+            gate = SyncGate(patch)
+            patch.setattr(healthy, "reserve_space", lambda *_: False)
+            pending = store.submit_records(FRAMES, RECORDS)
+            gate.wait_for_call()
+        try:
+            (thread_id,) = stalled.write_watchdog._start_times
+            stalled.write_watchdog._start_times[thread_id] -= DISK_TIMEOUT / 8
+            store.abort_hung_appends()
+            assert "has not responded" in str(pending.result(0))
+            monkeypatch.setattr(healthy, "pending_bytes", 1 << 30)
+            assert store.write_records(FRAMES, RECORDS).disk_id == healthy.metadata.disk_id
+        finally:
+            gate.release.set()
+
+
+def test_disk_that_is_only_slow_gets_a_longer_stall_timeout(monkeypatch):
+    clock = Mock(return_value=0.0)
+    monkeypatch.setattr("wedgeline.storage.watchdog.time", Mock(monotonic=clock))
+    watchdog, verdicts = Watchdog(), []
+    for idle_seconds in (0, 0, 600):
+        clock.return_value += idle_seconds
+        with watchdog.watch_operation():
+            clock.return_value += 3
+            verdicts.append(watchdog.is_stalled)
+    assert verdicts == [True, False, True]
 
 
 def test_store_whose_only_disk_hangs_refuses_appends(store, monkeypatch):

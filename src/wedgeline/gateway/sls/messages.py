@@ -95,13 +95,13 @@ class ReaderOverloaded(Message, frozen=True):
     shed_count: int
 
 
-class PortsLate(Message, frozen=True):
+class PortsLate(link.ReplaceableMessage, frozen=True):
     """Pieces of these ports arrived after an assembler had evicted their frames. The leader tells their readers."""
 
     port_indexes: list[int]
 
 
-class StartShedding(Message, frozen=True):
+class StartShedding(link.ReplaceableMessage, frozen=True):
     """A reader sends it, and the leader forwards it to all. `shedding.py` has the rules."""
 
 
@@ -186,7 +186,7 @@ class SetCalibration(Message, frozen=True):
     payload: bytes
 
 
-class SetRoutes(Message, frozen=True):
+class SetRoutes(link.ReplaceableMessage, frozen=True):
     assemblers: list[AssemblerAddress]
     routes: dict[int, Route]  # The keys are the numbers of the open acquisitions, and `SIDE_NUMBER`.
 
@@ -203,7 +203,7 @@ class RejectSegment(Message, frozen=True):
     reason: str
 
 
-class SetAcquisitions(Message, frozen=True):
+class SetAcquisitions(link.ReplaceableMessage, frozen=True):
     # Each open acquisition has the image id after its highest one, and the ports that are known not to be silent.
     acquisitions: list[tuple[AcquisitionInfo, int, list[int]]]
     stop_number: int  # Every other acquisition with a lower number is closed.
