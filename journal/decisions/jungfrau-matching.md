@@ -62,3 +62,8 @@ A review of the first version found three faults, each now with a test. The hist
 
 `python -m benchmarks.jungfrau rate --rates 560 --seconds 8` ran alternately on one 32-core VM, before those three fixes. A frame took 38.7, 37.2 and 36.4 ms of CPU time before the new rule, and 39.3, 38.0 and 35.6 ms with it.
 The rate held in one of three runs of each. In the run with the most withheld CPU time, which had the new rule, the detector dropped 27 pieces.
+
+## Longer sweeps
+
+2,500 seeds of the property test passed. The older random schedules with restarted numbers found two faults in 1,600 seeds. A number that fell without an end message was merged into the earlier acquisition because a lagging port
+still delivered that; it now starts a new one. And a port counted as past an acquisition whose numbers it had yet to reach.

@@ -114,7 +114,7 @@ def run_random_schedule(seed, restarts_numbering, kills_processes=False):
 
 @pytest.mark.parametrize("restarts_numbering", [False, True])
 def test_random_losses_and_lags_leave_every_piece_in_the_run_of_its_acquisition(restarts_numbering):
-    for seed in range(SEED_COUNT):
+    for seed in (*range(SEED_COUNT), 332, 1462):  # The last two have found faults.
         print("seed", seed)
         simulation, failing_port = run_random_schedule(seed, restarts_numbering)
         assert_every_piece_is_stored(simulation)
@@ -465,3 +465,12 @@ def test_dropped_frames_do_not_count_as_incomplete():
     simulation.run(duration=0.5)
     simulation.tracker.add_frames(0, [(1, b"image", 4), (2, bytes(MAX_FRAME_SIZE + 1), 4)])
     assert (simulation.tracker.incomplete_frame_count, simulation.tracker.missing_row_count) == (1, 4)
+
+
+def test_port_that_has_lost_an_end_and_a_first_image_starts_the_next_acquisition_before_a_lagging_one():
+    simulation = Simulation(2)
+    simulation.lags[1] = 0.1
+    simulation.add_acquisitions([TrueAcquisition(1, 30, end_counts={0: 0}), TrueAcquisition(1, 30, dropped={(0, 0)})])
+    simulation.run()
+    assert_nothing_is_lost(simulation)
+    assert_one_run_for_each_acquisition(simulation)

@@ -170,8 +170,13 @@ class SequenceMatcher:
             return True
         if sequence.has_ended and not start.follows(sequence.last_frame_number):  # Otherwise the end may be a stray.
             return False
+        if not (sequence.may_repeat_numbers or self._has_restarted_recently(sequence)):
+            return True
         is_changed = start.parameters != sequence.last_parameters or have_other_armed_counts(sequence.start, start)
-        return not (is_changed and (sequence.may_repeat_numbers or self._has_restarted_recently(sequence)))
+        # A lower number starts an acquisition, unless it returns to the numbers that wrong headers have jumped over.
+        index, indexes = start.first_frame_number - start.origin, sequence.frame_indexes
+        is_in_hole = indexes.min() < index and not indexes.range_cardinality(index, index + LEAD_FRAME_COUNT // 2)
+        return not is_changed and (start.first_frame_number > sequence.last_frame_number or is_in_hole)
 
     def _find_break(self, sequence: Sequence, start: SegmentStarted, now: float) -> Break | None:
         """Return None if `start`, which may continue `sequence`, needs no evidence of other ports."""
@@ -224,11 +229,6 @@ class SequenceMatcher:
             for other in others
         )
         if is_witnessed and not has_restarted and not _has_later_bunch_id(predecessor, sequence.start):
-            is_repeat = (
-                predecessor.may_repeat_numbers and first_number - sequence.start.origin in predecessor.frame_indexes
-            )
-            if is_repeat and predecessor.acquisition:
-                predecessor.acquisition.doubts.record_repeat(has_unequal_counts=True)
             self._merge_sequence(sequence, predecessor)
             return True
         # If every other port has a break or a later sequence too, none of them will witness this one.
@@ -380,7 +380,13 @@ class SequenceMatcher:
         if len(pending := group[0].port.pending) < 2 or pending[1].unexplained_break:
             return 0
         heads = (head for head in self._list_heads() if head not in group and not head.unexplained_break)
-        return sum(self._are_joined(head, pending[1]) and not self._may_join(head, group[0]) for head in heads)
+        return sum(
+            self._are_joined(head, pending[1])
+            and not self._may_join(head, group[0])
+            # A head with a lower origin may yet reach the numbers of `group`.
+            and (head.start.origin >= group[0].start.origin or head.conflicts_with(group[0]))
+            for head in heads
+        )
 
     def _open_acquisition(self, group: list[Sequence]) -> None:
         restart_count = self._history.restart_count + any(member.has_restarted for member in group)
