@@ -1,5 +1,6 @@
 """`export cluster` and `cluster purge` read every disk of every receiver, or name what they could not read."""
 
+import contextlib
 import shutil
 import signal
 from unittest import mock
@@ -33,6 +34,16 @@ def wait_for_stored_states(cluster, expected_states):
     wait_until(lambda: read_states() == expected_states)
 
 
+def wait_for_new_lists(cluster, receiver_count):
+    """Wait until that many receivers have restarted under the new registry, and have its list."""
+
+    def count_new_lists():
+        with contextlib.suppress(wedgeline.UnavailableError):
+            return sum(each.generation > 0 for each in survey_receivers(cluster.config).known_receivers)
+
+    wait_until(lambda: count_new_lists() == receiver_count)
+
+
 @pytest.mark.parametrize("is_reset", [False, True])
 def test_receivers_that_the_cluster_file_lacks_are_read_or_named(cluster, tmp_path, is_reset):
     wait_for_stored_states(cluster, ["active"] * 3)
@@ -46,8 +57,7 @@ def test_receivers_that_the_cluster_file_lacks_are_read_or_named(cluster, tmp_pa
     if is_reset:
         cluster.start_registry_nodes()
         reset_registry(outdated_config)
-        wait_until(lambda: len(survey_receivers(outdated_config).earlier_registry_ids))
-        wait_until(lambda: len(survey_receivers(outdated_config).replies) == 2)
+        wait_for_new_lists(cluster, 2)
     (problem,) = export_cluster(outdated_config, tmp_path, job_count=2).problems
     assert problem.startswith("receiver-2 is absent")
     assert read_frames(tmp_path / "run") == create_frames("run", range(4))
@@ -68,6 +78,7 @@ def test_retired_receiver_that_is_stopped_stays_retired_and_fails_no_export(clus
     cluster.signal_node("receiver-2", signal.SIGKILL)
     destroy_registry(cluster)
     start_empty_registry(cluster)
+    wait_for_new_lists(cluster, 2)
     with wedgeline.connect(cluster.config_path) as client:
         wait_until(lambda: client.get_status().receivers[2].state == ReceiverState.RETIRED)
     report = export_cluster(select_receivers(cluster.config, 2), tmp_path / "export", None, tmp_path / "old.dump", 1)
@@ -83,7 +94,7 @@ def make_directory_unreadable(cluster, name):
 
 
 def remove_directory(cluster, name):
-    shutil.rmtree(cluster.directory / name)
+    shutil.rmtree((cluster.directory / name).rename(cluster.directory / "removed"), ignore_errors=True)
 
 
 def restart_on_empty_directory(cluster, name):

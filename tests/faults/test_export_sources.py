@@ -67,7 +67,7 @@ def lost_cluster(tmp_path_factory):
             staged.reprocess("again", metadata={"threshold": 9})
             destroy_registry(cluster)
             payload = encode_chunk(MetadataChunk(0, {"on": [False, False]}))  # This call was never committed.
-            pointer = ObjectPointer.create(timed.info.frame_set_id, timed.info.frame_set_id + 1000, payload)
+            pointer = ObjectPointer.create(timed.info.frame_set_id, 1 << 52, payload)  # No id is higher.
             client.records.write_objects([OutgoingObject(pointer, payload)], timed.info.primaries, 60)
         start_empty_registry(cluster)
         wait_for_earlier_records(cluster, True)

@@ -102,7 +102,7 @@ class Workload:
 
     def process_wedges(self):
         for processor in ("find", "index"):
-            if lease := self.client.claim_wedge(processor, timeout=0):
+            if lease := self.client.claim_wedge(processor, timeout=0, lease_duration=600):
                 lease.commit(b"result" * 200, hit_frames=list(lease.frame_numbers))
                 run_id = self.client.get_run(lease.run_name).info.run_id
                 self.examined_frames.setdefault(run_id, set()).update(lease.frame_numbers)
