@@ -11,3 +11,6 @@
 **Choice.** No total order exists, so none is invented. If a directory has a recovered manifest and any other, every reader merges them by the rule with which the export merges
 a dump and an archive (`formats/run_knowledge.py`). An archiver with a valid lease proves that the registry lives, and replaces the recovered manifest.
 Exports of earlier versions are recognized by `confirmed_frames`, which only they set, so they are merged too.
+
+**A wrong first version** took the names of the wedge files from the highest generation. One of 36 seeds of `test_each_run_has_the_newest_state_of_any_source` showed that a
+backup of a stage's `export frames`, whose files have other names, then hid 9 of 14 frames. The names with the most frames count now.

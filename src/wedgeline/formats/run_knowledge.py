@@ -254,6 +254,11 @@ def replace_lost_chunks(manifest: Manifest, lost_chunks: Mapping[int, list[tuple
     return replace(manifest, lost_chunks=lost_chunks or UNSET, lost_metadata_frames=list_intervals(frames) or UNSET)
 
 
+def _find_present_frames(manifest: Manifest) -> BitMap:
+    absent_frames = get_gap_frames(manifest.lost_frames + manifest.earlier_frames)
+    return manifest.get_saved_frames() - absent_frames - get_interval_numbers(manifest.discarded_frames)
+
+
 def merge_manifests(manifests: Sequence[Manifest]) -> Manifest:
     """Return the one manifest of a directory that has several of one run, among them a recovered one.
 
@@ -261,23 +266,26 @@ def merge_manifests(manifests: Sequence[Manifest]) -> Manifest:
     files. The generation is above that of each, so that no derived file of one of them passes for current.
     """
     recovered, found = [each for each in manifests if each.is_recovered], FoundFrames()
-    for manifest in recovered:
-        absences = manifest.gaps + manifest.lost_frames + manifest.earlier_frames
-        absent_frames = get_gap_frames(absences) | get_interval_numbers(manifest.discarded_frames)
-        found.frames |= BitMap(range(manifest.frame_count)) - absent_frames
+    # `export frames` names the wedge files of a reprocessed run differently. One set of names counts: the fullest.
+    primary = max(recovered, key=lambda each: len(_find_present_frames(each)))
+    for manifest in (each for each in recovered if each.data_name == primary.data_name):
+        absences = manifest.gaps + manifest.lost_frames
+        found.frames |= _find_present_frames(manifest)
         found.conflicting_frames |= get_interval_numbers(manifest.conflicting_frames)
         found.confirmed_frames |= get_interval_numbers(manifest.confirmed_frames or ())
         found.unreadable_frames |= group_gaps(absences).get(UNREADABLE_REASON, BitMap())
         found.has_unlisted_records |= UNLISTED_REASON in group_gaps(absences)
-    found.frames -= get_gap_frames(gap for each in recovered for gap in each.lost_frames)
+    found.frames -= get_gap_frames(
+        gap for each in recovered if each.data_name == primary.data_name for gap in each.lost_frames
+    )
     found.unreadable_frames -= found.frames
     knowledge = list(map(RunKnowledge.from_manifest, manifests))
     confirmed_ids = {key for each in recovered for key in each.confirmed_chunk_ids or ()}
     merged = replace(
-        create_manifest(recovered[0].descriptor, knowledge, knowledge, found),
+        create_manifest(primary.descriptor, knowledge, knowledge, found),
         generation=max(each.successor_generation for each in manifests),
-        data_name=recovered[0].data_name,
-        file_wedge_size=recovered[0].file_wedge_size,
+        data_name=primary.data_name,
+        file_wedge_size=primary.file_wedge_size,
         metadata_chunk_count=max(each.metadata_chunk_count for each in manifests),
         confirmed_chunk_ids=sorted(confirmed_ids) or UNSET,
         masked_chunk_ids=sorted({key for each in recovered for key in each.masked_chunk_ids or ()} - confirmed_ids)

@@ -153,3 +153,10 @@ def test_merge_keeps_every_field_of_a_manifest():
     assert fields.keys() == set(Manifest.__struct_fields__)
     merged = knowledge.merge_manifests([Manifest(**fields), Manifest(descriptor=DESCRIPTOR)])
     assert merged == Manifest(**fields | {"generation": 6})
+
+
+def test_merge_uses_the_wedge_files_that_have_the_most_frames():
+    backup = Manifest(descriptor=DESCRIPTOR, generation=1 << 32, data_name="stage", frame_count=2, confirmed_frames=[])
+    export = Manifest(descriptor=DESCRIPTOR, generation=1, data_name="run", frame_count=6, confirmed_frames=[])
+    merged = knowledge.merge_manifests([backup, export])
+    assert (merged.data_name, merged.frame_count, merged.gaps, merged.lost_frames) == ("run", 6, [], [])
