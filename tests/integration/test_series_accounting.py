@@ -162,7 +162,13 @@ def test_short_series_warns_until_its_count_is_confirmed(beamline, client):
     status = api.wait_for_result(name)
     assert (status["frame_count"], status["expected_frame_count"], status["missing_frame_count"]) == (4, 9, 0)
     assert status["health"] == "warning" and f"run finish {name} --frame-count 4" in status["summary"]
+
+    def get_listed_title():
+        return next(row["title"] for row in api.call("GET", "/runs?limit=10000")["runs"] if row["name"] == name)
+
+    assert get_listed_title() == "Fewer frames than armed"
     client.get_run(name).finish(4)
+    wait_until(lambda: get_listed_title() == "Complete")
     assert not get_warnings(client.get_run(name).get_status())
 
 
