@@ -15,6 +15,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [archiver-cost](decisions/archiver-cost.md): What the archiver costs for a byte, a wedge and a run
 - [archiving](decisions/archiving.md): Archiving, release and retention of hits
 - [autoscaling](decisions/autoscaling.md): Slurm jobs that follow the backlog
+- [busy-is-not-dead](decisions/busy-is-not-dead.md): A busy coordinator keeps its epoch
 - [capacity](decisions/capacity.md): Measuring capacity
 - [checkpoints](decisions/checkpoints.md): Checkpoints, and lost parts
 - [cluster-export](decisions/cluster-export.md): Exporting and purging the records of a lost registry
@@ -61,6 +62,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [jungfrau-calibration](decisions/jungfrau-calibration.md): A JUNGFRAU's counts are int16, and a raw run is converted by attaching a calibration
 - [jungfrau-conversion](decisions/jungfrau-conversion.md): One kernel converts JUNGFRAU pixels as the encoder asks for them
 - [jungfrau-gateway](decisions/jungfrau-gateway.md): A JUNGFRAU's ports through readers and assemblers
+- [jungfrau-matching](decisions/jungfrau-matching.md): A JUNGFRAU's pieces: join by number, mark every doubt, and keep the rest
 - [jungfrau-shedding](decisions/jungfrau-shedding.md): Overloaded JUNGFRAU readers shed a prefix of each period
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
@@ -82,7 +84,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [read-path](decisions/read-path.md): The read path
 - [reading-without-a-cluster](decisions/reading-without-a-cluster.md): One reading interface for a cluster and an archive
 - [receiver-copy-path](decisions/receiver-copy-path.md): The copy path of a receiver
+- [receivers-store-the-membership](decisions/receivers-store-the-membership.md): Every receiver stores the list of all receivers
 - [recorded-series-date](decisions/recorded-series-date.md): The registry records a run's series date
+- [recovered-manifests](decisions/recovered-manifests.md): The manifest of `export cluster` is merged with the others
 - [registry-layers](decisions/registry-layers.md): The registry's layers
 - [registry-loss-on-separate-hosts](decisions/registry-loss-on-separate-hosts.md): Recovery, reset, export and purge on separate hosts
 - [registry](decisions/registry.md): The registry
@@ -103,6 +107,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [sender-copy-path](decisions/sender-copy-path.md): The sender's cost for each byte and each frame
 - [sender-core](decisions/sender-core.md): The sender as a state machine
 - [sender-flow-control](decisions/sender-flow-control.md): Slow receivers, and overload
+- [series-accounting](decisions/series-accounting.md): A gateway accounts for lost series and lost settings
 - [series-by-ids](decisions/series-by-ids.md): The two ids select the run
 - [simulation](decisions/simulation.md): Deterministic simulation
 - [slow-receiver-trials](decisions/slow-receiver-trials.md): Beside a slow receiver, the others yield in trials
@@ -164,8 +169,10 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [archiver-replaces-unfinished-wedge-copy](bugs/archive/archiver-replaces-unfinished-wedge-copy.md): An archiver replaced a wedge file that was being put back
 - [archiver-resumes-in-old-copy](bugs/archive/archiver-resumes-in-old-copy.md): A paused archiver resumed in the old copy of a moved archive
 - [archiver-unlinks-unfinished-copy](bugs/archive/archiver-unlinks-unfinished-copy.md): An archiver unlinked a results file that was being put back
+- [background-checks-stopped](bugs/archive/background-checks-stopped.md): A hung probe, or one run's error, ended a background check
 - [confirmed-count-not-rearchived](bugs/archive/confirmed-count-not-rearchived.md): A confirmed frame count did not reach the archive until the scrub
 - [copies-green-with-lost-archive-file](bugs/archive/copies-green-with-lost-archive-file.md): "Copies" was green while released frames were lost
+- [copy-at-the-same-path](bugs/archive/copy-at-the-same-path.md): Archivers wrote to two copies of one archive
 - [copy-jobs-after-directory-change](bugs/archive/copy-jobs-after-directory-change.md): A run that 0.1.0 reprocessed was not archived after a change of `DIR`
 - [corrupt-chunk-in-master](bugs/archive/corrupt-chunk-in-master.md): An image with a corrupt compressed block failed reads of the master file
 - [corrupt-frame-rewrites-master](bugs/archive/corrupt-frame-rewrites-master.md): The archive's master file mapped a corrupt released frame, and was rewritten every 10 s
@@ -175,17 +182,25 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [delete-erases-only-copies](bugs/archive/delete-erases-only-copies.md): `run delete` erased the only copies without `--force`
 - [deleted-original-fails-repeats](bugs/archive/deleted-original-fails-repeats.md): Deleting a reprocessed original failed the repeats of its open sender
 - [deleted-parent-leaves-stage-open](bugs/archive/deleted-parent-leaves-stage-open.md): A stage stayed open after its parent was deleted during the series
+- [deletion-accepted-an-outdated-manifest](bugs/archive/deletion-accepted-an-outdated-manifest.md): `run delete` lost a label or a frame count that the files lacked
+- [deletion-accepted-other-directories](bugs/archive/deletion-accepted-other-directories.md): `run delete` and `verify` accepted files that were not the run's, or would not stay
 - [deletion-accepts-master-from-before-the-finish](bugs/archive/deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
+- [deletion-changed-other-runs](bugs/archive/deletion-changed-other-runs.md): A deletion changed the labels and the optional gaps of other runs
+- [deletion-dropped-a-quarantined-repeat](bugs/archive/deletion-dropped-a-quarantined-repeat.md): `run delete` removed acknowledged repeats that were quarantined
 - [deletion-drops-last-copies](bugs/archive/deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
 - [deletion-skips-added-metadata](bugs/archive/deletion-skips-added-metadata.md): `run delete` did not read back the added metadata of a run with a stage
 - [deletion-trusts-lost-link](bugs/archive/deletion-trusts-lost-link.md): A run was deleted while its directory had another run's only wedge file
 - [earlier-archive-hangs-during-read](bugs/archive/earlier-archive-hangs-during-read.md): An earlier archive that hangs during a read held a slot for ever
 - [earlier-archive-without-id](bugs/archive/earlier-archive-without-id.md): A restore forgot the frames in an earlier archive of 0.2.0
+- [empty-mount-point-was-green](bugs/archive/empty-mount-point-was-green.md): Status was ok while frames were released into an empty mount point
+- [exclusion-reason-permitted-a-discard](bugs/archive/exclusion-reason-permitted-a-discard.md): The text of an exclusion's reason permitted a discard
 - [export-json-undecodable-directory](bugs/archive/export-json-undecodable-directory.md): `export frames --json` crashed for a directory whose name is not UTF-8
 - [export-refuses-valid-input](bugs/archive/export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
+- [failing-run-stopped-all-releases](bugs/archive/failing-run-stopped-all-releases.md): One run that could not be archived stopped every release
 - [finish-outdates-the-result-index](bugs/archive/finish-outdates-the-result-index.md): `run delete` refused an intact export of results
 - [first-archiver-on-wrong-disk](bugs/archive/first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
 - [group-archives-share-names](bugs/archive/group-archives-share-names.md): The DIALS files of one group replaced those of another
+- [group-export-replaced-its-own-source](bugs/archive/group-export-replaced-its-own-source.md): `export results --archive --group` overwrote the last copy of the results
 - [growing-archive-reports-loss](bugs/archive/growing-archive-reports-loss.md): A healthy, growing archive reported lost frames
 - [guard-deletes-intact-log](bugs/archive/guard-deletes-intact-log.md): A guard deleted its intact log to join an older or empty quorum
 - [hit-rate-after-discards](bugs/archive/hit-rate-after-discards.md): The hit rate read 100% for wedges that were processed after their non-hits were discarded
@@ -203,7 +218,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [import-takes-other-run](bugs/archive/import-takes-other-run.md): `run import --name` took the frames of another run
 - [intact-earlier-archive-called-unreadable](bugs/archive/intact-earlier-archive-called-unreadable.md): Status called an intact earlier archive unreadable
 - [intact-old-files-called-damaged](bugs/archive/intact-old-files-called-damaged.md): Intact files of 0.2.0 counted as damaged
+- [job-writes-after-deletion](bugs/archive/job-writes-after-deletion.md): An archiver still wrote into a run's directory after `run delete` had returned
 - [keep-hits-destroys-frames](bugs/archive/keep-hits-destroys-frames.md): `--keep hits` destroyed frames that were not known to be blank
+- [keep-policy-changed-after-takeover](bugs/archive/keep-policy-changed-after-takeover.md): A refused `--keep hits` archiver was accepted after a takeover
 - [layout-change-discards-closed-partitions](bugs/archive/layout-change-discards-closed-partitions.md): A sender of a new layout cancels the close of earlier ones
 - [lost-stub-file-not-rewritten](bugs/archive/lost-stub-file-not-rewritten.md): A lost wedge file without hits was not written again from an export
 - [lost-stubs-block-release](bugs/archive/lost-stubs-block-release.md): Hits that were sent again after the loss of the archive were never released
@@ -219,6 +236,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [outdated-master-file](bugs/archive/outdated-master-file.md): The archive's master file stayed or became outdated
 - [put-back-file-replaces-releases](bugs/archive/put-back-file-replaces-releases.md): Putting a lost file back destroyed what had been released since
 - [put-under-deleted-prefix](bugs/archive/put-under-deleted-prefix.md): One transaction that etcd refuses stopped the registry for good
+- [read-errors-were-final](bugs/archive/read-errors-were-final.md): A read error stopped a run's jobs, or masked its frames, for good
 - [refused-deletion-reports-false-loss](bugs/archive/refused-deletion-reports-false-loss.md): A refused deletion made intact frames count as lost
 - [refused-frames-of-returned-sender](bugs/archive/refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [release-drops-crashed-senders-repeat](bugs/archive/release-drops-crashed-senders-repeat.md): A release destroyed the repeats of a crashed sender
@@ -237,10 +255,15 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [returned-results-file-stays-lost](bugs/archive/returned-results-file-stays-lost.md): Released results stayed lost after their one lost file was put back
 - [returned-stub-file-erases-frames](bugs/archive/returned-stub-file-erases-frames.md): Putting back a wedge file without hits erased frames that were released meanwhile
 - [sealed-repeat-counts-as-discarded](bugs/archive/sealed-repeat-counts-as-discarded.md): A repeat counted as discarded after its session had ended
+- [second-backup-replaces-the-first](bugs/archive/second-backup-replaces-the-first.md): A second backup can replace what the first has brought back
+- [second-slot-removes-calibration](bugs/archive/second-slot-removes-calibration.md): A second archiver slot removed an intact calibration for a moment
 - [slow-verify-clears-newer-loss](bugs/archive/slow-verify-clears-newer-loss.md): A slow `verify` cleared a newer loss report
 - [stale-copies-block-archived-reads](bugs/archive/stale-copies-block-archived-reads.md): Stale copies block reads of archived hits
 - [stubs-wait-for-dead-receiver](bugs/archive/stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
+- [tiny-wedges-released-first](bugs/archive/tiny-wedges-released-first.md): The tiny wedges of short runs kept the slots from freeing space
 - [two-unexplained-refusals](bugs/archive/two-unexplained-refusals.md): A refused deletion and refused drafts, which a soak test of 0.3.3 left unexplained
+- [unclassified-frame-counted-as-a-hit](bugs/archive/unclassified-frame-counted-as-a-hit.md): One unclassified frame got a run without hits discarded
+- [unexamined-frames-discarded](bugs/archive/unexamined-frames-discarded.md): Frames that no processor had examined were discarded
 - [unreported-repeat-counts-as-discarded](bugs/archive/unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
 - [unverified-hdf5-metadata](bugs/archive/unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bugs/archive/upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
@@ -249,21 +272,29 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [verify-leaves-the-loss-warning](bugs/archive/verify-leaves-the-loss-warning.md): `verify` reported lost results, but never cleared the report
 - [verify-reads-an-export-for-the-archive](bugs/archive/verify-reads-an-export-for-the-archive.md): An export hid a corrupt archive file from `verify`
 - [wedge-file-times](bugs/archive/wedge-file-times.md): `--transform` dropped the times of images, and the manual did not say which frame a time belongs to
+- [write-error-published-a-wrong-master](bugs/archive/write-error-published-a-wrong-master.md): One failed write gave a wrong master file with a valid checksum
 - [wrong-archive-loss-status](bugs/archive/wrong-archive-loss-status.md): Status missed a lost archive file, and reported intact ones as lost
 
 ## Bugs: clients
 
+- [bluesky-labels-and-waits](bugs/clients/bluesky-labels-and-waits.md): The Bluesky device labelled runs with offsets, and withdrew settings in transit
 - [bluesky-prepare-fails-the-plan](bugs/clients/bluesky-prepare-fails-the-plan.md): The Bluesky device failed plans that it should have continued
 - [calls-after-main-thread](bugs/clients/calls-after-main-thread.md): Reads and commits failed once the main thread had ended
 - [close-during-finalization-hangs](bugs/clients/close-during-finalization-hangs.md): Closing a sender during the interpreter's exit blocked for ever
 - [close-in-handler-during-image-copy](bugs/clients/close-in-handler-during-image-copy.md): `close` in a signal handler waited for ever during `send_image`
+- [close-in-handler-under-future-locks](bugs/clients/close-in-handler-under-future-locks.md): `close` in a signal handler waited for ever if the handler had interrupted a method of a future
 - [close-in-handler-under-other-locks](bugs/clients/close-in-handler-under-other-locks.md): `close` in a signal handler waited for ever during `get_status` or the first `send_image`
 - [close-in-signal-handler](bugs/clients/close-in-signal-handler.md): `Sender.close` in a signal handler could wait for ever
 - [concurrent-close](bugs/clients/concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
 - [connect-exceeds-timeout](bugs/clients/connect-exceeds-timeout.md): `connect` waited for a name server beyond its timeout
+- [corrupt-upload-is-final](bugs/clients/corrupt-upload-is-final.md): One corrupted packet failed a commit or `create_run`
+- [csv-row-equal-to-header](bugs/clients/csv-row-equal-to-header.md): A row of a timing file that equalled the header was skipped
+- [csv-trailing-comment](bugs/clients/csv-trailing-comment.md): A comment at the end of a row was stored as part of a text
 - [default-channel-mask](bugs/clients/default-channel-mask.md): The default channel got another channel's mask
 - [destructor-at-exit-times-out](bugs/clients/destructor-at-exit-times-out.md): A call after the last exit handler timed out
 - [documented-signatures](bugs/clients/documented-signatures.md): The manual gave `commit` another order of parameters
+- [exist-ok-fails-after-stage-deletion](bugs/clients/exist-ok-fails-after-stage-deletion.md): `create_run(exist_ok=True)` failed after a stage was deleted
+- [fork-during-first-send](bugs/clients/fork-during-first-send.md): A child that was forked during another thread's first `send_image` hung
 - [frame-table-differs-from-groups](bugs/clients/frame-table-differs-from-groups.md): The frame table and the groups disagreed about a frame's value
 - [halt-shown-as-closed-port](bugs/clients/halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
 - [hung-second-disk-stops-sender](bugs/clients/hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
@@ -274,22 +305,32 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [json-with-byte-order-mark](bugs/clients/json-with-byte-order-mark.md): JSON with a byte order mark was not parsed
 - [malformed-arguments](bugs/clients/malformed-arguments.md): Malformed arguments were stored, or raised the wrong errors
 - [metadata-block-overflow](bugs/clients/metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
+- [metadata-values-change](bugs/clients/metadata-values-change.md): Metadata lost its unit, or had two group names
 - [mixed-metadata-text](bugs/clients/mixed-metadata-text.md): Equal metadata values had different texts in a master file
+- [nan-masks-a-wedge](bugs/clients/nan-masks-a-wedge.md): One NaN in a result masked its whole wedge in the frame table
+- [open-archive-omits-runs](bugs/clients/open-archive-omits-runs.md): `open_archive` omitted a nested archive, and failed for a run named like a manifest directory
+- [oversize-frame-blocks-retries](bugs/clients/oversize-frame-blocks-retries.md): One frame that fitted on no disk blocked the smaller ones
 - [pools-exceed-memory-limit](bugs/clients/pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
+- [read-error-counts-as-final-loss](bugs/clients/read-error-counts-as-final-loss.md): A passing read error counted as a final loss
 - [read-of-added-metadata-after-a-takeover](bugs/clients/read-of-added-metadata-after-a-takeover.md): A read of added metadata failed if the registry learned of a loss only after the listing
 - [read-waits-for-each-receiver-of-a-dead-domain](bugs/clients/read-waits-for-each-receiver-of-a-dead-domain.md): A read waited for each receiver of a dead failure domain in turn
 - [repair-takes-space-of-senders](bugs/clients/repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
 - [repair-takes-space-of-unordered-sender](bugs/clients/repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks (open)
 - [repeats-fill-the-sender-buffer](bugs/clients/repeats-fill-the-sender-buffer.md): Duplicates fill a sender's buffer during a registry outage
 - [replaced-sender-returns](bugs/clients/replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
+- [reprocess-restores-excluded-frames](bugs/clients/reprocess-restores-excluded-frames.md): `run reprocess` took back the frames that an operator had excluded
+- [reservation-expires-during-stage-uploads](bugs/clients/reservation-expires-during-stage-uploads.md): A run's reservation expired while the attachments of its stages were stored
 - [retries-keep-a-stale-membership](bugs/clients/retries-keep-a-stale-membership.md): A client that retried a write never learned of new receivers
 - [run-metadata-changed-silently](bugs/clients/run-metadata-changed-silently.md): `create_run` changed metadata that is not JSON data
+- [send-image-swallows-interrupts](bugs/clients/send-image-swallows-interrupts.md): `send_image` swallowed a tenth of the interrupts
+- [sender-applies-older-membership](bugs/clients/sender-applies-older-membership.md): A sender that opened during a change of the membership could abort
 - [sender-misses-interrupt](bugs/clients/sender-misses-interrupt.md): A waiting sender could miss Ctrl-C
 - [sender-queue-starves-repair](bugs/clients/sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
 - [short-future-timeout-never-expires](bugs/clients/short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
 - [sigpipe-kills-sender](bugs/clients/sigpipe-kills-sender.md): A receiver's death killed the sender's program
 - [silently-wrong-geometry](bugs/clients/silently-wrong-geometry.md): Wrong geometry passed without a message
 - [slow-holder-behind-a-dead-domain](bugs/clients/slow-holder-behind-a-dead-domain.md): A read waited for 32 dead receivers before it asked a slow holder again
+- [slow-holder-misses-every-retry](bugs/clients/slow-holder-misses-every-retry.md): A slow holder behind a dead failure domain still failed reads
 - [slow-name-server](bugs/clients/slow-name-server.md): A slow name server stopped every connection, and crashed programs at exit
 - [timed-queue-waits](bugs/clients/timed-queue-waits.md): A signal handler disabled the timeouts of the worker's supervisor and of `shed_frames`
 - [timeout-despite-progress](bugs/clients/timeout-despite-progress.md): Frames timed out on a slow link while acknowledgments kept arriving
@@ -363,15 +404,20 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: gateway
 
+- [api-changes-the-run-that-took-the-name](bugs/gateway/api-changes-the-run-that-took-the-name.md): After a name collision, a scan's calls changed the other run
 - [blocked-attachment-file](bugs/gateway/blocked-attachment-file.md): One blocked `--attach` file cost later series every attachment
 - [blocked-readers-left-status-ok](bugs/gateway/blocked-readers-left-status-ok.md): Status stayed `ok` while a JUNGFRAU's images were dropped
 - [blocked-writers-stop-new-series](bugs/gateway/blocked-writers-stop-new-series.md): Writers that waited for the registry stopped new series
+- [calibration-input-misread](bugs/gateway/calibration-input-misread.md): `calibrate` and the gateway misread or refused ordinary input
 - [command-line-continuation](bugs/gateway/command-line-continuation.md): A line continuation in `--command` became an argument
 - [continuation-angle](bugs/gateway/continuation-angle.md): A continuation was exported with the angle and time of image 0
 - [continuation-with-two-origins](bugs/gateway/continuation-with-two-origins.md): A continuation had files with two time origins after the upgrade
+- [conversion-with-another-energy](bugs/gateway/conversion-with-another-energy.md): Frames were converted with the energy of another point
+- [converted-run-names-absent-calibration](bugs/gateway/converted-run-names-absent-calibration.md): Converted runs named a calibration's run that did not exist
 - [deferral-outlasts-the-series](bugs/gateway/deferral-outlasts-the-series.md): A complete series stayed unsaved for 30 s
 - [deferred-start-joins-previous-series](bugs/gateway/deferred-start-joins-previous-series.md): A deferred start message joined the previous series
 - [delayed-endpoint](bugs/gateway/delayed-endpoint.md): A series was closed while a lagging connection held a part of it
+- [delays-in-an-outage](bugs/gateway/delays-in-an-outage.md): In an outage, a late end message delayed SIGTERM by ten minutes, and open waits delayed a `PUT`
 - [deleted-part-loses-start](bugs/gateway/deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
 - [deletion-without-the-shared-calibration](bugs/gateway/deletion-without-the-shared-calibration.md): `run delete` accepted an export that lacked a short run's calibration
 - [detector-link-outage](bugs/gateway/detector-link-outage.md): An outage of the detector's link lost its queued images
@@ -379,45 +425,66 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
 - [excluded-losses-were-green](bugs/gateway/excluded-losses-were-green.md): Half of a JUNGFRAU run was lost, and status, log, metrics and exit status showed nothing
+- [foreign-image-format](bugs/gateway/foreign-image-format.md): A foreign `image_format` in a start message lost its series
+- [frames-wait-for-the-calibration](bugs/gateway/frames-wait-for-the-calibration.md): No frame was saved until a large calibration was
 - [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series (open)
 - [gateway-drops-too-many](bugs/gateway/gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bugs/gateway/gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [green-after-lost-acquisitions](bugs/gateway/green-after-lost-acquisitions.md): Status stayed green after whole JUNGFRAU acquisitions were lost
 - [header-that-other-fields-contradict](bugs/gateway/header-that-other-fields-contradict.md): Wrong JUNGFRAU headers were believed although other fields contradicted them
+- [high-gain-converted-with-g0](bugs/gateway/high-gain-converted-with-g0.md): High-gain frames were converted with G0
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [import-loses-incomplete-count](bugs/gateway/import-loses-incomplete-count.md): An imported JUNGFRAU run had no incomplete frames
 - [interrupt-at-start-of-close](bugs/gateway/interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
+- [killed-gateway-loses-series](bugs/gateway/killed-gateway-loses-series.md): A killed gateway's series left no run, gap or warning
 - [killed-gateway-tail](bugs/gateway/killed-gateway-tail.md): A killed gateway's last images were not a gap
 - [late-image-joins-next-series](bugs/gateway/late-image-joins-next-series.md): After a malformed message, a late image was stored in the next series
 - [late-run-hides-next-series](bugs/gateway/late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bugs/gateway/late-start-message.md): A late start message split its series
 - [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [lost-start-with-repeated-ids](bugs/gateway/lost-start-with-repeated-ids.md): Two series with the same ids shared a run, unmarked, if a start message was lost
+- [metadata-keys-in-the-log](bugs/gateway/metadata-keys-in-the-log.md): A metadata key such as `filename` made `wait` hang for good
+- [missed-trigger-mixes-exposures](bugs/gateway/missed-trigger-mixes-exposures.md): A missed trigger, or unequal counters, mixed two exposures in frames that looked whole
 - [next-run-ready-without-subscription](bugs/gateway/next-run-ready-without-subscription.md): `PUT /next-run` reported a JUNGFRAU's gateway as ready before it had subscribed
 - [outlying-frame-number](bugs/gateway/outlying-frame-number.md): One wrong JUNGFRAU header created a run, or cost its port's later pieces
+- [overlapping-gateways-split-run](bugs/gateway/overlapping-gateways-split-run.md): A successor that overlapped with its predecessor paused and split a JUNGFRAU's run
+- [padded-piece-taken-for-data](bugs/gateway/padded-piece-taken-for-data.md): slsReceiver's padded pieces were taken for the detector's data
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
 - [pieces-queued-for-a-lost-host](bugs/gateway/pieces-queued-for-a-lost-host.md): Readers kept the pieces for a lost host's assemblers for five minutes
+- [received-pieces-thrown-away](bugs/gateway/received-pieces-thrown-away.md): Received pieces were thrown away
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
+- [restarted-numbers-join-acquisitions](bugs/gateway/restarted-numbers-join-acquisitions.md): With restarted numbers, the pieces of two acquisitions were joined
 - [runs-of-a-scan-out-of-order](bugs/gateway/runs-of-a-scan-out-of-order.md): The runs of a JUNGFRAU scan were named and listed out of order
+- [runs-that-are-not-as-asked](bugs/gateway/runs-that-are-not-as-asked.md): Status and `wait` accepted runs that were short, unprocessed or without an attachment
 - [scan-with-a-lagging-port](bugs/gateway/scan-with-a-lagging-port.md): A scan with restarted numbers was split by a lagging port, and could be mixed by one that had missed an acquisition
 - [scan-with-bunch-ids](bugs/gateway/scan-with-bunch-ids.md): A scan with restarted numbers was split despite its bunch ids, and a late port lost its first acquisitions
 - [second-address-loses-start](bugs/gateway/second-address-loses-start.md): A late image cost the next series its start message
 - [series-across-an-outage](bugs/gateway/series-across-an-outage.md): A series across the start or the end of an outage
+- [service-stop-drops-acquisitions](bugs/gateway/service-stop-drops-acquisitions.md): SIGTERM to every process of a JUNGFRAU's gateway dropped received acquisitions
+- [settings-pass-to-a-later-series](bugs/gateway/settings-pass-to-a-later-series.md): A series got another point's name, sample and geometry
 - [short-run-without-its-calibration](bugs/gateway/short-run-without-its-calibration.md): The directory of a short JUNGFRAU run lacked its calibration
+- [small-loss-detaches-port](bugs/gateway/small-loss-detaches-port.md): A small loss or a reboot cost whole modules
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
 - [wait-returns-run-that-took-the-name](bugs/gateway/wait-returns-run-that-took-the-name.md): The API's wait returned another run while the gateway did not answer
+- [watermark-of-a-later-segment-lost](bugs/gateway/watermark-of-a-later-segment-lost.md): A reader could forget that its port had ended
 - [whole-run-stays-open-after-kill](bugs/gateway/whole-run-stays-open-after-kill.md): A gateway's kill just after a whole series left its run open
 
 ## Bugs: merging
 
+- [blank-images-look-like-duplicates](bugs/merging/blank-images-look-like-duplicates.md): Two runs that began with blank images were refused as duplicates
 - [blocked-wedges-omitted-silently](bugs/merging/blocked-wedges-omitted-silently.md): `merge` silently omitted the wedges that a gap blocks
+- [exclude-keeps-stage](bugs/merging/exclude-keeps-stage.md): `merge --where ... --exclude RUN` merged that run's stage
+- [follow-skips-reordered-batch](bugs/merging/follow-skips-reordered-batch.md): `merge --follow --archive` skipped a batch that was copied after a later one
+- [import-merged-twice-without-pixels](bugs/merging/import-merged-twice-without-pixels.md): A run and its import were merged twice from an archive without pixels
+- [late-frames-omitted-silently](bugs/merging/late-frames-omitted-silently.md): `merge` and the frame table omitted late frames without a warning
 - [merge-counts-import-twice](bugs/merging/merge-counts-import-twice.md): `merge` counted a run and its import twice
 - [merge-counts-sparse-import-twice](bugs/merging/merge-counts-sparse-import-twice.md): A run and the import of its hits were merged twice
 - [merge-dials-centering](bugs/merging/merge-dials-centering.md): `merge` took DIALS crystals in I2 for C-centered
@@ -425,6 +492,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [merge-omits-results-after-drain](bugs/merging/merge-omits-results-after-drain.md): `merge --follow` omitted the later results of a drained run
 - [mtz-label-with-comment-character](bugs/merging/mtz-label-with-comment-character.md): libccp4 could not open an MTZ file with a group such as "5 ps"
 - [mtz-mean-without-sigma](bugs/merging/mtz-mean-without-sigma.md): cctbx loaded no array from the MTZ file of `merge`
+- [outputs-omit-facts](bugs/merging/outputs-omit-facts.md): An MTZ file did not name its groups, and exports did not mention an uncertain count
 - [page-ignores-late-values](bugs/merging/page-ignores-late-values.md): The page's merge ignored values that were added to a drained run
 
 ## Bugs: receivers
@@ -434,11 +502,13 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [bursts-starve-repair](bugs/receivers/bursts-starve-repair.md): A sender's bursts starved repair
 - [corrupt-leader-spreads](bugs/receivers/corrupt-leader-spreads.md): Rejoining registry nodes copied a corrupt leader's database
 - [delayed-drop-erases-repeat](bugs/receivers/delayed-drop-erases-repeat.md): A delayed drop erased frames that were acknowledged after their release
+- [drain-counts-corrupt-copy](bugs/receivers/drain-counts-corrupt-copy.md): `drain` counted a copy that nobody had read
 - [drain-of-absent-disk](bugs/receivers/drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
 - [empty-disk-erases-repeat](bugs/receivers/empty-disk-erases-repeat.md): An empty disk made the other copy of a repeat count as stale
 - [empty-mount-points](bugs/receivers/empty-mount-points.md): Receivers acknowledged frames into empty mount points
 - [foreign-directory-finalized](bugs/receivers/foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
 - [host-name-splits-domain](bugs/receivers/host-name-splits-domain.md): Two names of one host were two failure domains
+- [hung-disk-delays-frames](bugs/receivers/hung-disk-delays-frames.md): One hung disk delayed frames by 20 s with two failure domains
 - [hung-disk-holds-buffer-pool](bugs/receivers/hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
 - [hung-disk-starves-repair](bugs/receivers/hung-disk-starves-repair.md): Records on a hung disk stalled the repair of the receiver's other disks
 - [late-mount-after-disk-migration](bugs/receivers/late-mount-after-disk-migration.md): After a move to a drive, frames were written below its late mount
@@ -446,6 +516,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [old-absent-disk-blocks](bugs/receivers/old-absent-disk-blocks.md): A disk that had left long before blocked seals, deletions and adoption
 - [old-drive-hides-accepted-copy](bugs/receivers/old-drive-hides-accepted-copy.md): An old drive hid its accepted copy
 - [path-drops-large-packets](bugs/receivers/path-drops-large-packets.md): No wedge completed over a path that dropped only large packets
+- [queues-without-a-bound](bugs/receivers/queues-without-a-bound.md): Two queues grew for as long as a fault lasted
 - [read-only-disk-abandoned](bugs/receivers/read-only-disk-abandoned.md): A read-only disk was abandoned because of its own copies
 - [receiver-resource-and-name-checks](bugs/receivers/receiver-resource-and-name-checks.md): Three smaller faults of a receiver
 - [repair-shortfall-without-second-domain](bugs/receivers/repair-shortfall-without-second-domain.md): Status said that repair lacked space on nearly empty disks
@@ -454,6 +525,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [single-copies-unreported-or-unrepaired](bugs/receivers/single-copies-unreported-or-unrepaired.md): Status omitted frames with one copy, and nearly full disks repaired nothing
 - [slow-readers-hold-read-pool](bugs/receivers/slow-readers-hold-read-pool.md): Four slow readers held a receiver's read pool
 - [small-frames-block-repair](bugs/receivers/small-frames-block-repair.md): An open run of small frames stopped repair on nearly empty disks
+- [spool-read-error-ends-receiver](bugs/receivers/spool-read-error-ends-receiver.md): A read error of a spool file ended the receiver with SIGBUS
 - [startup-drops-valid-copy](bugs/receivers/startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
 - [starved-reads](bugs/receivers/starved-reads.md): Reads starved beside ingest
 - [swapped-starts-when-ids-begin-to-repeat](bugs/receivers/swapped-starts-when-ids-begin-to-repeat.md): Two series swapped their start messages when their ids began to repeat
@@ -467,27 +539,42 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [buffered-frames-called-missing](bugs/registry/buffered-frames-called-missing.md): After `finish`, a live sender's buffered frames were missing, and the run was drained
 - [claims-depose-coordinator](bugs/registry/claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [corrupt-database-blocks-restart](bugs/registry/corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
+- [drain-passes-over-every-series](bugs/registry/drain-passes-over-every-series.md): A drain blocked a coordinator that kept 10,000 runs
 - [empty-member-list-ends-guard](bugs/registry/empty-member-list-ends-guard.md): An empty member list ended a registry node
 - [empty-voter-omits-learner](bugs/registry/empty-voter-omits-learner.md): The registry stayed down after a power loss during a rejoin, plus one lost disk
+- [exclusions-split-from-their-run](bugs/registry/exclusions-split-from-their-run.md): A takeover could start a reprocessed run without its non-hits
+- [expired-reservation-creates-run](bugs/registry/expired-reservation-creates-run.md): `create_run` succeeded with attachments that the cluster had deleted
 - [failing-run-jobs-starve-wedges](bugs/registry/failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
 - [followers-skip-unreachable-records](bugs/registry/followers-skip-unreachable-records.md): A following export listed intact records as lost
+- [forced-finish-exceeds-transaction](bugs/registry/forced-finish-exceeds-transaction.md): `finish --force` with 4,096 partitions exceeded etcd's limit on operations
 - [full-assessment-causes-takeovers](bugs/registry/full-assessment-causes-takeovers.md): With 192 receivers and 16 senders, each takeover caused the next
 - [full-directory-blocks-registry-state](bugs/registry/full-directory-blocks-registry-state.md): One full directory kept the registry's state from a receiver's other directories
 - [hidden-errors-and-growth](bugs/registry/hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
+- [high-frame-numbers-cause-takeovers](bugs/registry/high-frame-numbers-cause-takeovers.md): Frame numbers near 2^28 and one absent sender caused takeovers
+- [hits-only-runs-block-takeover](bugs/registry/hits-only-runs-block-takeover.md): Kept hits-only runs of one-frame wedges stopped the registry for good
 - [lease-names-another-run](bugs/registry/lease-names-another-run.md): A lease had the name of another run after a restore
+- [lists-limited-by-count](bugs/registry/lists-limited-by-count.md): Replies were limited by count, so long lists failed for good or were cut silently
 - [omit-damaged-prints-traceback](bugs/registry/omit-damaged-prints-traceback.md): A successful `registry restore --omit-damaged` printed a traceback
+- [overload-executes-abandoned-calls](bugs/registry/overload-executes-abandoned-calls.md): An overloaded coordinator executed abandoned calls, and let leases expire
 - [parked-claims-in-one-turn](bugs/registry/parked-claims-in-one-turn.md): All parked claims were answered in one turn of the event loop
 - [priority-change-starves-run](bugs/registry/priority-change-starves-run.md): A lowered priority starved a run
 - [quota-forgets-buffered-frames](bugs/registry/quota-forgets-buffered-frames.md): A full registry forgot the buffered frames of a crashed sender
+- [receiver-loss-causes-takeovers](bugs/registry/receiver-loss-causes-takeovers.md): The loss of a failure domain started a series of takeovers, which stopped repair
 - [recovery-port-taken](bugs/registry/recovery-port-taken.md): A recovery lost its port, and blamed the database
 - [recovery-reuses-epoch](bugs/registry/recovery-reuses-epoch.md): A second recovery or restore reuses an epoch
 - [refused-transaction-retried](bugs/registry/refused-transaction-retried.md): A transaction that etcd refuses permanently was retried as an outage
+- [removed-label-returns](bugs/registry/removed-label-returns.md): A label that a stage had removed came back
+- [repeated-metadata-blocks-coordinator](bugs/registry/repeated-metadata-blocks-coordinator.md): Adding a growing timing file again and again caused takeovers
 - [replaced-host-and-concurrent-recovery](bugs/registry/replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
 - [restart-of-many-receivers-never-ends](bugs/registry/restart-of-many-receivers-never-ends.md): After a restart of 192 receivers, the coordinator did not recover
 - [slow-etcd-renews-leases](bugs/registry/slow-etcd-renews-leases.md): A slow etcd renewed a paused worker's lease for ever
+- [stage-results-prolong-takeover](bugs/registry/stage-results-prolong-takeover.md): Each kept stage prolonged a takeover
+- [stuck-learner-blocks-rejoins](bugs/registry/stuck-learner-blocks-rejoins.md): One node that could not catch up cost every restarted node its vote
 - [takeover-ends-space-reservation](bugs/registry/takeover-ends-space-reservation.md): Repair takes the space of a sender that is paused across a takeover (open)
 - [takeover-forgets-skipped-frames](bugs/registry/takeover-forgets-skipped-frames.md): A skipping sender that was paused across a takeover stopped repair
 - [takeover-keeps-dead-lease](bugs/registry/takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
+- [takeover-reads-small-and-large-records-slowly](bugs/registry/takeover-reads-small-and-large-records-slowly.md): A takeover read a stage's 323 records in pages of 64, and failing wedges in pages of 10,000
+- [unbounded-queues-of-the-coordinator](bugs/registry/unbounded-queues-of-the-coordinator.md): The coordinator's queues had limits only for each connection
 - [unchecked-message-headers](bugs/registry/unchecked-message-headers.md): One flipped bit in a message lost an acknowledged frame
 - [unchecked-registry-records](bugs/registry/unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
 - [wedges-wait-for-operator](bugs/registry/wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
@@ -504,15 +591,30 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [corrupt-forgotten-frame](bugs/restore/corrupt-forgotten-frame.md): One corrupt forgotten frame held an adoption for ever
 - [corrupt-repeat-blocks-adoption](bugs/restore/corrupt-repeat-blocks-adoption.md): One corrupt forgotten repeat blocked the adoption of its run
 - [cursor-after-restore](bugs/restore/cursor-after-restore.md): A result iterator silently mixed two histories across a restore
+- [damaged-manifest-ignored](bugs/restore/damaged-manifest-ignored.md): The export and the import ignored a damaged manifest
+- [deleted-run-takes-the-name](bugs/restore/deleted-run-takes-the-name.md): A deleted stage or reprocessed run took the live run's directory
 - [deletion-hides-unadopted-run](bugs/restore/deletion-hides-unadopted-run.md): The deletion of a later run kept an unadopted run from returning
+- [export-drops-exclusions](bugs/restore/export-drops-exclusions.md): The export dropped exclusions, and kept a pause that had ended
+- [export-fails-for-good](bugs/restore/export-fails-for-good.md): `export cluster` failed for good, and could export a refused call
+- [export-hides-failed-disks](bugs/restore/export-hides-failed-disks.md): A disk that failed during an export or a purge counted as empty
+- [export-skips-added-receivers](bugs/restore/export-skips-added-receivers.md): `export cluster` skipped receivers that its cluster file lacked
 - [foreign-dump](bugs/restore/foreign-dump.md): A restore accepted another cluster's dump
 - [forget-during-adoption](bugs/restore/forget-during-adoption.md): `archive --forget` during an adoption left discarded frames unexcluded
 - [forgotten-repeats-count-as-discarded](bugs/restore/forgotten-repeats-count-as-discarded.md): Forgotten repeats counted as discarded while their archive was unmounted
 - [forgotten-run-reported-as-deleted](bugs/restore/forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
+- [import-hides-what-a-migration-could-not-know](bugs/restore/import-hides-what-a-migration-could-not-know.md): An import said nothing of what a migration could not know
+- [import-takes-stage-from-older-export](bugs/restore/import-takes-stage-from-older-export.md): An import took a stage from an older export
 - [interrupted-restore](bugs/restore/interrupted-restore.md): An interrupted restore left an empty registry in service
 - [merge-keeps-forgotten-results](bugs/restore/merge-keeps-forgotten-results.md): `merge --follow` ended with results that a restore had forgotten
 - [newer-dump-excludes-later-frames](bugs/restore/newer-dump-excludes-later-frames.md): A newer dump erased or hid frames that were sent after the restore of an older one
 - [no-dump-unreachable-frames](bugs/restore/no-dump-unreachable-frames.md): Without a dump, the loss of every registry disk made intact frames unreachable
+- [old-result-covers-later-frames](bugs/restore/old-result-covers-later-frames.md): A result from an older dump made later frames non-hits
+- [old-wedge-files-lose-value-types](bugs/restore/old-wedge-files-lose-value-types.md): Wedge files from before 0.4.1 gave `1` for `True`
+- [older-state-replaces-newer-manifest](bugs/restore/older-state-replaces-newer-manifest.md): An older state replaced a newer manifest
+- [only-record-of-a-registry-hidden](bugs/restore/only-record-of-a-registry-hidden.md): Three commands hid or destroyed the only record of a registry
+- [outdated-disk-passes-after-reset](bugs/restore/outdated-disk-passes-after-reset.md): After a reset, outdated files passed for a receiver's disk
+- [purge-accepts-unnamed-directory](bugs/restore/purge-accepts-unnamed-directory.md): The purge took `unnamed-ID/` for the copy of a named run
+- [recorded-loss-erased](bugs/restore/recorded-loss-erased.md): The export and the import erased a recorded loss
 - [recovered-run-attachments](bugs/restore/recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bugs/restore/recovered-run-lacks-geometry.md): A recovered run was exported without its mask and geometry
 - [refused-metadata-call-is-exported](bugs/restore/refused-metadata-call-is-exported.md): `export cluster` exported a part of a refused call of `add_frame_metadata`
@@ -553,13 +655,19 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: status
 
+- [archived-frames-called-unreachable](bugs/status/archived-frames-called-unreachable.md): Archived frames were "unreachable" while their two receivers were down
 - [check-passes-for-stuck-run](bugs/status/check-passes-for-stuck-run.md): `status --check` passed for runs that only an operator could end
 - [dashboard-redirect](bugs/status/dashboard-redirect.md): The dashboard redirected a request without its secret to the secret URL
 - [drained-runs-delay-outage-warning](bugs/status/drained-runs-delay-outage-warning.md): Drained runs delayed the outage warning of a merge
 - [expiring-leases-never-critical](bugs/status/expiring-leases-never-critical.md): A run whose leases all expired was never critical
 - [first-results-not-recent](bugs/status/first-results-not-recent.md): The hit rate of the last 10 s omitted a run's first results
+- [forecast-omits-padding](bugs/status/forecast-omits-padding.md): "Disks full in" was 2 to 3.5 times too long for frames of 1 to 4 kB
+- [green-before-stage-is-drained](bugs/status/green-before-stage-is-drained.md): A run was green while its stage had most of its work left, or while it indexed nothing
 - [green-status-during-faults](bugs/status/green-status-during-faults.md): Status was green during faults, and misleading otherwise
+- [hit-rate-of-selected-frames](bugs/status/hit-rate-of-selected-frames.md): The hit rate was 100% for frames that had been selected as hits
 - [hung-disk-stays-healthy](bugs/status/hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
+- [idle-slots-not-counted](bugs/status/idle-slots-not-counted.md): After failed attempts, live slots were not counted as workers
+- [misleading-texts-of-the-page](bugs/status/misleading-texts-of-the-page.md): Small faults of status and the page misled their readers
 - [nothing-integrated](bugs/status/nothing-integrated.md): A run in which every crystal failed was "ok"
 - [old-results-recent-after-drain](bugs/status/old-results-recent-after-drain.md): The hit rate of the last 10 s covered a whole run
 - [oversized-frame-summary](bugs/status/oversized-frame-summary.md): A frame summary could exceed etcd's transaction size
@@ -580,6 +688,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 ## Bugs: workers
 
 - [autoscaler-counts-refused-workers](bugs/workers/autoscaler-counts-refused-workers.md): The autoscaler counted an idle worker with another fingerprint as capacity
+- [autoscaler-keeps-refused-job](bugs/workers/autoscaler-keeps-refused-job.md): `autoscale` replaced no lost job while a refused one idled
+- [autoscaler-on-current-slurm](bugs/workers/autoscaler-on-current-slurm.md): `autoscale` worked on no Slurm since 23.02, and leaked jobs in a federation
 - [autoscaler-refuses-valid-scripts](bugs/workers/autoscaler-refuses-valid-scripts.md): The autoscaler refused a quoted `-a`, and misreported a UTF-16 script
 - [caught-read-error](bugs/workers/caught-read-error.md): A caught MemoryError in a frame read committed a partial result
 - [crystal-counts-outside-wedge](bugs/workers/crystal-counts-outside-wedge.md): `crystal_counts` accepts a frame outside the wedge (open)
@@ -604,7 +714,11 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [master-descriptor-limit](bugs/workers/master-descriptor-limit.md): Open: one open dataset cannot read more wedge files than the process has descriptors
 - [other-python-syntax-hides-imports](bugs/workers/other-python-syntax-hides-imports.md): A script with the syntax of another Python hid its imports from the digest
 - [output-read-early](bugs/workers/output-read-early.md): A program's output was read before its end, or was truncated by a full disk
+- [packages-and-programs-mixed-results](bugs/workers/packages-and-programs-mixed-results.md): Two versions of a package or program mixed unnoticed, and two kinds of program were refused for ever
+- [peakfinder-calls-spots-non-hits](bugs/workers/peakfinder-calls-spots-non-hits.md): `peakfinder` took saturated, dense and faint spots for blank frames
+- [peakfinder-false-peaks](bugs/workers/peakfinder-false-peaks.md): Hot pixels and cut spots made false hits
 - [prefetch-timeout-under-gil](bugs/workers/prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
+- [program-failures-counted-as-non-hits](bugs/workers/program-failures-counted-as-non-hits.md): Some failures of CrystFEL and DIALS counted as non-hits or as unindexable
 - [removed-scratch-directory](bugs/workers/removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
 - [reopened-standard-output](bugs/workers/reopened-standard-output.md): A program that reopens its standard output has a truncated result accepted
 - [resized-standard-output-is-refused](bugs/workers/resized-standard-output-is-refused.md): A program that only resized its standard output was refused (open in part)

@@ -213,7 +213,7 @@ MUTATIONS = {
             and not isinstance(request, control.GetRegistryIdentity)  # A receiver needs this answer to start.
         ):
             from types import SimpleNamespace
-            pending_call = SimpleNamespace(deadline=0, position=Position())
+            pending_call = SimpleNamespace(deadline=0, arrival_time=0, position=Position())
             try:
                 reply = self.machine._handlers[type(request)](pending_call, request)
             except WedgelineError as error:

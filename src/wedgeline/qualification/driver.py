@@ -159,7 +159,9 @@ class Driver:
     def _reprocess_run(self, source: Run) -> None:
         name = source.name + REPROCESSED_SUFFIX
         with contextlib.suppress(RunExistsError):
-            retry_call(lambda: source.reprocess(name, None, source.wedge_size * 2 // 3 + 1, {"qualification": None}))
+            # The checker accounts for each exclusion by a request to the run itself, so none is inherited.
+            wedge_size, metadata = source.wedge_size * 2 // 3 + 1, {"qualification": None}
+            retry_call(lambda: source.reprocess(name, None, wedge_size, metadata, keeps_exclusions=False))
         run = retry_call(lambda: self._context.client.get_run(name))
         self._record_creation(run, source.name)
         if self._scenario.readers.exclusion_fraction:
