@@ -421,3 +421,9 @@ def test_blank_frame_with_read_noise_and_shared_charge_is_a_non_hit(background, 
     shared_photons = 0.6 * photons + 0.1 * sum(np.roll(photons, step, axis) for step in (-1, 1) for axis in (0, 1))
     image = gain * shared_photons + read_noise * generator.standard_normal(shape, "f4")
     assert not classify_image(image, {"gain": gain})["is_hit"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An offset counts as photons, whose noise hides spots")
+def test_frame_of_dense_spots_on_a_large_offset_is_kept():
+    centers = [(100 + 3 * row, 100 + 3 * column) for row, column in np.ndindex(12, 12)]
+    assert classify_image(draw_counts(2 + compute_spots(100, 0.5, centers)) + 1000)["is_hit"]
