@@ -1,5 +1,6 @@
 """Completes the lists of a run's status, of which one reply holds only the start."""
 
+import contextlib
 import itertools
 import math
 from collections import defaultdict
@@ -8,6 +9,7 @@ from operator import attrgetter
 
 from pyroaring import BitMap
 
+from wedgeline.errors import RunNotFoundError
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import mark_pending_gaps
 from wedgeline.protocol.records import decode_bitmap, decode_optional_bitmap, iter_ranges
@@ -26,8 +28,10 @@ def complete_lists(
             status.truncated_lists.remove(list_name)
     for stage in status.stage_statuses:
         if _select_short_lists(stage, gap_limit):
-            stage_id = registry.call(control.GetRun(stage.name), control.RunInfo, timeout).run_id
-            complete_lists(registry, stage_id, stage, gap_limit, timeout)
+            with contextlib.suppress(RunNotFoundError):  # The deletion of a stage must not pass for that of its parent.
+                info = registry.call(control.GetRun(stage.name), control.RunInfo, timeout)
+                if info.parent_run_id == run_id:
+                    complete_lists(registry, info.run_id, stage, gap_limit, timeout)
 
 
 def fetch_excluded_frames(registry: RegistryClient, run_id: int, reason: str, timeout: float | None) -> BitMap:

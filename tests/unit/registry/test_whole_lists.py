@@ -168,3 +168,12 @@ def test_required_records_of_interleaved_senders_are_paged(bulk_admin):
         pages.append(sum(len(each.decode_numbers()) for each in records if each.series.holds_frames))
         request = control.GetRequiredRecords(run.run_id, records[-1].series)
     assert len(pages) > 1 and sum(pages) == large_states.RUN_FRAME_COUNT
+
+
+def test_stage_that_is_deleted_between_two_pages_does_not_fail_the_status_of_its_parent(admin):
+    run = admin.call(admin.format_staged_run())
+    admin.save_frames(run, [0, 2, 4])
+    status = admin.wait_for_reply(control.GetRunStatus(run.run_id, 1)).status
+    admin.wait_for_reply(control.DeleteRun(admin.call(control.GetRun("run.index")).run_id, force=True))
+    complete_lists(ModelRegistry(admin), run.run_id, status, None, None)
+    assert (len(status.gaps), status.stage_statuses[0].truncated_lists) == (2, [RunListName.GAPS])
