@@ -2,16 +2,20 @@
 
 import asyncio
 import os
+import shutil
+from pathlib import Path
 
 import pytest
 
 from tests.conftest import run_cluster
 from tests.support import wait_until
 from tests.support.etcd import EtcdMembers
+from wedgeline.cluster import etcd_trial
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.etcd_log import read_log_summary
 from wedgeline.cluster.etcd_member import EtcdMember, get_etcd_directory
-from wedgeline.errors import WedgelineError
+from wedgeline.cluster.local import LocalCluster
+from wedgeline.errors import ConfigurationError, UnavailableError, WedgelineError
 
 
 @pytest.fixture(scope="module")
@@ -59,3 +63,13 @@ def test_unsuitable_executable_is_refused_before_any_change(members, tmp_path, k
     members.start(0)
     members.wait_for_voters()
     assert members.count_keys(0) == 3
+
+
+@pytest.mark.parametrize(("required_bytes", "error_type"), [(0, ConfigurationError), (1 << 62, UnavailableError)])
+def test_failed_trial_on_a_full_disk_is_no_reason_to_exit(tmp_path, monkeypatch, required_bytes, error_type):
+    config = LocalCluster.create(tmp_path, 0).config
+    (node := config.registry_nodes[0]).data_directory.mkdir(exist_ok=True)
+    binary = ensure_etcd_binary(config)._replace(path=Path(shutil.which("false")))
+    monkeypatch.setattr(etcd_trial, "LAUNCH_FREE_BYTES", required_bytes)
+    with pytest.raises(error_type):
+        asyncio.run(etcd_trial.run_etcd_trial(binary, config, node))

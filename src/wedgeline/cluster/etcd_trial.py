@@ -21,17 +21,26 @@ from wedgeline.cluster.etcd_member import (
 )
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import ConfigurationError, UnavailableError
+from wedgeline.units import format_size
 
 TRIAL_TIMEOUT = 60.0
 POLL_INTERVAL = 0.02
+LAUNCH_FREE_BYTES = 200_000_000  # etcd allocates two log files of 64 MB at its start.
 FAST_ELECTION_FLAGS = ["--heartbeat-interval=5", "--election-timeout=25"]
 
 
 async def run_etcd_trial(binary: EtcdBinary, config: ClusterConfig, node: RegistryNodeConfig) -> None:
-    """Raise `ConfigurationError` unless `binary` serves a client and writes a log that the guard can read."""
+    """Raise `ConfigurationError` unless `binary` serves a client and writes a log that the guard can read.
+
+    A failure on a full disk raises `UnavailableError` instead. The guard then waits, so a reset can still dump its log.
+    """
     try:
         await _launch_trial_member(binary, config, node)
-    except ConfigurationError:  # Another program may have taken a private port before etcd bound it.
+    except (ConfigurationError, OSError):  # Another program may also have taken a private port before etcd bound it.
+        if (free_bytes := shutil.disk_usage(node.data_directory).free) < LAUNCH_FREE_BYTES:
+            raise UnavailableError(
+                f"etcd cannot start with {format_size(free_bytes)} free in {node.data_directory}; free some space"
+            ) from None
         await _launch_trial_member(binary, config, node)
 
 

@@ -8,7 +8,7 @@ way if they are corrupt. A member is stopped if its registry has halted, if it h
 rollback that forbids its launch, or if another guard knows of a later reset.
 
 It changes neither the log nor the membership before the executable has passed a trial launch, and has a version that
-fits the data. Otherwise it ends with a `ConfigurationError`.
+fits the data. Otherwise it ends with a `ConfigurationError`, or waits if its disk is full.
 """
 
 import asyncio
@@ -233,8 +233,8 @@ class LaunchGuard:
         interval = MIN_POLL_INTERVAL
         self._binary_change_time = None
         while True:
-            await self._check_binary()
             try:
+                await self._check_binary()
                 if command := await self._prepare_launch():
                     return command
             except UnavailableError as error:

@@ -21,6 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from wedgeline.cluster import probes
+from wedgeline.cluster.etcd_trial import LAUNCH_FREE_BYTES
 from wedgeline.cluster.guard_messages import CreateRegistry, GuardReport, LogEnded, SavedDump
 from wedgeline.config import ClusterConfig, RegistryNodeConfig
 from wedgeline.errors import PreconditionError, UnavailableError
@@ -55,7 +56,8 @@ def reset_registry(config: ClusterConfig) -> str:
         earlier_ids = _list_earlier_registry_ids(receiver_reports.values(), replies)
         head = create_reset_head(secrets.token_hex(16), generation, earlier_ids)
         receivers = [ReceiverInfo(each.name, each.host, each.port, each.domain) for each in config.receivers]
-        probes.create_registry(nodes[0], credential, CreateRegistry(head, receivers))
+        first_node = max(nodes, key=lambda node: guard_reports[node.name].free_bytes >= LAUNCH_FREE_BYTES)
+        probes.create_registry(first_node, credential, CreateRegistry(head, receivers))
     except PreconditionError:
         raise
     except CONNECTION_ERRORS as error:
