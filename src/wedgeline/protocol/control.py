@@ -344,7 +344,10 @@ class FinishReservation(Message, frozen=True):
 
 
 class AwaitEarlierRuns(Message, frozen=True):
-    """Reply: `Done`, once each grant that another client has used so far has its run, or after 10 s."""
+    """Reply: `Done`, once each grant that another client has used so far has its run, or after 10 s.
+
+    It also waits for the stored finishes that a receiver lists.
+    """
 
 
 SeriesIdRanges = Annotated[

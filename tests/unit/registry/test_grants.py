@@ -222,6 +222,18 @@ def test_lookup_of_earlier_runs_waits_for_their_binding():
     assert list_run_names(successor) == ["series", "series.index"]
 
 
+def test_lookup_of_earlier_runs_waits_for_a_stored_finish(harness, admin):
+    gateway = ModelGateway(harness)
+    gateway.client.call(gateway.store_series())
+    payload = encode_finish(SeriesFinish(frame_count=3, reason="the end"))
+    pointer = ObjectPointer.create(gateway.grant.run_id, gateway.grant.finish_id, payload)
+    harness.archive_objects[pointer] = payload
+    harness.store_object(pointer)
+    harness.restart_coordinator()
+    admin.wait_for_reply(control.AwaitEarlierRuns(), timeout=9)
+    assert admin.get_status(gateway.grant).finish_reason == "the end"
+
+
 def test_damaged_grant_costs_no_record_of_its_series():
     harness = RecoveringHarness()
     gateway = ModelGateway(harness)

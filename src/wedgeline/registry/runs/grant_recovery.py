@@ -13,7 +13,8 @@ more domains are uncertain, the grant stays until every receiver has answered wi
 
 Binding needs no verdict on the gateway. A stored descriptor is the statement that the run exists, and `BindGrant` would
 create the same run. Whether the gateway is alive is then a question about an ordinary session. A stored finish is
-applied whenever a receiver lists it, before or after the binding, unless the frame set has a finish by then.
+applied whenever a receiver lists it, before or after the binding, unless the frame set has a finish by then. A
+gateway's undeclared finish does not count.
 
 Frames whose descriptor has no copy left get a run without a processor, once the grant is revoked and no receiver can
 return with a copy. Its attachments are numbered, because only the descriptor had their names.
@@ -78,7 +79,21 @@ class GrantRecovery:
             call.deadline = now + EARLIER_RUNS_TIMEOUT
         records = [record for record in self._state.grants.records.values() if record.client_id != call.client_id]
         may_be_used = not self._locations.has_inventories_since(call.position) or any(map(self._is_listed, records))
-        return INVENTORY_TOPIC if records and may_be_used and now < call.deadline else control.Done()
+        is_pending = (records and may_be_used) or self._has_unapplied_finish()
+        return INVENTORY_TOPIC if is_pending and now < call.deadline else control.Done()
+
+    def _has_unapplied_finish(self) -> bool:
+        """A successor that came first would declare the armed count of a series that has stopped early."""
+        for run_id in {series.collection_id for series in self._locations.unclaimed} & self._state.runs.keys():
+            finish_id = self._state.runs[run_id].frame_set.record.awaited_finish_id
+            if finish_id and self._is_object_listed((run_id, finish_id)):
+                return True
+        return False
+
+    def _is_object_listed(self, address: Address) -> bool:
+        origin, number = split_object_id(address[1])
+        receivers = (receiver for receiver in self._locations.receivers.values() if receiver.is_readable)
+        return any(number in receiver.inventory.get(Series(address[0], origin), ()) for receiver in receivers)
 
     def scan_grants(self) -> None:
         state, grants = self._state, self._state.grants
@@ -225,15 +240,11 @@ class GrantRecovery:
 
     def _find_pointers(self, addresses: list[Address]) -> dict[Address, ObjectPointer]:
         """Return the pointers of the `addresses` that a receiver lists. Raise `PartMissError` until all are known."""
-        receivers = [receiver for receiver in self._locations.receivers.values() if receiver.is_readable]
-        listed_addresses = []
-        for address in addresses:
-            origin, number = split_object_id(address[1])
-            series = Series(address[0], origin)
-            if any(number in receiver.inventory.get(series, ()) for receiver in receivers):
-                listed_addresses.append(address)
-                if address not in self._pointers:
-                    bitmaps.add_numbers(self._undescribed_objects, series, BitMap([number]))
+        listed_addresses = list(filter(self._is_object_listed, addresses))
+        for address in listed_addresses:
+            if address not in self._pointers:
+                origin, number = split_object_id(address[1])
+                bitmaps.add_numbers(self._undescribed_objects, Series(address[0], origin), BitMap([number]))
         if not all(map(self._pointers.__contains__, listed_addresses)):
             raise PartMissError
         return {address: self._pointers[address] for address in listed_addresses}
