@@ -32,8 +32,9 @@ def test_whole_directory_of_another_run_is_no_substitute(client, archive, start_
     cases += [(again, archive / "again" / name) for name in ("original_data_000002.h5", "again_manifests")]
     for run, path in cases:
         moved_path = path.rename(archive / "moved")
-        with pytest.raises(PreconditionError, match=str(path)):
-            run.delete()
+        for _ in range(2):  # The first attempt reports what is absent.
+            with pytest.raises(PreconditionError, match=str(path)):
+                run.delete()
         moved_path.rename(path)
     start_archiver()
     for run in (original, again):

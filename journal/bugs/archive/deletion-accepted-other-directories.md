@@ -9,7 +9,8 @@
 
 **Fix.** In the present archive, only the run's own directory counts. It must have what the registry recorded and intact derived files, even if no frame is
 removed. A hard link to a file of a remaining run needs no read. A former path whose marker is another file counts like an export for `verify`, and not at all
-for a deletion. A repeated export now verifies its link files.
+for a deletion. The first version checked only the frames that the registry had for the directory, which a refused attempt corrected, so a second attempt passed.
+It now needs each frame that the archive has or its master file lists. A repeated export now verifies its link files.
 
 **Cost.** A damaged archive directory must be repaired before the deletion, also if an export is whole.
 

@@ -10,6 +10,7 @@ archiver starts its slots, and after a lost connection. `--forget` and the store
 
 **Fix.** After a takeover, every change waits for one lease duration, in which each running slot claims. A change to `--keep hits` also waits that long
 after the last request of any archiver. `releases_frames` follows the running archivers once their absence is known.
+A second tester then showed that a slot in a long job does not claim, and that its renewals had a stale token. A renewal now names its archiver.
 Persisting the slots was not needed: a stored slot may have died with the old coordinator, so the wait would remain.
 
 **Cost.** Such a change can take 10 s.

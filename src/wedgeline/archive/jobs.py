@@ -249,6 +249,8 @@ class Slot:
     def _renew_lease(self, token: int) -> Iterator[None]:
         has_ended, cpu_clock = threading.Event(), time.pthread_getcpuclockid(threading.get_ident())
 
+        settings = self._settings if isinstance(self._settings, control.ArchiveSettings) else None
+
         def send_renewals() -> None:
             cpu_seconds, progress_time = 0.0, time.monotonic()
             while not has_ended.wait(ARCHIVE_LEASE_DURATION / 4):
@@ -256,7 +258,7 @@ class Slot:
                     cpu_seconds, progress_time = time.clock_gettime(cpu_clock), time.monotonic()
                 if time.monotonic() - progress_time < JOB_STALL_TIMEOUT:
                     with contextlib.suppress(WedgelineError):  # The commit reports a stale token.
-                        self._client.registry.call(control.RenewArchiveJob(token), control.Done)
+                        self._client.registry.call(control.RenewArchiveJob(token, settings=settings), control.Done)
 
         threading.Thread(target=send_renewals, name="archive-renewal", daemon=True).start()
         try:

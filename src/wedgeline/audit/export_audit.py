@@ -280,6 +280,8 @@ class ExportAudit:
         layout, frames = get_layout(location), decode_bitmap(exports.own_frames)
         if location in self._verified_locations:
             return
+        if lists := read_frame_lists(layout.master_path):  # The registry forgets a frame once its absence is reported.
+            frames |= lists.exported_frames
         # A hard link to a file of another run needs no read, because the jobs of that run go on checking it.
         others = [each for each in locations if each.run_id != self._run.run_id and self._has_run(each.run_id)]
         unread_frames = _find_unlinked_frames(frames, location, others)

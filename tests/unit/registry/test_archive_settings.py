@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.unit.registry.model_archiver import ModelArchiver
-from wedgeline.errors import PreconditionError, UnavailableError
+from wedgeline.errors import PreconditionError, StaleTokenError, UnavailableError
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION
 
@@ -46,6 +46,19 @@ def test_change_after_a_takeover_is_accepted_if_no_archiver_returns(harness, adm
     open_archiver(harness).claim_job()
     harness.restart_coordinator()
     assert isinstance(admin.wait_for_reply(change), control.ArchiveSettings | control.Done)
+
+
+def test_archiver_that_is_in_a_long_job_at_a_takeover_is_not_missed(harness, admin, run):
+    admin.save_frames(run, range(10))
+    archiver = open_archiver(harness)
+    renewal = control.RenewArchiveJob(archiver.claim_wedge().token, settings=archiver.settings)
+    harness.restart_coordinator()
+    for _ in range(6):
+        with pytest.raises(StaleTokenError):
+            archiver.client.wait_for_reply(renewal)
+        harness.advance_time(ARCHIVE_LEASE_DURATION / 4)
+    with pytest.raises(PreconditionError, match="stop them first"):
+        admin.wait_for_reply(KEEP_HITS)
 
 
 def test_archiver_whose_slots_are_starting_is_not_switched_to_keep_hits(harness):

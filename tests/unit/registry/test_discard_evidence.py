@@ -8,6 +8,7 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archiving import get_counts
 from tests.unit.registry.test_retention import list_titles, release_frames
 from wedgeline.protocol import control
+from wedgeline.protocol.gaps import get_gap_frames
 
 
 def commit_marks(admin, hit_frames, unclassified_frames=(), **fields):
@@ -79,6 +80,16 @@ def test_text_of_an_exclusion_reason_permits_no_discard(harness, admin, run, has
     admin.wait_for_reply(control.ExcludeFrames(run.run_id, BitMap([5]).serialize(), control.NON_HIT_REASON))
     commit_marks(admin, [3])
     assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [[3, 5]]
+
+
+def test_reprocessed_run_inherits_no_exclusion_of_a_discarded_frame_that_was_sent_again(harness, admin, run):
+    commit_marks(admin, [3])
+    release_frames(harness, keeps_only_hits=True)
+    second = admin.create_run("second", source=run)
+    admin.save_frames(run, [5])
+    harness.advance_time(3)
+    third = admin.create_run("third", source=second, keeps_exclusions=True)
+    assert list(BitMap(range(10)) - get_gap_frames(admin.get_status(third).excluded_frames)) == [3, 5]
 
 
 def test_result_without_a_declaration_is_incomplete_if_its_processor_declares_other_wedges(admin):

@@ -254,7 +254,7 @@ class Destinations:
             [key for key, directory in copies.directories.items() if directory.archive_id is None],
             {each.marker_id: each.marker_inode for each in self._state.copies.archives.values()},
             archive.marker_id if archive else "",
-            bitmaps.serialize_bitmap(copies.get_frames(own)),
+            bitmaps.serialize_bitmap(copies.find_archived_frames(own.archive_id) if own else BitMap()),
             own.generation if own else 0,
             bitmaps.serialize_bitmap(copies.links.numbers),
         )

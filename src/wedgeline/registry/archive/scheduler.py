@@ -16,8 +16,8 @@ Rules:
 - Nothing is released while a slot reports a marker conflict: the first archiver may have started on an empty mount
   point. The conflict is persisted, and lasts for a lease duration after its last report, a takeover or an outage.
 - The directory and `--keep` change only while no archiver runs. Slots are not persisted, so after a takeover a change
-  waits for a lease duration, in which any running slot claims again. A change to `--keep hits` destroys frames, so it
-  also waits for that long after the last request of any archiver, which may be starting or reconnecting.
+  waits for a lease duration, in which any running slot claims or renews. A change to `--keep hits` destroys frames, so
+  it also waits for that long after the last request of any archiver, which may be starting or reconnecting.
 """
 
 import math
@@ -330,6 +330,11 @@ class ArchiveScheduler:
         return run is None or self._planner.get_owner(run.frame_set) is not run
 
     def renew_job(self, call: PendingCall, request: control.RenewArchiveJob) -> control.Reply:
+        if request.settings:  # The archiver runs, even if a takeover or a lost connection has ended its lease.
+            self._get_archive(request.settings)
+            slot = self._slots.setdefault(call.client_id, Slot(request.settings.options, 0.0))
+            slot.deadline = self._state.clock.service + ARCHIVE_LEASE_DURATION
+            self._record_contact(request.settings.options)
         _, job = self._renew_lease(call, request.token)
         if linked_frames := decode_bitmap(request.linked_frames):
             self._jobs.record_links(job, linked_frames)

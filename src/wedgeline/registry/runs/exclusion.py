@@ -22,6 +22,7 @@ from pyroaring import BitMap
 from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import decode_bitmap, format_numbers
+from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import MAX_GROUP_SIZE
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
@@ -67,7 +68,7 @@ def find_rejected_frames(runs: Iterable[Run]) -> dict[str, BitMap]:
     rejected_frames: dict[str, BitMap] = {}
     for run in runs:
         for reason, frames in run.exclusions.by_reason.items():
-            if reason != control.NON_HIT_REASON and (frames := frames - run.exclusions.gaps):
+            if reason not in (control.NON_HIT_REASON, DISCARDED_REASON) and (frames := frames - run.exclusions.gaps):
                 bitmaps.add_numbers(rejected_frames, reason, frames)
     return rejected_frames
 
