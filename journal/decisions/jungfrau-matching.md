@@ -67,3 +67,5 @@ The rate held in one of three runs of each. In the run with the most withheld CP
 
 2,500 seeds of the property test passed. The older random schedules with restarted numbers found two faults in 1,600 seeds. A number that fell without an end message was merged into the earlier acquisition because a lagging port
 still delivered that; it now starts a new one. And a port counted as past an acquisition whose numbers it had yet to reach.
+
+Under overload (`rate --rates 760 --seconds 18`, alternately), 7,355, 7,438 and 6,938 of 13,680 frames stayed whole before the new rule, and 6,119, 6,634 and 8,204 with it. No piece was late, and no run was split. The shedding is unchanged, and remains a known issue.

@@ -638,7 +638,7 @@ def test_lost_first_frame_of_a_module_pauses_the_run_until_its_end(start_gateway
             ports.send_frames(range(origin, 15), [index], origin=origin, armed_count=4, timestamp=0)
         (run,) = wait_until(lambda: gateway.list_runs(client))
         wait_until(lambda: run.get_status().saved_frame_count == 4)
-        assert "the ports 1 have started at another frameNumber" in run.get_status().pause_reason
+        assert "the ports 1 have started at another frameNumber" in wait_until(lambda: run.get_status().pause_reason)
         if is_paused_by_user:
             run.resume()
             run.pause()
