@@ -627,6 +627,7 @@ def test_scan_with_equal_headers_pauses_its_runs_including_the_finished_first_on
         runs = gateway.wait_for_finished_runs(client, 3)
         gateway.stop()
     assert [run.get_status().pause_reason for run in runs.values()] == [REPEAT_REASON, REPEAT_REASON, None]
+    assert runs["1.2"].reprocess(f"{gateway.prefix}-again").get_status().pause_reason == REPEAT_REASON
     assert runs["1.2"].metadata["initial_pause_reason"] == REPEAT_REASON and runs["1.2"].processor == gateway.prefix
 
 
@@ -640,7 +641,6 @@ def test_lost_first_frame_of_a_module_pauses_the_run_until_its_end(start_gateway
         wait_until(lambda: run.get_status().saved_frame_count == 4)
         assert "the ports 1 have started at another frameNumber" in wait_until(lambda: run.get_status().pause_reason)
         if is_paused_by_user:
-            run.resume()
             run.pause()
         ports.send_ends()
         gateway.wait_for_events("run_finished")
@@ -734,3 +734,14 @@ def test_large_calibration_is_stored_when_it_is_loaded_and_no_run_uploads_it(
             assert run.metadata["calibration_run"] == name and CALIBRATION_ATTACHMENT not in run.attachments
             assert client.get_run(name).attachments[CALIBRATION_ATTACHMENT] == path.read_bytes()
             write_calibration(path, 324 + count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two gateways do not know of each other's new runs.")
+def test_acquisition_that_begins_while_two_gateways_run_gets_one_run(start_gateway, client):
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_acquisition([500, 501])
+        gateway.wait_for_events("run_finished")
+        successor.wait_for_events("run_finished")
+    assert len(gateway.list_runs(client)) == 1

@@ -131,6 +131,7 @@ class DetectorSeries:
     earlier_settings: "list[StatusRecord]" = field(default_factory=list)
     lost_series_ids: list[tuple[int, int]] = field(default_factory=list)  # The writer takes these from the ledger.
     creation_turn: CreationTurn = field(default_factory=CreationTurn)  # By default, the run awaits no other.
+    is_fragment: bool = False  # Most ports of a JUNGFRAU are in another series, which gets the settings of a scan.
     is_side: bool = False  # The series has only pieces that have joined no frame, so it is no acquisition.
     # A JUNGFRAU's series describes itself. So any run that it needs besides its first one gets this description, and
     # an image that its resumed run already has is a duplicate, whatever its bytes.

@@ -235,7 +235,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             self._handle_tick()
 
     def _start_writer(self, series: DetectorSeries) -> None:
-        if not series.is_side:
+        if not (series.is_side or series.is_fragment):
             if self._index.ledger.first_series_id is None:
                 self._index.ledger.first_series_id = series.key.series_id
             series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)

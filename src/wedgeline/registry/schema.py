@@ -451,6 +451,7 @@ class RunRecord(Record):
     differing_code_names: list[str] = []
     differing_wedges: bytes | None = None  # This is a roaring bitmap.
     has_uncompared_code: bool = False
+    is_paused_by_operator: bool = False  # The run stays paused when the cause of `pause_reason` is resolved.
 
 
 class ExclusionRecord(Record):

@@ -1,5 +1,6 @@
 """What the gateway of a JUNGFRAU concludes from timestamps, bunch ids, armed counts and the order of each port."""
 
+import itertools
 import weakref
 from datetime import datetime
 
@@ -103,6 +104,7 @@ def test_one_wrong_timestamp_costs_only_its_piece(frame_index, timestamp):
     ("fields", "clocks", "is_paused_at_first", "is_paused"),
     [
         ({"number_offsets": {1: 1}}, None, True, True),
+        ({"number_offsets": {1: 1}, "omitted": {(1, 29)}}, None, True, True),
         ({"number_offsets": {1: -1}, "has_timestamps": False}, None, True, True),
         ({"omitted": {(1, 0)}}, UNSYNCHRONIZED_CLOCKS, True, False),
         ({"omitted": {(1, 0)}, "armed_count": 40}, UNSYNCHRONIZED_CLOCKS, True, True),  # It is stopped early.
@@ -133,6 +135,7 @@ def test_rebooted_module_costs_only_its_own_rows(first_number):
         ([0, 1, 2], 100, 100),
         ([0, 1], 900, 900),
     ]
+    assert [run.series.is_fragment for run in runs] == [True, False, False]
     assert not any(run.is_paused for run in runs) and not any(simulation.skipped_numbers.values())
 
 
@@ -335,3 +338,41 @@ def test_closed_acquisitions_keep_no_calibration_in_memory():
     simulation.add_acquisitions([TrueAcquisition(1 + 5 * index, 5) for index in range(4)])
     simulation.run()
     assert [reference() for reference in references] == [None] * 8
+
+
+@pytest.mark.parametrize("missed_index", [0, 2])
+def test_module_that_has_missed_all_triggers_of_a_point_pauses_the_runs_with_conflicting_parameters(missed_index):
+    acquisitions = [TrueAcquisition(501 + 4 * index, 4, 0.3, sample=str(index)) for index in range(5)]
+    omit_port(acquisitions[missed_index], 1)
+    for acquisition in acquisitions[missed_index + 1 :]:
+        acquisition.number_offsets = {1: -4}
+    runs = run_schedule(2, acquisitions).runs
+    assert [run.is_paused for run in runs] == [missed_index <= index < 4 for index in range(5)]
+
+
+def test_parameter_that_names_each_module_pauses_no_run():
+    acquisitions = [TrueAcquisition(501 + 4 * index, 4, 2) for index in range(3)]
+    for index, acquisition in enumerate(acquisitions):
+        for port, frame_index in itertools.product(range(2), range(4)):
+            acquisition.header_changes[port, frame_index] = {"add_json_header": {"module": port, "point": index}}
+    simulation = Simulation(2)
+    simulation.add_acquisitions(acquisitions)
+    assert [(len(run.frames[0]), run.is_paused) for run in simulation.run()] == [(2, False)] * 3
+
+
+@pytest.mark.parametrize("missed_triggers", [{}, {1: 10_000}])
+def test_drift_during_a_long_outage_is_told_from_a_missed_trigger(missed_triggers):
+    dropped = set(itertools.product(range(3), range(200, 20_000)))
+    simulation = Simulation(3)
+    simulation.clocks = UNSYNCHRONIZED_CLOCKS
+    acquisition = TrueAcquisition(501, 20_100, period=0.0002, dropped=dropped, missed_triggers=missed_triggers)
+    simulation.add_acquisitions([acquisition])
+    (run,) = simulation.run()
+    assert run.is_paused == bool(missed_triggers) == bool(simulation.side_pieces)
+
+
+def test_late_pieces_of_most_ports_open_no_second_run():
+    simulation = Simulation(3)
+    simulation.lags = [0, 4, 4]
+    simulation.add_acquisitions([TrueAcquisition(501, 10)])
+    assert len(simulation.run()) == 1 and len(simulation.side_pieces) == 20

@@ -13,9 +13,14 @@ UNEQUAL_COUNTS_REASON = (
     "frameNumber was set back, and the ports have delivered different numbers of acquisitions with the same headers, "
     f"so frames probably have pieces of two acquisitions; do not resume this run; to avoid this, {REPEAT_REMEDY}"
 )
+CONFLICT_REASON = (
+    "the ports have the same frame numbers with different rx_jsonpara values or armed counts, as after a module has "
+    "missed every trigger of an acquisition, so frames probably have pieces of two acquisitions; do not resume this run"
+)
 SHIFT_REASON = (
     "the timestamps of the ports {} disagree with those of the others, as after a missed trigger, so frames that name "
-    "a port in other_exposure_ports probably have pieces of two exposures; exclude those frames"
+    "a port in other_exposure_ports may have pieces of two exposures; if the first of them follows a loss of thousands "
+    "of frames, the drift of the clocks may be the cause; otherwise exclude those frames"
 )
 OFFSET_REASON = (
     "the ports {} have started at another frameNumber than the others, so they have lost their first frames or count "
@@ -26,14 +31,19 @@ OFFSET_REASON = (
 class Doubts:
     def __init__(self) -> None:
         self.pause = RunPause()
-        self.is_repeated = self._has_unequal_counts = False
+        self.is_repeated = self._has_unequal_counts = self._has_conflict = False
         self._shifted_ports: set[int] = set()
         # These ports have another origin than the acquisition. The verified ones are known to count like the others.
         self._offset_ports: set[int] = set()
         self._verified_ports: set[int] = set()
+        self._refuted_ports: set[int] = set()  # These are known to count differently.
 
     def record_repeat(self, has_unequal_counts: bool) -> None:
         self.is_repeated, self._has_unequal_counts = True, has_unequal_counts
+        self._update_pause()
+
+    def record_conflict(self) -> None:
+        self._has_conflict = True
         self._update_pause()
 
     def record_report(self, report: ExposureReport) -> None:
@@ -41,21 +51,24 @@ class Doubts:
         self._shifted_ports.update(report.shifted_ports)
         self._offset_ports.update(report.unverified_ports)
         self._verified_ports.update(report.verified_ports)
+        self._refuted_ports.update(report.refuted_ports)
         self._update_pause()
 
     def record_end(self, aligned_ports: set[int], offset_ports: set[int]) -> None:
         """The last numbers have shown that `aligned_ports` count like the others, and that `offset_ports` do not."""
-        self._verified_ports = (self._verified_ports | aligned_ports) - offset_ports
-        self._offset_ports |= offset_ports
+        self._verified_ports |= aligned_ports
+        self._refuted_ports |= offset_ports
         self._update_pause()
 
     def _update_pause(self) -> None:
         reason = None
         if self._has_unequal_counts:
             reason = UNEQUAL_COUNTS_REASON
+        elif self._has_conflict:
+            reason = CONFLICT_REASON
         elif self._shifted_ports:
             reason = SHIFT_REASON.format(format_numbers(sorted(self._shifted_ports)))
-        elif ports := self._offset_ports - self._verified_ports:
+        elif ports := (self._offset_ports - self._verified_ports) | self._refuted_ports:
             reason = OFFSET_REASON.format(format_numbers(sorted(ports)))
         elif self.is_repeated:
             reason = REPEAT_REASON

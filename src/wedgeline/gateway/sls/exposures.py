@@ -9,14 +9,15 @@ Rules:
   ids prove one exposure if they change from frame to frame. Otherwise the clocks are compared.
 - The *reference* of a port is the latest frame in which it agreed with the others or, failing that, the first frame of
   the start. The time since then must agree to within half of the smallest interval between two frames, plus the drift.
-  Unless every frame since the reference was checked, the drift counts for at most a quarter of that interval, so that a
-  shift by a whole one is not accepted.
+  Unless every frame since the reference was checked, the drift that was measured before it is extrapolated, and any
+  further drift counts for at most a quarter of that interval, so that a shift by a whole one is not accepted.
 - The timestamps of the ports must fall at the same frame.
 - The larger group of ports is right or, of two equal ones, that with the earlier time, because a module that has missed
   a trigger is late. The first piece that disagrees is removed. If the port's next piece disagrees too, or is of a
   later start, the port is *shifted* for the rest of the acquisition: its pieces are kept, and each frame names it.
 - A module with another origin than the acquisition has lost its first frames, or counts differently. Bunch ids, or
-  timestamps that are almost equal to those of the others, *verify* the first.
+  timestamps that are almost equal to those of the others, *verify* the first. An almost equal timestamp of its own
+  first frame and of theirs *refutes* it.
 - A zero timestamp contradicts nothing, and verifies nothing.
 """
 
@@ -131,10 +132,8 @@ class ExposureChecker:
                 side_reasons[index] = CLOCK_REASON
                 del pieces[index]
         shifted_ports = [] if is_proved or len(pieces) < 2 else shifted_ports
-        verified_ports, unverified_ports = self._compare_origins(pieces, interval, is_proved)
-        if shifted_ports or verified_ports or unverified_ports:
-            return Verdict(side_reasons, ExposureReport(shifted_ports, verified_ports, unverified_ports))
-        return Verdict(side_reasons, None)
+        port_lists = shifted_ports, *self._compare_origins(pieces, interval, is_proved)
+        return Verdict(side_reasons, ExposureReport(*port_lists) if any(port_lists) else None)
 
     def _is_shifted(self, port_index: int, image_id: int) -> bool:
         return self._shift_ids.get(port_index, math.inf) <= image_id
@@ -163,6 +162,9 @@ class ExposureChecker:
                     for earlier, piece in pairs.values()
                 )
                 durations = {i: piece.timestamp - earlier.timestamp for i, (earlier, piece) in pairs.items()}
+                if not is_unbroken:
+                    rates = _measure_rates({index: earlier for index, (earlier, _) in pairs.items()})
+                    durations = {index: round(each / rates.get(index, 1)) for index, each in durations.items()}
                 disagreeing_ports |= _find_outliers(durations, interval, math.inf if is_unbroken else interval / 4)
                 unchecked_ports -= pairs.keys() if len(pairs) == len(pieces) else set()
         if unchecked_ports:
@@ -176,10 +178,12 @@ class ExposureChecker:
             disagreeing_ports - {min(pieces)} if pieces and len(disagreeing_ports) == len(pieces) else disagreeing_ports
         )
 
-    def _compare_origins(self, pieces: Pieces, interval: int, is_proved: bool) -> tuple[list[int], list[int]]:
-        """Return the ports with another origin that this frame verifies, and those that it joins without that."""
+    def _compare_origins(
+        self, pieces: Pieces, interval: int, is_proved: bool
+    ) -> tuple[list[int], list[int], list[int]]:
+        """Return the ports with another origin that this frame verifies, does not verify, and refutes."""
         base = min(pieces.values(), key=lambda piece: abs(piece.origin_id))
-        verified_ports, unverified_ports = [], []
+        verified_ports, unverified_ports, refuted_ports = [], [], []
         for index, piece in pieces.items():
             if piece.origin_id != base.origin_id:
                 # The two ports of a module share its counter.
@@ -189,9 +193,28 @@ class ExposureChecker:
                 )
                 if not (is_proved or is_simultaneous or (sibling and sibling.origin_id == base.origin_id)):
                     unverified_ports.append(index)
+                    if _have_simultaneous_origins(piece, base, interval):
+                        refuted_ports.append(index)
                 elif base.origin_id == 0:
                     verified_ports.append(index)
-        return verified_ports, unverified_ports
+        return verified_ports, unverified_ports, refuted_ports
+
+
+def _have_simultaneous_origins(first: Piece, second: Piece, interval: int) -> bool:
+    are_known = all(piece.timestamp and piece.clock.start_id == piece.origin_id for piece in (first, second))
+    return are_known and abs(first.clock.start_timestamp - second.clock.start_timestamp) < interval * VERIFYING_SHARE
+
+
+def _measure_rates(pieces: Pieces) -> dict[int, float]:
+    """Return the relative rates of the clocks, from the first frame of the start to the frame of `pieces`."""
+    ((start_id, _),) = Counter(piece.clock.start_id for piece in pieces.values()).most_common(1)
+    spans = {
+        i: each.timestamp - each.clock.start_timestamp for i, each in pieces.items() if each.clock.start_id == start_id
+    }
+    if (common_span := statistics.median_low(spans.values())) * MAX_RELATIVE_DRIFT < MIN_TOLERANCE:
+        return {}
+    rates = {index: span / common_span for index, span in spans.items()}
+    return {index: rate for index, rate in rates.items() if abs(rate - 1) <= MAX_RELATIVE_DRIFT}
 
 
 def _identify_start(piece: Piece) -> tuple[object, int]:

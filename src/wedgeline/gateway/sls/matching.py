@@ -6,7 +6,7 @@ Rules:
 - Sequences are joined by their frame numbers, in the order of each port: only a port's oldest pending sequence is
   matched, with the oldest acquisition that lacks the port and does not precede the port's previous one.
 - Once the numbering has restarted, names that conflict veto a join. Names that repeat prove nothing, so `repeats.py`
-  pauses those runs.
+  pauses those runs. While the numbering continues, names that conflict are joined, and pause the run.
 - Arrival time never joins. It decides when to stop waiting: a sequence waits for those of the other ports, because the
   lowest origin is frame 0, for `timeout`, or for `LEAD_FRAME_COUNT` frames if most ports are with it.
 - A segment continues its port's sequence if it has the same origin and a higher number. But if the numbers can repeat,
@@ -277,7 +277,9 @@ class SequenceMatcher:
         is_majority = 2 * len(group) > port_count
         if not (is_due or (is_majority and sequence.is_long) or len(group) + self._count_past(group) >= port_count):
             return False
-        if not is_majority and (acquisition := self._find_missed_acquisition(sequence)):
+        if (acquisition := self._find_missed_acquisition(sequence)) and (
+            not is_majority or _is_rest_of(group, acquisition)
+        ):
             sequence.side_reason = (
                 LATE_REASON if acquisition.is_closed or sequence.port in acquisition.members else None
             )
@@ -393,11 +395,27 @@ class SequenceMatcher:
         origin, members = min(member.start.origin for member in group), {member.port: member for member in group}
         new = Acquisition(next(self._numbers), group[0].start.layout, origin, members, self._now, restart_count)
         new.skipped_numbers = self._find_skipped_numbers(new)
+        new.is_fragment = self._count_simultaneous_ports(group) > len(group)
         self._open_acquisitions.append(new)
         self._history.add_acquisition(new)
         self._on_open(new)
         for member in group:
             self._settle_sequence(member, new)
+
+    def _count_simultaneous_ports(self, group: list[Sequence]) -> int:
+        """Return how many other ports have begun a sequence at about the same time as `group`."""
+        other_ports = set(self._ports.values()).difference(member.port for member in group)
+        return sum(
+            any(
+                each is not None and abs(each.arrival_time - group[0].arrival_time) < self._timeout / 4
+                for each in (
+                    port.latest,
+                    *port.pending,
+                    port.acquisition.members.get(port) if port.acquisition else None,
+                )
+            )
+            for port in other_ports
+        )
 
     def _settle_sequence(self, sequence: Sequence, acquisition: Acquisition) -> None:
         if predecessor := sequence.predecessor:
@@ -405,9 +423,13 @@ class SequenceMatcher:
             predecessor.attachment_reads = {}
         sequence.files = DetectorFiles()  # The history would otherwise keep hundreds of calibrations in memory.
         sequence.port.pending.remove(sequence)
-        sequence.port.acquisition = acquisition
+        previous_acquisition, sequence.port.acquisition = sequence.port.acquisition, acquisition
         if not sequence.side_reason:
             sequence.acquisition, acquisition.members[sequence.port] = acquisition, sequence
+            if any(map(sequence.names_other_acquisition, _list_other_members(sequence))):
+                acquisition.doubts.record_conflict()
+                if previous_acquisition and previous_acquisition.has_unexplained_parameters:
+                    previous_acquisition.doubts.record_conflict()
         self._assign_segments(sequence)
 
     def _find_skipped_numbers(self, acquisition: Acquisition) -> range:
@@ -433,6 +455,13 @@ class SequenceMatcher:
 def _is_extended_by(sequence: Sequence, start: SegmentStarted) -> bool:
     is_higher = start.first_frame_number > sequence.last_frame_number
     return is_higher and not sequence.has_ended and have_same_source(sequence.start, start)
+
+
+def _is_rest_of(group: list[Sequence], acquisition: Acquisition) -> bool:
+    """Return whether `group`, although it has most ports, is the late part of `acquisition` and no new one."""
+    has_same_origin = min(member.start.origin for member in group) == acquisition.first_frame_number
+    is_absent = not any(member.port in acquisition.members for member in group)
+    return has_same_origin and is_absent and not acquisition.doubts.is_repeated
 
 
 def _is_stray(sequence: Sequence, start: SegmentStarted) -> bool:

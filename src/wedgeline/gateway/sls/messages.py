@@ -117,6 +117,7 @@ class ExposureReport(msgspec.Struct, frozen=True, array_like=True):
     shifted_ports: list[int]
     verified_ports: list[int]
     unverified_ports: list[int]
+    refuted_ports: list[int]
 
 
 class AssembledFrame(msgspec.Struct, frozen=True, array_like=True):

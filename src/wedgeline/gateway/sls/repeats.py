@@ -77,9 +77,7 @@ class AcquisitionHistory:
         return not acquisition.is_closed or now - acquisition.activity_time < self._silence_timeout
 
     def _has_conflict(self, acquisition: Acquisition, now: float) -> bool:
-        first, *others = acquisition.members.values()
-        has_other_parameters = any(first.start.parameters != other.start.parameters for other in others)
-        return has_other_parameters and not first.is_numbering_continued and self._is_recent(acquisition, now)
+        return acquisition.has_unexplained_parameters and self._is_recent(acquisition, now)
 
     def _list_repeated(self, new: Acquisition, previous_ones: set[Acquisition]) -> list[Acquisition]:
         """Return the acquisitions that `new` repeats. Of those that are marked already, one is enough."""

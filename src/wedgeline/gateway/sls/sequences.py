@@ -54,12 +54,13 @@ class Sequence:
     files: DetectorFiles
     attachment_reads: AttachmentReads
     unexplained_break: Break | None = None
-    # The next five fields follow from the previous sequence of the port. Only a pending one refers to that.
+    # The next six fields follow from the previous sequence of the port. Only a pending one refers to that.
     predecessor: "Sequence | None" = None
     previous_frame_number: int | None = None
     follows_end: bool = False
     has_restarted: bool = False  # The previous sequence has reached this origin.
     has_same_position: bool = False
+    changed_keys: frozenset[str] = frozenset()  # These `rx_jsonpara` values differ from those of the previous one.
     # The next five fields describe the latest image.
     activity_time: float = 0.0
     last_frame_number: int = 0
@@ -110,6 +111,17 @@ class Sequence:
         self.predecessor, self.previous_frame_number = predecessor, predecessor.last_frame_number
         self.follows_end, self.has_same_position = predecessor.has_ended, self.has_position_of(predecessor)
         self.has_restarted = self.start.origin <= predecessor.last_frame_number
+        self.changed_keys = _find_differing_keys(self.start.parameters, predecessor.start.parameters)
+
+    def names_other_acquisition(self, other: "Sequence") -> bool:
+        """Return whether the armed counts differ, or a parameter that changes from one acquisition to the next.
+
+        Any other parameter may name the module. One that changes within an acquisition can reach a port late.
+        """
+        own, others = self.start.parameters, other.start.parameters
+        is_equal = own in (others, other.last_parameters) or others == self.last_parameters
+        keys = frozenset() if is_equal else _find_differing_keys(own, others) & (self.changed_keys | other.changed_keys)
+        return bool(keys) or have_other_armed_counts(self.start, other.start)
 
     def has_position_of(self, other: "Sequence") -> bool:
         return (self.start.layout, self.start.port_index) == (other.start.layout, other.start.port_index)
@@ -148,6 +160,7 @@ class Acquisition:
     restart_count: int  # The numbering has restarted this often since the gateway started.
     skipped_numbers: range = range(0)  # No port has delivered these numbers, which precede the acquisition.
     doubts: Doubts = field(default_factory=Doubts)
+    is_fragment: bool = False  # More ports have begun another acquisition at the same time.
     is_closed: bool = False
 
     @property
@@ -173,10 +186,22 @@ class Acquisition:
         offset_ports = {each.start.port_index for each in others if counts and each.span == base.span}
         return aligned_ports, offset_ports
 
+    @property
+    def has_unexplained_parameters(self) -> bool:
+        """Whether the ports' parameters differ, and no earlier acquisition shows that they name the modules."""
+        first, *others = self.members.values()
+        return first.previous_frame_number is None and any(
+            first.start.parameters != each.start.parameters for each in others
+        )
+
     def precedes(self, other: "Acquisition") -> bool:
         """Return whether a port has delivered this acquisition before `other`."""
         pairs = ((member, other.members.get(port)) for port, member in self.members.items())
         return any(later is not None and member.ordinal < later.ordinal for member, later in pairs)
+
+
+def _find_differing_keys(first: dict[str, Any], second: dict[str, Any]) -> frozenset[str]:
+    return frozenset(key for key in first.keys() | second.keys() if first.get(key) != second.get(key))
 
 
 def have_other_armed_counts(first: SegmentStarted, second: SegmentStarted) -> bool:

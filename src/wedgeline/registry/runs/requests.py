@@ -117,6 +117,10 @@ class RunRequests:
             )
             if info.parent_run_id is not None:
                 run.attach_parent(state.runs[info.parent_run_id])
+            elif source and (source_run := state.runs[source.run_id]).acquisition_facts.source == "sls":
+                reason = source_run.record.pause_reason  # It is a doubt about the frames, which the new run shares.
+                if reason not in (None, INCOMPLETE_REASON):
+                    run.record.is_paused, run.record.pause_reason = True, reason
             state.batches.put_record(run.record)
         return infos[0]
 
@@ -195,7 +199,11 @@ class RunRequests:
         return control.Done()
 
     def _store_pause(self, run: Run, is_paused: bool, reason: str | None) -> None:
-        run.record.is_paused = is_paused
+        """A resume with a reason ends only the pause for that reason, and not that of an operator."""
+        record = run.record
+        is_by_operator = record.is_paused_by_operator or (record.is_paused and record.pause_reason is None)
+        record.is_paused_by_operator = is_paused if reason is None else is_by_operator
+        record.is_paused = is_paused or record.is_paused_by_operator
         run.record.pause_reason = (reason or run.record.pause_reason) if is_paused else None
         run.idle_start_time = self._state.clock.service
         self._state.batches.put_record(run.record)
