@@ -211,6 +211,8 @@ def test_log_that_a_reset_could_not_dump_is_dumped_later(members, tmp_path):
     (log_directory,) = re.findall(r"has no dump: .* --log (\S+)`", run_reset(cluster))
     run_cli("registry", "dump", tmp_path / "dumps/old.dump", "--log", log_directory, cluster=cluster)
     assert list(load_dump(tmp_path / "dumps/old.dump").runs_by_name) == ["old"]
+    arguments = "registry", "dump", tmp_path / "live.dump", "--log", directory / "etcd"
+    assert "etcd-kept-TIME" in run_cli(*arguments, cluster=cluster, expected_status=2).stderr
     obstacle.rmdir()
     assert list_dumped_runs(run_reset(cluster))[old_id] == ["old"]
 

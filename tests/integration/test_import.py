@@ -15,7 +15,10 @@ from wedgeline.errors import InvalidRequestError, RunExistsError, StorageError
 from wedgeline.formats.result_file import format_checksum
 from wedgeline.formats.run_descriptor import AttachmentEntry, RunDescriptor
 from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
+from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import Gap
+
+POSITIONS = Position(1, 1), Position(1, 2)
 
 
 def create_directory(path, name="run", numbers=range(9), expected_frame_count=None, **changes):
@@ -250,7 +253,9 @@ def test_lost_added_metadata_is_named(client, tmp_path, name):
         ({}, 1, []),
         ({}, 0, ["frames 1 stay excluded"]),
         ({"migration_warnings": ["no checksum"]}, 1, ["its migration reported: no checksum"]),
-        ({"confirmed_frames": [], "is_frame_count_uncertain": True}, 1, ["its registry was lost"]),
+        ({"confirmed_frames": []}, 1, ["its registry was lost"]),
+        ({"confirmed_frames": [], "status_positions": POSITIONS}, 1, []),
+        ({"confirmed_frames": [], "status_positions": POSITIONS, "is_frame_count_uncertain": True}, 1, ["was lost"]),
     ],
 )
 def test_import_says_what_its_directory_could_not_know(

@@ -10,7 +10,8 @@ was exported as "in progress".
 **Fix.** A stage takes its parent's exclusions from every source, and no exclusion is cut at an uncertain count. A manifest records the registry positions around its status, so a
 pause ends if a newer source has none.
 
-**What remains.** A pause that no dump or archive has is lost with the registry. The import of a recovered run with an uncertain count warns of that.
+**What remains.** A pause that no dump or archive has is lost with the registry. The import of a recovered run warns of that if its count is uncertain, or if no source had the run.
+A second tester (a model) found the second condition missing, for a run that was reprocessed after the dump.
 
 **Cost.** None.
 

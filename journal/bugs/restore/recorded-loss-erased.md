@@ -9,6 +9,9 @@
 **Fix.** A frame that any source lists as lost is read back, and stays lost unless it is intact. A manifest records lost chunks by id, so their loss ends exactly when they are found.
 The import names those frames and exits with 1. A frame is no longer called "never saved" while a receiver is unread.
 
+**Regression.** A second tester (a model) restored the chunk from a backup, and every import still exited with 1. A reader now drops each lost chunk that it has just read
+(`test_loss_of_added_metadata_ends_when_a_backup_restores_its_chunk`).
+
 **Cost.** None.
 
 **Tests.** `test_recorded_loss_stays_until_the_frame_is_intact`, `test_lost_added_metadata_is_named`, `test_frame_is_not_called_unsaved_while_a_receiver_is_unread`.

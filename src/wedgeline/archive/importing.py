@@ -106,7 +106,7 @@ def _iter_doubts(manifest: Manifest) -> Iterator[str]:
     yield from (f"its migration reported: {text}" for text in manifest.migration_warnings or ())
     if manifest.descriptor.processor is None:
         return
-    if manifest.is_recovered and manifest.is_frame_count_uncertain and manifest.descriptor.parent_run_id is None:
+    if manifest.is_recovered and (manifest.is_frame_count_uncertain or not manifest.status_positions):
         yield "its registry was lost, so it lacks any pause or exclusion that no dump or archive had; check the run"
     exclusions = (
         gap for gap in manifest.excluded_frames if gap.reason not in (control.NON_HIT_REASON, DISCARDED_REASON)

@@ -231,7 +231,7 @@ class RunFiles:
             metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
             label_version=status.label_version,
-            pause_positions=(first_position, self._client.registry.seen_position),
+            status_positions=(first_position, self._client.registry.seen_position),
         )
         # An archive has had each released frame, unless an earlier archive has it. An export has yet to copy those.
         released_frames = decode_bitmap(exports.released_frames) if results else BitMap()

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from wedgeline.cluster.etcd_installation import ensure_etcd_binary
 from wedgeline.cluster.files import find_existing_ancestor, write_file
+from wedgeline.cluster.node_files import KEPT_LOG_PREFIX
 from wedgeline.cluster.private_etcd import read_log_dump_elsewhere
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError, StorageError
@@ -49,6 +50,8 @@ def dump_registry(config: ClusterConfig, path: Path, force: bool, log_directory:
 
 def _read_kept_log(config: ClusterConfig, log_directory: Path, dump_path: Path) -> Dump:
     """etcd runs on a copy of the log beside `dump_path`, because the disk of the node may be full."""
+    if not log_directory.resolve().name.startswith(KEPT_LOG_PREFIX):  # Its etcd would contact peers as a live member.
+        raise InvalidRequestError(f"{log_directory} is not a log that was set aside; name a directory etcd-kept-TIME")
     if not (nodes := [node for node in config.registry_nodes if is_local_host(node.host)]):
         raise PreconditionError("this is no registry host; copy the log to one, and run the command there")
     binary, scratch_directory = ensure_etcd_binary(config), find_existing_ancestor(dump_path.absolute().parent)

@@ -29,6 +29,8 @@ from wedgeline.registry.dump import Dump, decode_dump, describe_corruption, enco
 from wedgeline.registry.schema import HEAD_KEY, Head, decode_stored
 from wedgeline.storage.files import sync_directory
 
+KEPT_LOG_PREFIX = "etcd-kept-"
+
 
 def _get_log_position(directory: Path) -> tuple[int, int]:
     with contextlib.suppress(OSError):
@@ -74,7 +76,7 @@ class NodeFiles:
 
     def keep_log(self, directory: Path) -> None:
         """Give `directory` a name under which it is never used or deleted."""
-        directory.rename(self._directory / f"etcd-kept-{time.time_ns()}")
+        directory.rename(self._directory / f"{KEPT_LOG_PREFIX}{time.time_ns()}")
         sync_directory(self._directory)
 
     def set_log_aside(self, is_kept: bool) -> None:
@@ -97,7 +99,7 @@ class NodeFiles:
 
     def iter_undumped_logs(self) -> Iterator[Path]:
         """Yield each kept log, oldest first, unless a dump of its last head exists by then."""
-        for directory in sorted(self._directory.glob("etcd-kept-*")):
+        for directory in sorted(self._directory.glob(f"{KEPT_LOG_PREFIX}*")):
             head = None
             with contextlib.suppress(OSError):
                 head = log.newest_head if (log := read_log_summary(directory)) else None

@@ -102,7 +102,7 @@ def _has_registry_state(directory: RunDirectory) -> bool:
     """Return whether a registry has written to `directory`, directly or through a dump, so that its run has existed."""
     with contextlib.suppress(WedgelineError):  # The export of that run reports the error.
         if manifest := directory.read_manifest():
-            return not manifest.is_recovered or bool(manifest.pause_positions)
+            return not manifest.is_recovered or bool(manifest.status_positions)
     return False
 
 

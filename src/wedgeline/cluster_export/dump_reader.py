@@ -64,7 +64,7 @@ class DumpReader:
             labels=get_labels(self._state, run),
             label_version=get_label_version(self._state, run),
             code_difference=describe_code_difference(run.record),
-            pause_positions=(position, position),
+            status_positions=(position, position),
             lost_frames={LOST_REASON: copies.find_lost_frames()},
         )
 

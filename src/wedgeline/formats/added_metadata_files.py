@@ -13,6 +13,7 @@ from wedgeline.errors import InvalidRequestError, StorageError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.read_errors import read_unless_damaged
+from wedgeline.formats.run_knowledge import get_lost_chunks
 from wedgeline.protocol.added_metadata import AddedMetadata, decode_chunk
 from wedgeline.protocol.gaps import get_interval_numbers
 
@@ -63,5 +64,7 @@ def read_added_metadata(layout: ExportLayout, manifest: Manifest) -> AddedMetada
         metadata = AddedMetadata(decode_chunk(payloads[object_id]) for object_id in object_ids)
     except InvalidRequestError as error:
         raise StorageError(f"the files in {path} contradict each other: {error}") from None
-    metadata.lost_frames = get_interval_numbers(manifest.lost_metadata_frames or ())
+    lost_chunks = get_lost_chunks(manifest)  # A backup may have restored some of them since.
+    lost_ids = lost_chunks.keys() - object_ids
+    metadata.lost_frames = get_interval_numbers(interval for key in lost_ids for interval in lost_chunks[key])
     return metadata

@@ -68,8 +68,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # In a recovered manifest, these chunks are known to have been committed. In any other, all are.
     confirmed_chunk_ids: list[int] | msgspec.UnsetType = msgspec.UNSET
     masked_chunk_ids: list[int] | msgspec.UnsetType = msgspec.UNSET  # Readers skip these chunks of the files.
-    # The registry had `pause_reason` at some position from the first of these to the second.
-    pause_positions: tuple[Position, Position] | msgspec.UnsetType = msgspec.UNSET
+    # The registry had the count and `pause_reason` at some position from the first of these to the second.
+    status_positions: tuple[Position, Position] | msgspec.UnsetType = msgspec.UNSET
     # An operator has excluded these `gaps` for their content, so they stay excluded if they are found.
     rejected_gaps: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
     migration_warnings: list[str] | msgspec.UnsetType = msgspec.UNSET  # Each says what a migration could not verify.

@@ -3,8 +3,8 @@
 Each source describes one moment of the run's history. The newer fact wins where the sources show which that is, and no
 source erases a fact by merely lacking it:
 - Exclusions, results and losses only ever add. A loss ends when the record is found intact.
-- A count is final only if a source has a declared count and no frame lies beyond it. Any other count is the highest
-  known extent, and is marked as uncertain.
+- A count is final only if a source has a declared count, no source is known to be newer, and no frame lies beyond it.
+  Any other count is the highest known extent, and is marked as uncertain.
 - Labels have a version. A pause for a check holds, unless a source of a later registry position has none.
 - A result covers the frames that were saved at its commit. Any other frame of its wedge is late, whenever it is found.
 """
@@ -83,7 +83,7 @@ class RunKnowledge:
     late_frames: BitMap = field(default_factory=BitMap)  # The field has the meaning of `Manifest.late_frames`.
     labels: dict[str, str] | None = None  # None means that this source does not know them.
     label_version: int = 0
-    pause_positions: tuple[Position, Position] | None = None  # This and the next four are as in `Manifest`.
+    status_positions: tuple[Position, Position] | None = None  # This and the next four are as in `Manifest`.
     earlier_wedges: BitMap = field(default_factory=BitMap)
     lost_frames: Reasons = field(default_factory=dict)
     migration_warnings: Sequence[str] = ()
@@ -111,7 +111,7 @@ class RunKnowledge:
             get_interval_numbers(manifest.late_frames),
             manifest.labels,
             manifest.label_version,
-            manifest.pause_positions or None,
+            manifest.status_positions or None,
             get_interval_numbers(manifest.earlier_wedges),
             group_gaps(manifest.lost_frames),
             manifest.migration_warnings or (),
@@ -142,12 +142,19 @@ class FoundFrames:
     has_unlisted_records: bool = False  # A receiver or a disk could not be read.
 
 
+def _select_current(knowledge: Sequence[RunKnowledge]) -> list[RunKnowledge]:
+    """Return the parts of `knowledge` that no part of a later registry position has superseded."""
+    position = max((each.status_positions[0] for each in knowledge if each.status_positions), default=Position())
+    return [each for each in knowledge if not each.status_positions or each.status_positions[1] >= position]
+
+
 def find_declared_count(knowledge: Sequence[RunKnowledge]) -> int | None:
     """Return the final frame count that `knowledge` has, unless another part of it knows a later frame.
 
-    The registry withdraws a declared count only if that was the expected count, so any other declared count is newer.
+    Among parts whose order is unknown, a declared count other than the expected one is the newer, because the registry
+    withdraws only the expected count.
     """
-    counts = {each.extent for each in knowledge if each.is_count_declared}
+    counts = {each.extent for each in _select_current(knowledge) if each.is_count_declared}
     count = max(counts - {each.expected_frame_count for each in knowledge} or counts, default=None)
     return count if count is not None and all(get_extent(each.saved_frames) <= count for each in knowledge) else None
 
@@ -159,15 +166,9 @@ def select_newest_labels(knowledge: Sequence[RunKnowledge]) -> RunKnowledge:
 
 
 def _select_pause_source(knowledge: Sequence[RunKnowledge]) -> RunKnowledge:
-    """Return the part of `knowledge` whose `pause_reason` and `pause_positions` count."""
-    newest = max(knowledge, key=lambda each: each.pause_positions or (Position(), Position()), default=RunKnowledge())
-    for each in knowledge:
-        is_superseded = (
-            each.pause_positions and newest.pause_positions and each.pause_positions[1] < newest.pause_positions[0]
-        )
-        if each.pause_reason and not is_superseded:
-            return each
-    return newest
+    """Return the part of `knowledge` whose `pause_reason` and `status_positions` count."""
+    newest = max(knowledge, key=lambda each: each.status_positions or (Position(), Position()), default=RunKnowledge())
+    return next((each for each in _select_current(knowledge) if each.pause_reason), newest)
 
 
 def infer_knowledge(descriptor: RunDescriptor, known: Mapping[int, Sequence[RunKnowledge]]) -> RunKnowledge:
@@ -235,7 +236,7 @@ def create_manifest(
         earlier_wedges=list_intervals(BitMap().union(*(each.earlier_wedges for each in own)) - found.result_wedges),
         code_difference=next(filter(None, (each.code_difference for each in own)), None) or UNSET,
         pause_reason=pause_source.pause_reason,
-        pause_positions=pause_source.pause_positions or UNSET,
+        status_positions=pause_source.status_positions or UNSET,
         migration_warnings=list(dict.fromkeys(text for each in own for text in each.migration_warnings)) or UNSET,
         labels=select_newest_labels(own).labels,
         label_version=select_newest_labels(own).label_version,

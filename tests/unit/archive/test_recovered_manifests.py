@@ -8,7 +8,9 @@ from msgspec.structs import replace
 import wedgeline
 from tests.support.run_directories import add_frames, create_directory
 from wedgeline.errors import StaleTokenError
+from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.manifest import Manifest
+from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
 from wedgeline.protocol.status import Gap
 
 TOKEN = 1 << 32
@@ -54,3 +56,11 @@ def test_only_a_writer_with_a_valid_lease_replaces_a_recovered_manifest(director
     assert directory.read_manifest() == recovered
     directory.write_manifest(archived, TOKEN, lambda: None)
     assert (directory.read_manifest().frame_count, len(directory.layout.list_manifest_paths())) == (1, 1)
+
+
+def test_loss_of_added_metadata_ends_when_a_backup_restores_its_chunk(directory):
+    manifest = write_recovered_manifest(
+        directory, lost_chunks={1: [(0, 0)], 2: [(1, 2)]}, lost_metadata_frames=[(0, 2)]
+    )
+    directory.add_metadata_chunks({2: encode_chunk(MetadataChunk(1, {"on": [True, False]}))})
+    assert list(read_added_metadata(directory.layout, manifest).lost_frames) == [0]

@@ -96,8 +96,8 @@ def test_frames_that_a_result_lacks_are_late_when_they_are_found():
     ("batches", "expected_reason"), [((6, 7), None), ((4, 7), "check"), ((1, 2), "check"), (None, "check")]
 )
 def test_pause_ends_only_with_a_source_that_is_known_to_be_newer(batches, expected_reason, step):
-    paused = RunKnowledge(pause_reason="check", pause_positions=(Position(1, 3), Position(1, 5)))
-    other = RunKnowledge(pause_positions=batches and tuple(Position(1, batch) for batch in batches))
+    paused = RunKnowledge(pause_reason="check", status_positions=(Position(1, 3), Position(1, 5)))
+    other = RunKnowledge(status_positions=batches and tuple(Position(1, batch) for batch in batches))
     assert create_stable_manifest([paused, other][::step], FoundFrames()).pause_reason == expected_reason
 
 
@@ -146,7 +146,7 @@ def test_merge_keeps_every_field_of_a_manifest():
         "lost_chunks": {7: [(0, 5)]},
         "confirmed_chunk_ids": [6, 7],
         "masked_chunk_ids": [9],
-        "pause_positions": (Position(1, 2), Position(1, 3)),
+        "status_positions": (Position(1, 2), Position(1, 3)),
         "rejected_gaps": [(8, 8)],
         "migration_warnings": ["no checksum"],
     }
@@ -160,3 +160,11 @@ def test_merge_uses_the_wedge_files_that_have_the_most_frames():
     export = Manifest(descriptor=DESCRIPTOR, generation=1, data_name="run", frame_count=6, confirmed_frames=[])
     merged = knowledge.merge_manifests([backup, export])
     assert (merged.data_name, merged.frame_count, merged.gaps, merged.lost_frames) == ("run", 6, [], [])
+
+
+@pytest.mark.parametrize(("declared_batch", "is_uncertain"), [(1, True), (3, False)])
+def test_newer_source_says_whether_the_count_is_final(declared_batch, is_uncertain):
+    declared = RunKnowledge(6, is_count_declared=True, status_positions=(Position(1, declared_batch),) * 2)
+    uncertain = RunKnowledge(6, status_positions=(Position(1, 2),) * 2)
+    manifest = create_stable_manifest([declared, uncertain], FoundFrames(BitMap(range(6))))
+    assert (manifest.frame_count, manifest.is_frame_count_uncertain) == (6, is_uncertain)
