@@ -50,6 +50,7 @@ CHANGE_TIMEOUT = 60.0  # This covers a restart of the API or of the gateway.
 RETRY_DELAY = 0.5
 SERIES_POLL_INTERVAL = 0.05
 MAX_WAIT_SECONDS = 10.0  # A host that loses power closes no connection, so no request waits for the whole result.
+OPHYD_SETPOINT_NAMES = ("user_setpoint", "setpoint")  # The positioners of the library ophyd have no `locate`.
 ERROR_TYPES: dict[int, type[WedgelineError]] = {
     401: AuthenticationError,
     404: RunNotFoundError,
@@ -181,8 +182,6 @@ class Pipeline(StandardReadable):
         The name and the position of each motor are added to the labels. This device must be among the detectors.
         """
 
-        motor_labels: dict[Any, str] = {}  # A motor keeps its label until it moves again.
-
         def take_step(
             detectors: Sequence[Readable[Any]],
             step: Mapping[Any, Any] | Movable[Any] = {},  # noqa: B006
@@ -192,8 +191,11 @@ class Pipeline(StandardReadable):
                 raise InvalidRequestError(f"the detectors of the scan lack {self.name}; add it to their list")
             if not isinstance(step, Mapping):  # `log_scan` passes its motor and the position.
                 step, pos_cache = {step: pos_cache}, {step: None}
-            motor_labels.update((yield from _move_motors(step, pos_cache)))
-            labels = {motor.name: motor_labels[motor] for motor in step} | (settings.get("labels") or {})
+            yield from plan_stubs.move_per_step(step, pos_cache)
+            labels = {}
+            for motor, value in step.items():
+                labels[motor.name] = _format_position((yield from _read_setpoint(motor, value)))
+            labels |= settings.get("labels") or {}
             yield from plan_stubs.prepare(self, settings | {"labels": labels}, wait=True)
             yield from plan_stubs.trigger_and_read([*detectors, *step])
 
@@ -274,21 +276,7 @@ def _convert_to_json(path: str, value: object) -> Any:
     raise InvalidRequestError(f"the setting {path} is {value!r:.200}, expected JSON data")
 
 
-def _move_motors(step: Mapping[Any, Any], pos_cache: Any) -> MsgGenerator[dict[Any, str]]:
-    """Move the motors whose value in `step` is not that in `pos_cache`, and return their positions as text."""
-    yield from plan_stubs.checkpoint()
-    group, statuses, positions = secrets.token_hex(8), {}, {}
-    for motor, value in step.items():
-        if value != pos_cache[motor]:
-            statuses[motor] = yield from plan_stubs.abs_set(motor, value, group=group)
-            pos_cache[motor] = value
-    yield from plan_stubs.wait(group)
-    for motor, status in statuses.items():
-        positions[motor] = _format_position((yield from _read_setpoint(motor, step[motor], status)))
-    return positions
-
-
-def _read_setpoint(motor: Any, value: object, status: object) -> MsgGenerator[object]:
+def _read_setpoint(motor: Any, value: object) -> MsgGenerator[object]:
     """Return the position to which `motor` was sent. The `value` of a step is only an offset in a relative scan.
 
     A readback has noise, which would give equal points different labels, so it is the last choice.
@@ -298,8 +286,9 @@ def _read_setpoint(motor: Any, value: object, status: object) -> MsgGenerator[ob
     if isinstance(motor, Locatable):
         location = yield Msg("locate", motor)  # type: ignore[no-untyped-call]
         return location["setpoint"] if location else value  # A plan that is only listed gets no replies.
-    if hasattr(status, "target"):  # This is the `MoveStatus` of a positioner of the library ophyd.
-        return status.target
+    for name in OPHYD_SETPOINT_NAMES:
+        if isinstance(signal := getattr(motor, name, None), Readable):
+            return (yield from plan_stubs.rd(signal, default_value=value))
     if hasattr(motor, "position"):
         return motor.position
     reading, fields = (yield from plan_stubs.read(motor)), get_hinted_fields(motor)

@@ -227,3 +227,18 @@ def test_wait_goes_on_after_a_request_that_gets_no_answer(session, monkeypatch):
     monkeypatch.setattr(httpx.AsyncClient, "request", lose_first_wait)
     engine(plans.count([detector, pipeline], per_shot=pipeline.create_step(processor="peakfinder")))
     assert timeouts[0] < RESULT_TIMEOUT / 4 and events[0]["pipeline-processed_frame_count"] == FRAME_COUNT
+
+
+def test_step_labels_a_motor_that_the_plan_has_already_moved(session, client):
+    engine, events, _, detector, pipeline = session
+    with init_devices(timeout=RESULT_TIMEOUT):
+        angle = ReadableMotor()
+        angle.setpoint = soft_signal_rw(float, 7)  # A positioner of ophyd has such a signal.
+    take_run = pipeline.create_step(processor="peakfinder")
+
+    def take_point(detectors, step, pos_cache):
+        yield from plan_stubs.move_per_step(step, pos_cache)
+        yield from take_run(detectors, step, pos_cache)
+
+    engine(plans.list_scan([detector, pipeline], angle, [7.001], per_step=take_point))
+    assert client.get_run(events[0]["pipeline-run_name"]).get_labels() == {"angle": "7"}
