@@ -140,11 +140,11 @@ def test_successor_reports_the_series_that_a_killed_gateway_had_not_saved(shared
         for series_id in (7002, 7003):
             detector.send_series(create_series(2, series_id=series_id))
         key = GatewaySettings(endpoints=[detector.endpoint], processor="any").gateway_key
-        request = control.RecordGatewayBacklog(key, control.GatewayBacklog())
+        request = control.RecordGatewayBacklog(key, control.GatewayBacklog())  # It lists the other clients' records.
 
         def list_recorded_ids():
             entries = client.registry.call(request, control.EarlierBacklogs).backlogs
-            return [entry.backlog.unsaved_series_ids for entry in entries]
+            return [entry.backlog.unsaved_series_ids for entry in entries if entry.backlog.unsaved_series_ids]
 
         wait_until(lambda: list_recorded_ids() == [[(7002, 7003)]])
         gateway.kill()
@@ -152,7 +152,11 @@ def test_successor_reports_the_series_that_a_killed_gateway_had_not_saved(shared
         wait_until(lambda: any("series_id 7002-7003" in each.detail for each in client.get_status().findings))
         detector.send_series(create_series(2, series_id=7006))
         assert wait_for_run(client, f"{gateway.prefix}-7006").get_status().lost_series_ids == [(7002, 7005)]
-        wait_until(lambda: not list_recorded_ids())
+        wait_until(
+            lambda: (
+                "Earlier series lost" not in [each.title for each in client.get_status().findings if not each.run_name]
+            )
+        )
 
 
 def test_short_series_warns_until_its_count_is_confirmed(beamline, client):
@@ -249,6 +253,7 @@ def test_frame_numbers_that_pass_between_two_gateways_are_reported(shared_cluste
             (run,) = gateway.wait_for_finished_runs(client, 1).values()
             skipped_numbers.append(run.get_status().skipped_frame_numbers)
             gateway.stop()
+            run.delete(force=True)  # Its frames are no loss.
     assert skipped_numbers == [None, None, (105, 109)]
 
 
@@ -271,3 +276,15 @@ def test_acquisition_whose_settings_are_withdrawn_in_transit_takes_no_others(sha
             wait_until(lambda: not api.set_next_run(names[2])["warnings"])
             ports.send_acquisition(range(103, 105), armed_count=2)
             assert wait_for_run(client, names[2]).metadata["series_id"] == 103
+
+
+def test_deleted_run_is_no_lost_series(shared_cluster, client, tmp_path):
+    with Detector() as detector, manage_gateways(tmp_path) as start_gateway:
+        for series_id in (1, 2, 3):
+            gateway = start_gateway(shared_cluster, detector.endpoint, "--reorder-timeout", "0.05s")
+            detector.send_series(create_series(1, series_id=series_id))
+            (run,) = gateway.wait_for_finished_runs(client, 1).values()
+            assert "lost_series_ids" not in run.metadata
+            gateway.stop()
+            if series_id == 2:
+                run.delete(force=True)

@@ -44,20 +44,24 @@ class BacklogKeeper(threading.Thread):
         self._recorded: tuple[Client, control.GatewayBacklog] | None = None
         self._earlier_run_id = 0
         self._adopted_ids: list[int] = []
-        self._awaits_predecessor = False  # An earlier gateway is still connected, and has a backlog.
+        self._awaits_predecessor = False  # An earlier gateway is still connected.
 
     def wait_for_predecessors(self, timeout: float) -> None:
         self._index.is_backlog_loaded.wait(timeout)
 
-    def wait_for_record(self, timeout: float) -> bool:
-        """Return whether the registry has recorded the present name of the next run and lost ids within `timeout`."""
+    def wait_for_record(self, timeout: float, is_final: bool = False) -> bool:
+        """Return whether the registry has recorded the present name of the next run and lost ids within `timeout`.
+
+        With `is_final`, it must also have recorded where the latest series has ended.
+        """
 
         def is_recorded() -> bool:
             if self._recorded is None or not self._index.is_backlog_loaded.is_set():
                 return False
             backlog = self._recorded[1]
             has_lost_ids = not self._ledger.lost_ids or bool(backlog.lost_series_ids)
-            return backlog.next_run_name == self._get_next_run_name() and has_lost_ids
+            has_number = not is_final or backlog.next_number == self._ledger.get_next_number()
+            return backlog.next_run_name == self._get_next_run_name() and has_lost_ids and has_number
 
         with self._changed:
             self._changed.notify_all()
@@ -87,19 +91,22 @@ class BacklogKeeper(threading.Thread):
         highest_run_id = self._ledger.highest_run_id  # It is read first, so the runs of later series exceed it.
         unsaved_series = self._list_unsaved_series()
         if not unsaved_series:
-            self._earlier_run_id = highest_run_id
+            self._earlier_run_id = max(self._earlier_run_id, highest_run_id)
         unsaved_ids = select_series_ids(series.key.series_id for series in unsaved_series)
         return control.GatewayBacklog(
             self._get_next_run_name(),
             merge_ranges((series_id, series_id) for series_id in unsaved_ids),
-            self._earlier_run_id if unsaved_ids else 0,
+            self._earlier_run_id,
             merge_ranges([*self._ledger.lost_ids, *(ids for each in unsaved_series for ids in each.lost_series_ids)]),
+            self._ledger.get_next_number(),
         )
 
     def _update_record(self, client: Client) -> None:
         backlog, is_loaded = self._describe_backlog(), self._index.is_backlog_loaded.is_set()
         if is_loaded and self._recorded == (client, backlog) and not self._adopted_ids and not self._awaits_predecessor:
             return
+        if self._recorded and self._recorded[0] is not client:  # The run ids of another registry mean nothing here.
+            self._earlier_run_id = self._ledger.highest_run_id = 0
         request = control.RecordGatewayBacklog(self._settings.gateway_key, backlog, self._adopted_ids)
         entries = client.registry.call(request, control.EarlierBacklogs, NO_TIMEOUT).backlogs
         self._recorded, self._adopted_ids = (client, backlog), []
@@ -115,24 +122,24 @@ class BacklogKeeper(threading.Thread):
 
     def _load_predecessor(self, backlogs: list[control.GatewayBacklog], runs: list[Run]) -> None:
         self._earlier_run_id = max((run.info.run_id for run in runs), default=0)
-        self._ledger.record_run(self._earlier_run_id)
-        series_ids = _list_series_ids([run for run in runs if "refused_by" not in run.metadata][-1:])
-        series_ids += [last_id for backlog in backlogs for _, last_id in backlog.unsaved_series_ids[-1:]]
-        if series_ids and self._settings.protocol == "stream-v2":
-            self._ledger.record_predecessor(max(series_ids))
-        sls_runs = [run for run in runs if run.metadata["source"] == "sls" and "refused_by" not in run.metadata]
-        sls_runs = [run for run in sls_runs if UNCONVERTED_PART_KEY not in run.metadata]
-        is_still_saving = self._awaits_predecessor and any(backlog.unsaved_series_ids for backlog in backlogs)
-        if sls_runs and self._settings.protocol == "sls" and not is_still_saving:
-            self._ledger.next_frame_number = _find_next_frame_number(sls_runs[-1])
         name = next((backlog.next_run_name for backlog in reversed(backlogs) if backlog.next_run_name), None)
         if name and all(run.metadata.get(REQUESTED_NAME_KEY) != name for run in runs):
             self._earlier_settings.status = NextRunStatus(name)
             self._earlier_settings.discard_settings("the gateway that held them has ended")
 
     def _adopt_backlog(self, entry: control.EarlierBacklog, runs: list[Run]) -> None:
-        saved_ids = _list_series_ids([run for run in runs if run.info.run_id > entry.backlog.earlier_run_id])
+        later_runs = [run for run in runs if run.info.run_id > entry.backlog.earlier_run_id]
+        saved_ids = _list_series_ids(later_runs)
+        # The record can be late. This gateway's own runs are no evidence of where its predecessor has ended.
+        later_runs = [run for run in later_runs if run.info.run_id < self._ledger.lowest_run_id]
+        if self._settings.protocol == "sls":
+            sls_runs = [run for run in later_runs if run.metadata["source"] == "sls"][-2:]
+            numbers = [_find_next_frame_number(run) for run in sls_runs if UNCONVERTED_PART_KEY not in run.metadata]
+        else:
+            numbers = [series_id + 1 for series_id in _list_series_ids(later_runs)]
         self._ledger.adopt_backlog(entry.backlog, saved_ids)
+        if next_numbers := select_series_ids([entry.backlog.next_number, *numbers]):
+            self._ledger.record_predecessor(max(next_numbers))
         self._adopted_ids.append(entry.record_id)
 
 

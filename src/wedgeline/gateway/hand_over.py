@@ -5,6 +5,8 @@ Rules:
   taken them, so it has none. It learns only their name, and counts them as discarded.
 - They belong to the first series whose first message arrives after the gateway has accepted them. An end message alone
   is no series. The unconverted part of an acquisition shares the settings of that acquisition.
+- A JUNGFRAU's modules that count differently give one acquisition several series. They share its settings too. The
+  later run gets a numbered name, which fails the scan's `wait`.
 - If that series gets no new run with a start message, they are *discarded* with the cause. They never pass to a later
   series, because the scan has moved on by then.
 - A detector drops what it has queued for a connection that ends, and a JUNGFRAU what it sends while no port is
@@ -174,6 +176,10 @@ class NextRunSlot:
             return next((each.hand_over for each in list_open_series() if each.key.series_unique_id == unique_id), None)
         if series.has_only_end:
             return None
+        twin = _pair_acquisition(series, list_open_series()) if series.port_indexes else None
+        if twin and not (self._held and self._is_candidate(series)):
+            series.earlier_settings += twin.earlier_settings
+            return twin.hand_over
         may_be_earlier = series.first_message_time < self._clear_time
         if may_be_earlier:
             series.earlier_settings.append(self._in_transit)
@@ -191,6 +197,8 @@ class NextRunSlot:
             cause = self._disconnection_cause
         elif series.start is None or FIRST_RECEIVED_ID_KEY in series.start.metadata:
             cause = f"series {series.key.series_id} arrived without its start, so it may have begun before the request"
+        elif twin:
+            cause = f"series {series.key.series_id} may be the part of the previous acquisition on the other ports"
         elif may_be_earlier and self._in_transit.is_discarded:
             cause = (
                 f"series {series.key.series_id} may have been armed for run {self._in_transit.status.name}, "
@@ -210,3 +218,14 @@ class NextRunSlot:
 
     def _is_candidate(self, series: DetectorSeries) -> bool:
         return series.first_message_time > self._acceptance_time and not series.has_only_end
+
+
+def _pair_acquisition(series: DetectorSeries, open_series: list[DetectorSeries]) -> DetectorSeries | None:
+    """Return the previous series if it has none of the ports of `series`. Both then count the ports of both."""
+    candidates = [other for other in open_series if other.port_indexes and other.is_announced]
+    twin = max(candidates, key=lambda other: other.first_message_time, default=None)
+    series.is_announced = True
+    if twin is None or not twin.port_indexes.isdisjoint(series.port_indexes):
+        return None
+    twin.port_indexes = series.port_indexes = twin.port_indexes | series.port_indexes
+    return twin

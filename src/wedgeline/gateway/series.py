@@ -138,6 +138,8 @@ class DetectorSeries:
     own_start: SeriesStart | None = None
     pause: RunPause = field(default_factory=RunPause)
     attachment_reads: AttachmentReads | None = None  # By default, the files are read when the writer is created.
+    port_indexes: frozenset[int] = frozenset()  # A JUNGFRAU's acquisition has begun on these ports.
+    is_announced: bool = False  # The acquisition has had its turn at the settings of the next run.
     holder_stripe_size: int = 1  # One process holds all images of each stripe of this many.
     received_ids: BitMap = field(default_factory=BitMap)
     stored_ids: BitMap = field(default_factory=BitMap)  # The resumed run already had these images.

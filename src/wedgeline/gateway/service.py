@@ -134,7 +134,7 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
                 self._wait_for_writers(deadline)
             finally:
                 self._close_links()
-                self.backlog_keeper.wait_for_record(BACKLOG_TIMEOUT)
+                self.backlog_keeper.wait_for_record(BACKLOG_TIMEOUT, is_final=True)
                 self._index.close()
 
     def stop(self) -> None:
@@ -236,8 +236,8 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
 
     def _start_writer(self, series: DetectorSeries) -> None:
         if not (series.is_side or series.is_fragment):
-            if self._index.ledger.first_series_id is None:
-                self._index.ledger.first_series_id = series.key.series_id
+            if series.port_indexes:
+                self._index.ledger.record_acquisition(series)
             series.hand_over = self._next_run_slot.take_settings(series, self._tracker.list_open_series)
         predecessors = [writer for writer in self._pool.list_writers() if writer.series.key == series.key]
         attachments = series.attachment_reads or self._attachment_reader.start_read()

@@ -360,8 +360,9 @@ class GatewayBacklog(msgspec.Struct, frozen=True, array_like=True):
 
     next_run_name: Key | None = None  # No series has taken the settings of `PUT /next-run` with this name.
     unsaved_series_ids: SeriesIdRanges = []  # These series have arrived, and have no descriptor yet.
-    earlier_run_id: Identifier = 0  # Any run of those series has a higher id.
+    earlier_run_id: Identifier = 0  # Any run of those series, or of a later one, has a higher id.
     lost_series_ids: SeriesIdRanges = []  # These series have no run, and no run's metadata lists them yet.
+    next_number: int | None = None  # This `series_id`, or a JUNGFRAU's `frameNumber`, follows the latest series.
 
 
 class RecordGatewayBacklog(Message, frozen=True):

@@ -421,7 +421,7 @@ class GrantRecord(Record):
 
 
 class GatewayRecord(Record):
-    """The backlog of one gateway process. It exists only while that backlog is not empty."""
+    """The backlog of one gateway process. It lasts until a successor has adopted it."""
 
     KIND = "gateway"
     record_id: int

@@ -240,3 +240,20 @@ def test_only_a_series_from_before_the_disconnection_gets_the_settings(leader, d
 def test_oversized_metadata_is_refused_with_the_limit_of_the_gateway(size):
     with pytest.raises(InvalidRequestError, match="expected 0 to 8192"):
         create_hand_over(NextRun("point", metadata={"key": "x" * size}), DEFAULTS, False)
+
+
+def test_series_of_modules_that_count_differently_share_the_settings_of_their_acquisition(leader):
+    def add_acquisition(series_id, port_indexes):
+        leader.tracker._on_ready = lambda series: setattr(series, "port_indexes", frozenset(port_indexes))
+        leader.add_start(series_id)
+        leader._start_writer(leader.tracker.list_open_series()[-1])
+
+    leader.set_next_run("first")
+    add_acquisition(1, [0])
+    add_acquisition(5001, [1, 2])
+    leader.set_next_run("second")
+    add_acquisition(5011, [1, 2])
+    leader.set_next_run("third")
+    add_acquisition(11, [0])
+    assert leader.names == {1: "first", 5001: "first", 5011: "second", 11: None}
+    assert "on the other ports" in leader.slot.get_status("third").problem

@@ -23,10 +23,10 @@ def test_only_a_skip_across_an_interruption_is_lost():
 
 def test_skip_after_the_predecessor_is_lost_whichever_is_known_first():
     ledger, late_ledger = SeriesLedger(), SeriesLedger()
-    ledger.record_predecessor(3)
+    ledger.record_predecessor(4)
     assert add_series(ledger, 6) == [(4, 5)]
     assert add_series(late_ledger, 6) == add_series(late_ledger, 7) == []
-    late_ledger.record_predecessor(3)
+    late_ledger.record_predecessor(4)
     assert late_ledger.take_lost_ids() == [(4, 5)]
 
 
@@ -39,3 +39,10 @@ def test_backlog_is_lost_except_for_the_series_with_a_run():
 def test_last_range_covers_those_past_the_limit():
     ranges = merge_ranges((2 * index, 2 * index) for index in range(1000))
     assert len(ranges) == MAX_SERIES_RANGE_COUNT and ranges[-1] == (2 * MAX_SERIES_RANGE_COUNT - 2, 1998)
+
+
+def test_next_number_follows_the_highest_of_series_that_arrive_out_of_order():
+    ledger = SeriesLedger()
+    add_series(ledger, 90, 89)
+    add_series(ledger, 89, 90)
+    assert ledger.get_next_number() == 91

@@ -365,6 +365,7 @@ class AcquisitionTracker:
         series.own_start = start
         first_member = min(acquisition.members.values(), key=lambda member: member.arrival_time)
         series.first_message_time, series.attachment_reads = first_member.arrival_time, first_member.attachment_reads
+        series.port_indexes = frozenset(member.start.port_index for member in acquisition.members.values())
         series.pause, series.is_fragment = acquisition.doubts.pause, acquisition.is_fragment
         if calibration:
             earlier_entries = [entry for entry in self._calibrations.items() if entry[0] != calibration.checksum]

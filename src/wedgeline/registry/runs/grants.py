@@ -91,11 +91,9 @@ class GrantIssuer:
 
     def record_backlog(self, call: PendingCall, request: control.RecordGatewayBacklog) -> control.Reply:
         state, gateways = self._state, self._state.gateways
-        own_id = next((each.record_id for each in gateways.records.values() if each.client_id == call.client_id), 0)
-        if request.backlog == control.GatewayBacklog():
-            gateways.delete_record(own_id)
-        else:
-            record_id = own_id or state.allocate_id()
+        record = next((each for each in gateways.records.values() if each.client_id == call.client_id), None)
+        if request.backlog != (record.backlog if record else None):
+            record_id = record.record_id if record else state.allocate_id()
             gateways.put_record(GatewayRecord(record_id, call.client_id, request.gateway_key, request.backlog))
         for record_id in request.adopted_ids:
             gateways.delete_record(record_id)
