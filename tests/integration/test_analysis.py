@@ -312,22 +312,22 @@ def test_exports_say_that_the_frame_count_is_uncertain(client, shared_cluster, t
 
 
 def test_late_frames_and_a_pause_are_reported_by_every_reader(client, tmp_path):
-    run = client.create_run("late", "late", 4)
+    run = client.create_run("paused-late", "paused-late", 4)
     run.finish(4)
     with run.open_sender() as sender:
         sender.send_frames(0, [b"frame"] * 3)
     run.exclude_frames([3], "not sent")
-    client.claim_wedge("late", timeout=60).commit(encode_stream(create_random_crystals(range(3))))
+    client.claim_wedge("paused-late", timeout=60).commit(encode_stream(create_random_crystals(range(3))))
     with run.open_sender() as sender:
         sender.send_frame(3, b"frame")
     client.registry.call(SetPaused(run.info.run_id, True, "it may hold two series"), Done)
     export_frames(client, run, tmp_path)
     ResultExporter(client, run, tmp_path / "late.stream", "raw").replace_file(False)
     for source in (client, wedgeline.open_archive(tmp_path)):
-        (statistics,) = follow_runs(source, ["late"], Merger("P43212"), follow=False)
-        for warnings in (statistics.warnings, source.get_run("late").get_frame_table().warnings):
-            assert "1 late frame," in warnings[-2] or "frames 3 of run late are late" in warnings[-2]
-            assert warnings[-1] == "run late is paused: it may hold two series"
+        (statistics,) = follow_runs(source, ["paused-late"], Merger("P43212"), follow=False)
+        for warnings in (statistics.warnings, source.get_run("paused-late").get_frame_table().warnings):
+            assert "1 late frame," in warnings[-2] or "frames 3 of run paused-late are late" in warnings[-2]
+            assert warnings[-1] == "run paused-late is paused: it may hold two series"
 
 
 def test_merge_of_a_cluster_and_of_an_export_names_differing_code(client, tmp_path):

@@ -141,3 +141,16 @@ def test_new_run_and_its_stages_inherit_only_the_frames_that_an_operator_has_rej
     assert list_exclusions(f"{name}-c") == list_exclusions(f"{name}-d") == [(1, 2, "misfire"), (4, 4, "ice")]
     run_cli("run", "reprocess", name, f"{name}-e", "--no-exclusions", cluster=shared_cluster)
     assert list_exclusions(f"{name}-e") == list_exclusions(f"{name}-e.index.1") == []
+
+
+def test_last_frames_that_were_excluded_as_missing_are_late_and_not_inherited(client):
+    name = f"source-{secrets.token_hex(4)}"
+    source = client.create_run(name, name, 4, expected_frame_count=4)
+    with source.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 2)
+    source.exclude_frames([2, 3], "the sender crashed")
+    with source.open_sender() as sender:
+        sender.send_frames(2, [b"frame"] * 2)
+    source.finish()
+    assert (commit_wedges(client, source, []), source.get_status().late_frame_count) == ([[0, 1]], 2)
+    assert commit_wedges(client, source.reprocess(f"{name}-b"), []) == [[0, 1, 2, 3]]

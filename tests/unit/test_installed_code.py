@@ -14,7 +14,9 @@ from tests.unit.test_code_identity import (
     process_wedge,
     start_slot,
 )
+from wedgeline.worker.installed_code import InstalledCode, Use
 from wedgeline.worker.messages import CommandProcessor, FunctionProcessor
+from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 
 PACKAGE_COMMAND = CommandProcessor("env PYTHONPATH=site-packages python -c 'import solver.core'")
 
@@ -131,3 +133,25 @@ def test_running_program_differs_although_only_a_changed_path_finds_it():
         _, digests = process()
         append_line("module/indexer")
         assert list_differences(digests, process()[1]) == ["program indexer"]
+
+
+def test_script_that_the_attempt_writes_counts_only_with_the_programs_that_it_names(tmp_path):
+    def run_attempt(text, writes_installed_script=False):
+        code.start_attempt()
+        job_path.write_text(f"{installed_path} {text}\n")
+        if writes_installed_script:
+            installed_path.write_text(f"#!/bin/sh\n: {text}\n")
+        code.add_uses(
+            [Use(0, recorder.PROGRAM_PREFIX + "job.sh", str(job_path), recorder.read_signature(str(job_path)))]
+        )
+        return code.list_digests()
+
+    code, job_path, installed_path = InstalledCode(), tmp_path / "job.sh", tmp_path / "bin" / "indexer"
+    installed_path.parent.mkdir()
+    installed_path.write_text("#!/bin/sh\n:\n")
+    installed_path.chmod(0o755)
+    os.utime(installed_path, (0, 0))
+    digests = run_attempt("0")
+    assert digests == run_attempt("1") and recorder.PROGRAM_PREFIX + "indexer" in digests
+    assert run_attempt("2", writes_installed_script=True).keys() == digests.keys()
+    assert code.list_digests() != digests

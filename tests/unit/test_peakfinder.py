@@ -427,3 +427,23 @@ def test_blank_frame_with_read_noise_and_shared_charge_is_a_non_hit(background, 
 def test_frame_of_dense_spots_on_a_large_offset_is_kept():
     centers = [(100 + 3 * row, 100 + 3 * column) for row, column in np.ndindex(12, 12)]
     assert classify_image(draw_counts(2 + compute_spots(100, 0.5, centers)) + 1000)["is_hit"]
+
+
+def test_hit_shows_that_the_markers_of_the_only_other_frame_are_no_dead_pixels():
+    images = [draw_saturated_spots(65535), draw_counts(2 + compute_spots())]
+    start = change_start(encode_run(images[0], saturation_value=60_000)[1], pixel_mask_enabled=True)
+    wedge, _ = process_payloads([encode_run(image)[0] for image in images], start)
+    assert (wedge.hit_frames.get_marked_frames(), wedge.unclassified_frames) == ({1}, {0})
+
+
+def test_hot_pixels_make_no_weak_hit_a_non_hit():
+    generator, (rows, columns) = np.random.default_rng(0), np.mgrid[-3:4, -3:4]
+    for _ in range(15):
+        means = np.full((1024, 1024), 30.0)
+        for row, column in np.ndindex(4, 5):
+            squares = (rows - generator.uniform(-0.5, 0.5)) ** 2 + (columns - generator.uniform(-0.5, 0.5)) ** 2
+            means[97 + 200 * row :, 97 + 200 * column :][:7, :7] += 100 * np.exp(-squares / (2 * 0.42**2))
+        image = generator.poisson(means).astype("u2")
+        assert classify_image(image)["is_hit"]
+        image[25:1000:50, 20:1000:40] = 2000
+        assert classify_image(image)["is_hit"]

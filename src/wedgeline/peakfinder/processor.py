@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from wedgeline.client.lease import Frame
 from wedgeline.errors import InvalidRequestError, ProtocolError
@@ -77,7 +78,13 @@ def _load_detector(
     return _Detector(SpotCounter(start, channel, shape, dtype, parameters), ResolutionModel(start, shape))
 
 
-def _search_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParameters) -> FrameResult | _Candidate:
+def _search_frame(
+    frame: Frame,
+    start: StartMessage,
+    parameters: PeakfinderParameters,
+    last_hit: list[tuple[SpotCounter, NDArray[Any]]],
+) -> FrameResult | _Candidate:
+    """If the frame is a hit, it replaces the content of `last_hit`."""
     try:
         message = parse_image(frame.payload)
         pixels = message.get_channel()
@@ -90,6 +97,7 @@ def _search_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParam
     resolution = detector.resolution_model.compute_resolution(spots.peaks)
     result = FrameResult(frame.number, True, peak_count, resolution and round(resolution, 2))
     if peak_count >= parameters.min_peak_count:
+        last_hit[:] = [(detector.spot_counter, image)]
         return result
     if searched_count < (min_count := math.ceil(MIN_SEARCHED_FRACTION * image.size)):
         result.unclassified_reason = f"only {searched_count} pixels could be searched, expected at least {min_count}"
@@ -101,11 +109,15 @@ def _search_frame(frame: Frame, start: StartMessage, parameters: PeakfinderParam
 def classify_frames(
     frames: Iterable[Frame], start: StartMessage, parameters: PeakfinderParameters
 ) -> list[FrameResult]:
-    outcomes = [_search_frame(frame, start, parameters) for frame in frames]
+    last_hit: list[tuple[SpotCounter, NDArray[Any]]] = []
+    outcomes = [_search_frame(frame, start, parameters, last_hit) for frame in frames]
     candidates = [outcome for outcome in outcomes if isinstance(outcome, _Candidate)]
     site_counts = Counter(site for candidate in candidates for site in candidate.spots.marker_sites)
+    dead_sites = {site for site, count in site_counts.items() if count == len(candidates)}
+    for spot_counter, image in last_hit:
+        dead_sites -= spot_counter.select_valid_sites(image, dead_sites)
     for result, spots, min_peak_count in candidates:
-        marker_count = sum(site_counts[site] < len(candidates) for site in spots.marker_sites)
+        marker_count = len(spots.marker_sites - dead_sites)
         possible_spots = spots.possible_spots + Counter({SATURATED_KIND: marker_count})
         result.is_hit = len(spots.peaks) + possible_spots.total() >= min_peak_count
         if result.is_hit:

@@ -5,7 +5,8 @@ Rules:
   so an image with many is searched again, with a threshold at which `MAX_CHANCE_PEAK_COUNT` such peaks are expected.
 - The maxima of one spot are one peak: see saturation.py and cut_spots.py.
 - A *possible spot* is a saturated site that belongs to no peak, a cluster, a maximum that was joined to another across
-  invalid pixels, or a further peak that appears with the gain that the image itself shows.
+  invalid pixels, a peak that only the second search lacks, or a further peak that appears with the gain that the
+  image itself shows.
 - If the detector has applied a mask that it has not sent, a saturated site with a marker value may be a dead pixel.
   Only other frames can tell, so the caller gets such sites apart.
 """
@@ -61,7 +62,7 @@ class SpotCounter:
         self._rule = SaturationRule(*self._valid_range, is_unmasked.reshape(-1, *shape[-2:]))
 
     def count_spots(self, image: NDArray[Any]) -> SpotCount:
-        result, panels = self._search_image(image), image.reshape(-1, *image.shape[-2:])
+        (result, narrow_count), panels = self._search_image(image), image.reshape(-1, *image.shape[-2:])
         peaks = maxima = result.peaks
         if 1 < len(peaks) < MAX_PEAK_COUNT:  # A count at the limit shows that the search has ended.
             maxima = merge_saturated_peaks(maxima, panels, self._rule)
@@ -72,22 +73,34 @@ class SpotCounter:
         values = image.flat[sites]
         is_marker = (values <= self._rule.highest_value) | (values > self._highest_count) | np.isinf(values)
         marker_sites = frozenset(() if self._is_mask_known else sites[is_marker].tolist())
-        possible_spots = Counter(dense=result.cluster_count, cut=len(maxima) - len(peaks))
+        possible_spots = Counter(dense=result.cluster_count, cut=len(maxima) - len(peaks), narrow=narrow_count)
         possible_spots[SATURATED_KIND] = len(sites) - len(marker_sites) + result.site_count - len(result.sites)
         if (gain := self._find_lower_gain(panels)) is not None:
-            other = self._search_image(image, gain)
+            other, _ = self._search_image(image, gain)
             faint_count = len(other.peaks) + other.cluster_count - len(result.peaks) - result.cluster_count
             possible_spots[f"visible only with a gain of {gain:.2g}"] = faint_count
         return SpotCount(peaks, result.searched_pixel_count, +possible_spots, marker_sites)
 
-    def _search_image(self, image: NDArray[Any], gain: float | None = None) -> SearchResult:
+    def _search_image(self, image: NDArray[Any], gain: float | None = None) -> tuple[SearchResult, int]:
+        """Also return how many peaks that a second search has removed may be narrow spots.
+
+        On a blank image it removes only chance peaks, of which there can be many, and about one stays. So each peak
+        that stays makes one removed peak a possible spot.
+        """
         result, normal = self._search.search_image(image, gain=gain), NormalDist()
         neighbor_count = NEIGHBOR_COUNT * result.isolated_count
         chance_count = neighbor_count * normal.cdf(-NEIGHBOR_SNR_FACTOR * self._parameters.min_snr)
         is_negligible = chance_count <= max(MAX_CHANCE_PEAK_COUNT, MAX_CHANCE_PEAK_FRACTION * len(result.peaks))
         if is_negligible or not len(result.peaks):
-            return result
-        return self._search.search_image(image, -normal.inv_cdf(MAX_CHANCE_PEAK_COUNT / neighbor_count), gain)
+            return result, 0
+        first_count = len(result.peaks)
+        result = self._search.search_image(image, -normal.inv_cdf(MAX_CHANCE_PEAK_COUNT / neighbor_count), gain)
+        return result, min(max(first_count - len(result.peaks), 0), len(result.peaks))
+
+    def select_valid_sites(self, image: NDArray[Any], sites: set[int]) -> set[int]:
+        """Return the `sites` at which `image` has a valid value, so that they are no dead pixels."""
+        lowest, highest = self._valid_range
+        return {site for site in sites if site < image.size and lowest <= image.flat[site] <= highest}
 
     def _remove_sites_of_peaks(
         self, sites: NDArray[np.int64], peaks: NDArray[np.int32], panels: NDArray[Any]

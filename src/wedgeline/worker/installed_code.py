@@ -11,12 +11,14 @@ Rules:
   script finds on another `PATH`. A sample can miss a short process, and a name that a result lacks is not compared.
 - Each use has the signature that the file had then. If the file no longer has it, what was used is unknown, and the
   digest is one that no content has.
+- A script that the attempt itself has written is its output, unless that path was an installed program before.
 - A name has no directory. Several directories with one name are numbered in the order of their first uses.
 """
 
 import contextlib
 import os
 import re
+import time
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -30,6 +32,7 @@ from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 MAX_LIBRARY_READ_SIZE = 1 << 20
 READ_SIZE = 1 << 20
 MAX_CACHED_COUNT = 1024
+CLOCK_REALTIME_COARSE = 5  # File times come from this clock of Linux.
 _CODE_FILE_NAME = re.compile(r".*\.(py|so(\.[\d.]+)?)")
 _SHELL_FIRST_LINE = re.compile(rb"#!.*\b(ba|da|z|k|t?c)?sh\b")
 # One command often runs several interpreters of one name, whose order would depend on the times of the samples.
@@ -63,9 +66,12 @@ class InstalledCode:
         # The packages that are in memory are keyed by pid, name and path. Each has every digest that the process used.
         self._resident_digests: dict[tuple[int, str, str], set[bytes]] = {}
         self._program_digests: dict[tuple[str, str], set[bytes]] = {}  # These belong to the current attempt.
+        self._installed_paths: set[str] = set()  # The programs at these paths have been older than an attempt.
+        self._start_time_ns = time.clock_gettime_ns(CLOCK_REALTIME_COARSE)
 
     def start_attempt(self) -> None:
         self._program_digests = {}
+        self._start_time_ns = time.clock_gettime_ns(CLOCK_REALTIME_COARSE)
         for key in [key for key in self._resident_digests if not os.access(f"/proc/{key[0]}", os.F_OK)]:
             del self._resident_digests[key]
 
@@ -82,7 +88,8 @@ class InstalledCode:
         """Return the digests of the current attempt by name."""
         by_name: dict[str, dict[str, set[bytes]]] = {}
         packages = ((key[1:], digests) for key, digests in self._resident_digests.items())
-        for (name, path), digests in (*packages, *self._program_digests.items()):
+        programs = (item for item in self._program_digests.items() if item[0][1] in self._installed_paths)
+        for (name, path), digests in (*packages, *programs):
             by_name.setdefault(name, {}).setdefault(path, set()).update(digests)
         result = {}
         for name, by_path in by_name.items():
@@ -99,6 +106,12 @@ class InstalledCode:
             self._packages[root] = package = _read_package(root, {path, *old_paths})
         return package.digest if package.signatures.get(path) == signature else _compute_digest([signature])
 
+    def _is_written_by_attempt(self, path: str) -> bool:
+        try:
+            return os.stat(path).st_mtime_ns >= self._start_time_ns
+        except FileNotFoundError:
+            return True
+
     def _add_program(self, name: str, path: str, signature: bytes) -> None:
         if (path, signature) not in self._programs:
             try:
@@ -110,6 +123,8 @@ class InstalledCode:
             is_unchanged = recorder.read_signature(path) == signature
             self._programs[path, signature] = program if is_unchanged else _Program(_compute_digest([signature]), [])
         program, digests = self._programs[path, signature], self._program_digests.setdefault((name, path), set())
+        if not (program.words and self._is_written_by_attempt(path)):
+            self._installed_paths.add(path)
         if program.digest not in digests:
             digests.add(program.digest)
             for use in recorder.find_programs(program.words, os.get_exec_path()):

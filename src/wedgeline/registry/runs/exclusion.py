@@ -12,7 +12,8 @@ Rules:
 - A wedge of which a grant would take no frame is *skipped*: its frames are excluded, and the watermark passes it.
 - A frame that was excluded because it was not saved, and that is saved now, is *late*. Only another run processes it.
   A request that names only listed gaps excludes them for that reason. One that also names other frames excludes them
-  for their content, except for the gaps that a sender has left.
+  for their content, except for the gaps that a sender has left. Once the senders have left, the expected frames after
+  the last saved one count as listed gaps.
 """
 
 from collections.abc import Iterable
@@ -104,7 +105,10 @@ class Excluder:
             self._state.notify_frame_set_waiters(frame_set)
         else:
             frames = decode_bitmap(request.frames)
-            listed_gaps = (frames & bitmaps.create_range(0, frame_set.extent)) - frame_set.saved
+            extent = frame_set.extent
+            if frame_set.saved and not frame_set.active_sessions:  # No sender is bringing the expected last frames.
+                extent = max(extent, run.info.expected_frame_count or 0)
+            listed_gaps = (frames & bitmaps.create_range(0, extent)) - frame_set.saved
             final_gaps = frames & frame_set.find_final_gaps()
             final_gaps -= writers.select_unassigned_frames(frame_set, final_gaps)
             gaps = frames if frames == listed_gaps else final_gaps
