@@ -280,8 +280,8 @@ class ExportAudit:
         layout, frames = get_layout(location), decode_bitmap(exports.own_frames)
         if location in self._verified_locations:
             return
-        if lists := read_frame_lists(layout.master_path):  # The registry forgets a frame once its absence is reported.
-            frames |= lists.exported_frames
+        listed_frames = lists.exported_frames if (lists := read_frame_lists(layout.master_path)) else BitMap()
+        frames |= listed_frames  # The registry forgets a frame once its absence is reported.
         # A hard link to a file of another run needs no read, because the jobs of that run go on checking it.
         others = [each for each in locations if each.run_id != self._run.run_id and self._has_run(each.run_id)]
         unread_frames = _find_unlinked_frames(frames, location, others)
@@ -290,7 +290,10 @@ class ExportAudit:
             *map(layout.get_wedge_path, absent_wedges),
             *list_damaged_derived_files(layout, location.wedge_size),
         ]
-        if (manifest := self._read_manifest(location)) is None or manifest.generation < exports.own_generation:
+        # A backup and a migration both leave an earlier generation, so the content decides whether it is outdated.
+        manifest = self._read_manifest(location)
+        is_earlier = manifest is None or manifest.generation < exports.own_generation
+        if is_earlier and (frames - listed_frames or not self._read_current_manifest(location)):
             damaged_paths.append(layout.manifest_directory)
         if damaged_paths:
             raise PreconditionError(

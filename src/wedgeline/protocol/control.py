@@ -693,7 +693,7 @@ class ExportList(Message, frozen=True):
     export_ids: list[int] = []  # These are the directory ids of the `frame_locations` that belong to no archive.
     marker_inodes: dict[str, int] = {}  # This maps the marker id of each archive to the inode of its marker, or to 0.
     present_marker_id: str = ""  # This is the marker id of the archive that archivers write to, if there is one.
-    own_frames: bytes = EMPTY_BITMAP  # That archive has these frames, so the run's own directory needs them.
+    own_frames: bytes = EMPTY_BITMAP  # The run's own directory in that archive must have these frames.
     own_generation: int = 0  # Its manifest had this generation. It is 0 until the directory has had a master file.
     linked_frames: bytes = EMPTY_BITMAP  # This bitmap has a frame of each wedge that may ever have had a link file.
 

@@ -244,6 +244,8 @@ class Destinations:
         copies = self._state.copies.get_frame_copies(run.info.frame_set_id)
         archive = self._state.copies.archive
         own = copies.find_directory(run.info, archive.archive_id) if archive else None
+        own_frames = copies.find_archived_frames(own.archive_id) if own else BitMap()
+        own_frames -= copies.find_run_frames(run.run_id) - copies.get_frames(own)  # They are in an earlier archive.
         return control.ExportList(
             copies.list_locations(),
             self._state.copies.list_result_files(run.info),
@@ -254,7 +256,7 @@ class Destinations:
             [key for key, directory in copies.directories.items() if directory.archive_id is None],
             {each.marker_id: each.marker_inode for each in self._state.copies.archives.values()},
             archive.marker_id if archive else "",
-            bitmaps.serialize_bitmap(copies.find_archived_frames(own.archive_id) if own else BitMap()),
+            bitmaps.serialize_bitmap(own_frames),
             own.generation if own else 0,
             bitmaps.serialize_bitmap(copies.links.numbers),
         )
