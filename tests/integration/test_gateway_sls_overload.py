@@ -93,3 +93,11 @@ def test_overflows_of_one_port_make_another_reader_that_is_behind_shed_the_start
         fixture.gateway.wait_for_events("shedding_started", 2)
         fixture.send_frames(range(500, 505), port_indexes=[1])
         wait_until(lambda: fixture.read_metric("shed_pieces_total") == 5, timeout=180)
+
+
+def test_pieces_that_are_queued_for_a_paused_assembler_are_saved_when_it_resumes(create_fixture):
+    fixture = create_fixture(1, "--assemblers", 2, "--reorder-timeout", "4s")
+    with fixture.pause_process("assembler"):
+        fixture.send_frames(range(2, 120))
+        wait_until(lambda: fixture.run.get_status().saved_frame_count > 2, timeout=180)
+    assert fixture.finish_acquisition(120).incomplete_frame_count == 0

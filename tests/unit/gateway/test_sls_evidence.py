@@ -234,7 +234,7 @@ def run_scan(lag, missed_index=None, bunch_id_period=1000, acquisition_count=40)
         omit_port(acquisitions[missed_index], 2)
     simulation.add_acquisitions(acquisitions)
     simulation.run()
-    assert_nothing_is_mixed(simulation)
+    assert_nothing_is_mixed(simulation, skips_paused_runs=bunch_id_period == 1)
     assert_nothing_is_lost(simulation)
     return simulation
 
@@ -261,8 +261,9 @@ def test_port_that_starts_a_scan_late_loses_no_piece(lag, restarts_numbering):
     first_numbers = [1 if restarts_numbering else 1 + 5 * index for index in range(10)]
     simulation.add_acquisitions([TrueAcquisition(number, 5, 0.35, period=0.03) for number in first_numbers])
     simulation.run(duration=20)
-    assert_nothing_is_mixed(simulation)
+    assert_nothing_is_mixed(simulation, skips_paused_runs=restarts_numbering and lag > 2)
     assert_every_piece_is_stored(simulation)
+    assert {port for port, _, _ in simulation.side_pieces} <= ({2} if lag > 2 else set())
 
 
 def test_frames_that_no_port_has_delivered_are_counted_as_lost():
@@ -346,7 +347,7 @@ def test_module_that_has_missed_all_triggers_of_a_point_pauses_the_runs_with_con
     omit_port(acquisitions[missed_index], 1)
     for acquisition in acquisitions[missed_index + 1 :]:
         acquisition.number_offsets = {1: -4}
-    runs = run_schedule(2, acquisitions).runs
+    runs = run_schedule(2, acquisitions, skips_paused_runs=True).runs
     assert [run.is_paused for run in runs] == [missed_index <= index < 4 for index in range(5)]
 
 

@@ -18,9 +18,9 @@ def list_stored_pieces(runs):
     return [(port, *truth) for run in runs for pieces in run.frames.values() for port, truth in pieces.items()]
 
 
-def assert_nothing_is_mixed(simulation):
-    """Only a paused run may have pieces of another exposure."""
-    for run in (run for run in simulation.runs if not run.is_paused):
+def assert_nothing_is_mixed(simulation, skips_paused_runs=False):
+    """`skips_paused_runs` is for schedules in which the headers do not identify the acquisition of a piece."""
+    for run in (run for run in simulation.runs if not (skips_paused_runs and run.is_paused)):
         assert len(run.acquisition_indexes) <= 1
         for image_id, pieces in run.frames.items():
             assert {number for _, number in pieces.values()} == {run.first_frame_number + image_id}
@@ -55,11 +55,11 @@ def assert_one_run_for_each_acquisition(simulation):
     assert not any(run.series.queue.missing_frames for run in simulation.runs)
 
 
-def run_schedule(port_count, acquisitions, **options):
+def run_schedule(port_count, acquisitions, skips_paused_runs=False, **options):
     simulation = Simulation(port_count, **options)
     simulation.add_acquisitions(acquisitions)
     simulation.run()
-    assert_nothing_is_mixed(simulation)
+    assert_nothing_is_mixed(simulation, skips_paused_runs)
     assert_every_frame_is_accounted_for(simulation)
     assert_nothing_is_lost(simulation)
     return simulation
@@ -107,7 +107,7 @@ def run_random_schedule(seed, restarts_numbering, kills_processes=False):
         fault = generator.choice([(simulation.kill_assembler,), (simulation.kill_reader, port)])
         simulation.schedule(generator.uniform(0, simulation.end_time), *fault)
     simulation.run()
-    assert_nothing_is_mixed(simulation)
+    assert_nothing_is_mixed(simulation, skips_paused_runs=restarts_numbering and failing_port is not None)
     assert_every_frame_is_accounted_for(simulation)
     return simulation, failing_port
 
@@ -166,7 +166,8 @@ def test_port_joins_late_between_slow_triggers(first_numbers):
 
 def test_port_that_misses_an_acquisition_with_equal_headers_pauses_the_scan_without_advising_a_resume():
     missed = TrueAcquisition(1, 8, omitted={(2, index) for index in range(8)}, end_counts={2: 0})
-    simulation = run_schedule(3, [TrueAcquisition(1, 8), missed, TrueAcquisition(1, 8), TrueAcquisition(1, 8, 3)])
+    acquisitions = [TrueAcquisition(1, 8), missed, TrueAcquisition(1, 8), TrueAcquisition(1, 8, 3)]
+    simulation = run_schedule(3, acquisitions, skips_paused_runs=True)
     assert [run.series.pause.reason for run in simulation.runs] == [UNEQUAL_COUNTS_REASON] * 4
     assert [bool(run.mixed_ids) for run in simulation.runs] == [False, True, False, False]
 
@@ -180,6 +181,21 @@ def test_restart_that_a_port_has_lost_with_its_end_message_joins_nothing(name):
     simulation = run_schedule(3, [first, second])
     assert_one_run_for_each_acquisition(simulation)
     assert not any(run.is_paused for run in simulation.runs)
+
+
+def run_lost_restart_with_equal_headers():
+    first = TrueAcquisition(1, 20, dropped={(2, index) for index in range(5, 20)}, end_counts={2: 0})
+    second = TrueAcquisition(1, 20, dropped={(2, index) for index in range(10)})
+    return run_schedule(3, [first, second], skips_paused_runs=True).runs
+
+
+def test_restart_with_equal_headers_that_a_port_has_lost_pauses_both_runs():
+    assert [run.is_paused for run in run_lost_restart_with_equal_headers()] == [True, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first run is paused after it has mixed frames")
+def test_restart_with_equal_headers_that_a_port_has_lost_mixes_no_frame_before_the_pause():
+    assert not any(run.mixed_ids & run.unpaused_ids for run in run_lost_restart_with_equal_headers())
 
 
 @pytest.mark.parametrize("first_numbers", [(1, 401), (1, 1)])
@@ -326,7 +342,7 @@ def run_scan(acquisition_count, lags, missed_index, has_own_parameters):
         missed.omitted, missed.end_counts = {(2, index) for index in range(10)}, {2: 0}
     simulation.add_acquisitions(acquisitions)
     simulation.run()
-    assert_nothing_is_mixed(simulation)
+    assert_nothing_is_mixed(simulation, skips_paused_runs=missed_index is not None and not has_own_parameters)
     assert_every_frame_is_accounted_for(simulation)
     assert_nothing_is_lost(simulation)
     return simulation
