@@ -244,6 +244,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [release-stops-ingest](bugs/archive/release-stops-ingest.md): Receivers filled although `archive --release` ran
 - [repeats-of-released-frames-dropped](bugs/archive/repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-moved-archive-lists-no-loss](bugs/archive/replaced-moved-archive-lists-no-loss.md): Replacing an archive that had once been moved listed no frame as lost
+- [reprocess-inherited-discards](bugs/archive/reprocess-inherited-discards.md): A reprocessed run omitted discarded frames that had been sent again
 - [reprocessed-archive-needs-original](bugs/archive/reprocessed-archive-needs-original.md): A reprocessed run's archive needed the directory of its deleted original
 - [reprocessed-archive-wrong-images](bugs/archive/reprocessed-archive-wrong-images.md): A reprocessed run's files had other pixels or the old geometry
 - [reprocessed-run-of-0-1-not-archived](bugs/archive/reprocessed-run-of-0-1-not-archived.md): A run that 0.1.0 reprocessed was never archived
@@ -425,6 +426,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
 - [excluded-losses-were-green](bugs/gateway/excluded-losses-were-green.md): Half of a JUNGFRAU run was lost, and status, log, metrics and exit status showed nothing
+- [first-faults-of-the-new-matching](bugs/gateway/first-faults-of-the-new-matching.md): Faults that a tester found in the new matching
 - [foreign-image-format](bugs/gateway/foreign-image-format.md): A foreign `image_format` in a start message lost its series
 - [frames-wait-for-the-calibration](bugs/gateway/frames-wait-for-the-calibration.md): No frame was saved until a large calibration was
 - [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series (open)
@@ -453,6 +455,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
 - [pieces-queued-for-a-lost-host](bugs/gateway/pieces-queued-for-a-lost-host.md): Readers kept the pieces for a lost host's assemblers for five minutes
+- [rebooted-module-takes-settings](bugs/gateway/rebooted-module-takes-settings.md): A rebooted module's run took a scan point's settings
 - [received-pieces-thrown-away](bugs/gateway/received-pieces-thrown-away.md): Received pieces were thrown away
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
@@ -462,6 +465,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [restarted-numbers-join-acquisitions](bugs/gateway/restarted-numbers-join-acquisitions.md): With restarted numbers, the pieces of two acquisitions were joined
 - [runs-of-a-scan-out-of-order](bugs/gateway/runs-of-a-scan-out-of-order.md): The runs of a JUNGFRAU scan were named and listed out of order
 - [runs-that-are-not-as-asked](bugs/gateway/runs-that-are-not-as-asked.md): Status and `wait` accepted runs that were short, unprocessed or without an attachment
+- [saved-series-reported-as-lost](bugs/gateway/saved-series-reported-as-lost.md): After an orderly restart, saved and deleted series were reported as lost
 - [scan-with-a-lagging-port](bugs/gateway/scan-with-a-lagging-port.md): A scan with restarted numbers was split by a lagging port, and could be mixed by one that had missed an acquisition
 - [scan-with-bunch-ids](bugs/gateway/scan-with-bunch-ids.md): A scan with restarted numbers was split despite its bunch ids, and a late port lost its first acquisitions
 - [second-address-loses-start](bugs/gateway/second-address-loses-start.md): A late image cost the next series its start message
@@ -470,6 +474,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [settings-pass-to-a-later-series](bugs/gateway/settings-pass-to-a-later-series.md): A series got another point's name, sample and geometry
 - [short-run-without-its-calibration](bugs/gateway/short-run-without-its-calibration.md): The directory of a short JUNGFRAU run lacked its calibration
 - [small-loss-detaches-port](bugs/gateway/small-loss-detaches-port.md): A small loss or a reboot cost whole modules
+- [successor-overtakes-stored-finish](bugs/gateway/successor-overtakes-stored-finish.md): A successor could declare the armed count before the registry had read a stored finish
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
@@ -681,6 +686,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
+- [second-reading-of-changed-tests](bugs/tests/second-reading-of-changed-tests.md): A second reading of the changed tests and limits
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [tests-that-a-pause-failed](bugs/tests/tests-that-a-pause-failed.md): Three tests failed after a pause of a few seconds
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion

@@ -1,0 +1,52 @@
+# A second reading of the changed tests and limits
+
+**Read by** a second reader (a model), who wrote none of the changes. It covers the edits of existing tests and checkers from c854ddb7 to f6e3088f, and seven older commits.
+The JUNGFRAU schedules and one peakfinder image were run. The other verdicts come from reading. The restorations below have had no second reader themselves.
+
+## Weakened, and restored
+
+| Check | Change | Now |
+|---|---|---|
+| `assert_nothing_is_mixed` | It skipped every paused run, and over half of the random schedules with restarted numbers have one | It skips them only where a test asks for that: a port misses acquisitions, or lags by over 2 s, and the headers do not tell them apart |
+| `test_port_that_starts_a_scan_late_loses_no_piece` | It accepted any piece in a side run | Only the late port's, and none at a lag of 1.5 s |
+| `test_restart_that_a_port_has_lost_with_its_end_message_joins_nothing` | Its case with equal headers was dropped | That case is back, and **shows a regression** |
+| The test of a paused assembler, with real processes | It was deleted with its rule | `test_pieces_that_are_queued_for_a_paused_assembler_are_saved_when_it_resumes` |
+
+**The regression is open.** With equal headers, ten frames get pieces of two acquisitions, and reach the writer *before* their run is paused. The old matcher kept them apart, so this is no limit.
+The same happens in 8 of 200 random schedules with restarted numbers, and in 18 of 200 with kills. All were simulated. The README lists it.
+
+## Still weaker
+
+| Check | What it no longer shows |
+|---|---|
+| The random schedules with restarted numbers and a failing port | That a paused run has no mixed frame, even from before its pause |
+| `FinishLedger.record_seal` | The reason is right, but the rule is too wide. After any request without a count, *every* sealed session excuses exclusions from its extent to the end of that wedge, also a session that is behind the others |
+| `process_payloads` of the peakfinder's tests | Its XOR accepts a hit that is marked as unclassified, and the reverse. Three other tests check the two sets |
+| The qualification driver | It reprocesses with `keeps_exclusions=False`, so no fault scenario covers the new default |
+| `test_successor_reports_the_series_that_a_killed_gateway_had_not_saved` | It awaits the end of the finding, not that of the recorded ids |
+| e4068a3d, e37d687e | No test reaches the real `LOOKUP_TIMEOUT` on purpose, and the test of a stale draft runs untraced. The assertions are as strict |
+| 8483096d | One read without a whole frame passes, so an occasional needless read goes unnoticed. Each attempt still compares the table |
+| 41b581ce | The mutation has an exact scripted test. But the scenario lost the fast readers that it needed to see an unconfirmed read |
+
+## Accepted
+
+**As strict:** the read behind a silent failure domain (more cases, and the real timeout), the Slurm output path, the early stop (it awaits `finish_stored`), the mutation patterns, the lease checks through the worker's log, changed signatures and texts,
+808ba785 and be144bed. So are a5fb4394 and the background of `test_spot_that_masked_rows_cut_is_one_peak`: the old background has a peak without any spot.
+
+**They follow a fixed bug:** the stage's hit rate, the printed labels, frames that only the archive has, `iter_results` at a quarantined result, the EIGER sample's two peaks, side runs, armed counts as intervals, and every removed expected failure.
+
+**They follow a promise that was reduced on purpose:** a full archive no longer stops the release of verified wedges. Code in another directory, or past the size limit, marks a run instead of refusing a result.
+A scan with equal headers is paused, not split. A lost host's pieces wait for the end of its link.
+
+## The rows of "What cannot be known"
+
+A row counts if the fact cannot be known, *and* the outcome is refused or marked.
+
+| Row | Verdict |
+|---|---|
+| A second backup; settings that were held in an outage; a series in transit | They count: status lists the loss, or `wait` fails. In the last two, the run itself is unmarked |
+| An empty mount point; a lost series; a pause that no dump has | They count in part. Nothing marks a mount point that is not empty, or a series that no later skip shows |
+| A missed trigger; a counter that is behind; a wrong header; a boundary that every port has lost; outdated files on every receiver | The fact cannot be known, but **nothing is marked**. The journal has no argument for the 2% of a period, for the boundary in a backlog, or for the bound of 64 numbers |
+| Repeated headers | It does not count as written: it omits the regression above |
+| A doubtful run while the registry is silent for 10 s | It does not count. The gateway has the doubt, and chooses to save the frames before the pause. That is a trade-off, without a proof |
+| Markers that a wedge's frames share | It does not count for a wedge of one frame, which has no evidence of dead pixels and could be unclassified |
