@@ -13,6 +13,7 @@ from tests.support.sls import encode_header, read_recorded_messages
 from wedgeline.errors import InvalidRequestError, ProtocolError
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.gateway.sls.assembly import Frame, FrameCollector
+from wedgeline.gateway.sls.calibration_store import CalibrationStore
 from wedgeline.gateway.sls.detector_files import load_calibration
 from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode_frame, split_frames
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
@@ -180,3 +181,10 @@ def test_end_of_a_port_is_announced_although_its_last_piece_has_left_before_an_e
         port.release_image(image.segment, image.image_id)
         next_ids += [watermark.next_image_id for watermark in port.collect_watermarks()]
     assert next_ids == [0, MAX_FRAME_COUNT]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A small calibration is an attachment of each long run.")
+def test_long_run_uploads_no_calibration_before_its_frames():
+    store, calibration = CalibrationStore(Mock()), Mock(payload=b"calibration", checksum=7)
+    store._store_calibration(store.record_load(calibration))
+    assert not store.needs_attachment(calibration, armed_count=1_000_000)
