@@ -123,6 +123,7 @@ def test_restarts_give_no_series_the_wrong_settings(shared_cluster, client, tmp_
             assert api.call("GET", "/state")["state"] == "ready"
             series = create_series(2)
             detector.send_messages(series.encode_start(), series.encode_image(0))
+            assert gateway.wait_for_events("run_created")[0]["run"] == resumed_name, gateway.log_path.read_text()
             run = wait_for_frames(client, resumed_name, 1)
             api.set_next_run(lost_name)
             gateway.stop()

@@ -14,7 +14,7 @@ from typing import ClassVar
 import pytest
 import zmq
 
-from tests.support import WEDGELINE_COMMAND, list_log_events, wait_until
+from tests.support import WEDGELINE_COMMAND, allocate_port, list_log_events, wait_until
 from wedgeline.cluster.node_process import list_child_pids
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
@@ -45,13 +45,13 @@ class Detector:
         set()
     )  # A gateway would finish the open runs of an earlier test with its endpoint.
 
-    def __init__(self, endpoint="tcp://127.0.0.1:*"):
+    def __init__(self, endpoint=None):
+        """The kernel reuses a port at once. A gateway that still reconnects to it would take half of the messages."""
         self.context = zmq.Context()
         self.socket = self.context.socket(zmq.PUSH)
         self.socket.sndtimeo = 60_000
-        self.socket.bind(endpoint)
-        while endpoint.endswith(":*") and self.socket.last_endpoint.decode() in self.used_endpoints:
-            self.socket.bind(endpoint)
+        new_endpoints = (f"tcp://127.0.0.1:{port}" for port in iter(allocate_port, None))
+        self.socket.bind(endpoint or next(each for each in new_endpoints if each not in self.used_endpoints))
         self.endpoint = self.socket.last_endpoint.decode()
         self.used_endpoints.add(self.endpoint)
 
