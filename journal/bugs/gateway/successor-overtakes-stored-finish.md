@@ -4,6 +4,6 @@
 
 **Cause.** `AwaitEarlierRuns` waited for the receivers' inventories, but the registry needs two more round trips to describe and read a listed finish. The successor could finish the run in that time.
 
-**Fix.** The call also waits until each listed finish is applied.
+**Fix.** The call also waits until each listed finish is applied. A second path to the same failure was a store that took more than its timeout of 1 s, just before the outage. That timeout is now 10 s, by which an early stop's finish is later while the receivers are down.
 
 **Tests.** `test_lookup_of_earlier_runs_waits_for_a_stored_finish` in `tests/unit/registry/test_grants.py`.

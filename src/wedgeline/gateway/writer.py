@@ -10,7 +10,6 @@ from typing import cast
 
 from pyroaring import BitMap
 
-from wedgeline.backoff import compute_backoff
 from wedgeline.client.run import Run
 from wedgeline.errors import (
     FrameConflictError,
@@ -39,7 +38,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL = 0.5
 PROBE_TIMEOUT = 1.0  # The finish of a closed series is stored on the receivers after this wait for the registry.
-MAX_STORE_TIMEOUT = 8.0
+STORE_TIMEOUT = 10.0  # Slow receivers get this long for the finish of an early stop, before only the registry gets it.
 RETRY_DELAY = 1.0
 PARTITION_RETRY_DELAY = 0.25
 DROP_REASON = (
@@ -238,13 +237,12 @@ class SeriesWriter:
 
     def _store_early_stop(self) -> None:
         """Return when the receivers have the finish, or when they do not answer and the registry does."""
-        series, runs, attempt_count = self.series, self._runs, 0
+        series, runs = self.series, self._runs
         while (
             series.is_closed and series.has_stopped_early and not series.queue.frame_count and runs.can_store_finish()
         ):
-            attempt_count += 1
             try:
-                self._store_finish(compute_backoff(attempt_count, PROBE_TIMEOUT, MAX_STORE_TIMEOUT))
+                self._store_finish(STORE_TIMEOUT)
                 return
             except UnavailableError:
                 if self._failures or runs.is_registry_available(PROBE_TIMEOUT):
