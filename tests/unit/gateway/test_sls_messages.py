@@ -19,10 +19,12 @@ from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder, encode
 from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.messages import (
     AcquisitionInfo,
+    AssemblerAddress,
     AssignSegment,
     Piece,
     SetAcquisitions,
     SetCalibration,
+    SetRoutes,
 )
 from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.sls.reader import Reader
@@ -188,3 +190,20 @@ def test_long_run_uploads_no_calibration_before_its_frames():
     store, calibration = CalibrationStore(Mock()), Mock(payload=b"calibration", checksum=7)
     store._store_calibration(store.record_load(calibration))
     assert not store.needs_attachment(calibration, armed_count=1_000_000)
+
+
+def test_assembler_that_joins_after_the_end_of_a_port_gets_its_last_watermark(monkeypatch):
+    monkeypatch.setattr("wedgeline.gateway.link.Link", Mock())
+    monkeypatch.setattr(Reader, "_serve_outlet", lambda *_: None)
+    reader = Reader("tcp://127.0.0.1:1", None, Mock(family=socket.AF_UNIX))
+    addresses, routes = [AssemblerAddress(name, "", 1) for name in "ab"], {INFO.number: [(0, ["a"])]}
+    reader._handle_message(SetRoutes(addresses[:1], routes))
+    reader._port.add_image(ImageReceived(parse_header(encode_header(LAYOUT, 0, 1, origin=1)), b"x"))
+    reader._handle_message(AssignSegment(0, INFO))
+    reader._port.add_end()
+    reader._port.release_image(reader._port.take_image().segment, 0)
+    reader._report_status()
+    reader._handle_message(SetRoutes(addresses, routes))
+    reader._report_status()
+    outlet = reader._outlets["b"]
+    assert [each.next_image_id for each in outlet.watermarks.values()] == [MAX_FRAME_COUNT] and outlet.is_due

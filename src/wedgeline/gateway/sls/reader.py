@@ -81,6 +81,8 @@ class Reader:
         self._port = PortState(self._leader.send_message)
         self._outlets: dict[str, _Outlet] = {}
         self._routes: dict[int, messages.Route] = {}
+        # An assembler that joins later needs these latest watermarks of the open acquisitions, to raise its floors.
+        self._watermarks: dict[int, messages.Watermark] = {}
         self._watermark_delay = self._status_time = self._next_warning_time = 0.0
         self._is_stopping = False
 
@@ -118,6 +120,7 @@ class Reader:
                     self._next_warning_time = now + WARNING_INTERVAL
                     logger.warning(OVERLOAD_MESSAGE, extra={"event": "reader_full", "endpoint": self._source.endpoint})
             watermarks = {each.acquisition.number: each for each in self._port.collect_watermarks()}
+            self._watermarks |= watermarks
             is_urgent = self._is_stopping or any(each.next_image_id == MAX_FRAME_COUNT for each in watermarks.values())
             for outlet in self._outlets.values():
                 outlet.watermarks |= watermarks
@@ -224,6 +227,7 @@ class Reader:
     def _apply_routes(self, message: messages.SetRoutes) -> None:
         """A route can name an assembler that has ended. Its outlet has no thread, and holds pieces for a successor."""
         self._routes = message.routes
+        self._watermarks = {number: each for number, each in self._watermarks.items() if number in self._routes}
         addresses = {
             address.name: LeaderAddress(address.host or self._leader_host, address.port, address.name)
             for address in message.assemblers
@@ -244,6 +248,7 @@ class Reader:
                 del self._outlets[name]
         for name in names.difference(self._outlets):
             outlet = self._outlets[name] = _Outlet(addresses.get(name) or LeaderAddress("", 0), self._lock)
+            outlet.watermarks, outlet.is_due = dict(self._watermarks), bool(self._watermarks)
             if name in addresses:
                 threading.Thread(target=self._serve_outlet, args=[outlet], name="wedgeline-outlet", daemon=True).start()
         for outgoing in sorted(queued_pieces, key=lambda each: (each.piece.acquisition.number, each.piece.image_id)):
