@@ -168,3 +168,13 @@ def test_newer_source_says_whether_the_count_is_final(declared_batch, is_uncerta
     uncertain = RunKnowledge(6, status_positions=(Position(1, 2),) * 2)
     manifest = create_stable_manifest([declared, uncertain], FoundFrames(BitMap(range(6))))
     assert (manifest.frame_count, manifest.is_frame_count_uncertain) == (6, is_uncertain)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A manifest does not say which labels are inherited")
+def test_stage_gets_a_label_correction_that_only_its_parent_has():
+    old, new = (
+        RunKnowledge(labels={"sample": text}, label_version=version) for version, text in enumerate(["old", "new"], 1)
+    )
+    stage = msgspec.structs.replace(DESCRIPTOR, run_id=3, parent_run_id=1)
+    known = [old, knowledge.infer_knowledge(stage, {1: [old, new]})]
+    assert create_manifest(stage, known, known, FoundFrames()).labels == {"sample": "new"}
