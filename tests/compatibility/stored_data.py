@@ -18,13 +18,17 @@ from pathlib import Path
 
 import msgspec
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
+from pyroaring import BitMap
 from xxhash import xxh3_64_digest
 
 import wedgeline
 from tests.compatibility.archived_run import ARCHIVE_NAME, write_archived_run
 from tests.support import run_cli, wait_until
+from wedgeline.client.commits import Commit, commit_results
 from wedgeline.cluster.etcd_member import EtcdMember
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.protocol import control
+from wedgeline.protocol.records import ObjectPointer
 from wedgeline.registry.dump import describe_corruption, update_digest
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.schema import CHECKSUM_FORMAT_VERSION, CHECKSUM_SIZE, HEAD_KEY
@@ -72,6 +76,21 @@ def commit_wedges(client, run, wedge_count):
         lease.commit(create_result(run.name, lease.wedge_index), {"hits": 1})
 
 
+def commit_unclassified_wedge(client, run):
+    """Commit as a worker does. The run "open" has such a result from version 0.4.2 on."""
+    lease, payload = client.claim_wedge(run.processor, timeout=60, worker_id="worker"), create_result(run.name, 0)
+    request = control.CommitResult(
+        lease.wedge_index,
+        ObjectPointer.create(run.info.run_id, lease.token, payload),
+        {"hits": 1},
+        BitMap([0]).serialize(),
+        is_complete=True,
+        unclassified_frames=BitMap([1]).serialize(),
+    )
+    commit_results(client.registry, client.records, run.info, [commit := Commit(request, payload)], 60)
+    assert commit.is_accepted
+
+
 def write_runs(cluster, client):
     write_archived_run(cluster, client)
     packed_run = write_run(client, "packed", PACKED_FRAMES)
@@ -83,7 +102,7 @@ def write_runs(cluster, client):
     packed_run.reprocess("reprocessed", "reprocessed", wedge_size=5).set_priority(7)
     open_run = write_run(client, "open", OPEN_FRAMES)
     open_run.set_labels(LABELS)
-    commit_wedges(client, open_run, 1)
+    commit_unclassified_wedge(client, open_run)
     client.claim_wedge(open_run.processor, timeout=60, worker_id="worker").release(FAILURE_REASON)
     write_run(client, "deleted", range(1)).delete(force=True)
 

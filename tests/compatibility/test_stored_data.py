@@ -74,6 +74,8 @@ def test_stored_data_is_whole_and_can_be_continued(restored_cluster, request):
         assert_content(open_run, "open", OPEN_FRAMES, 1)
         has_labels = request.node.callspec.params["restored_cluster"].name >= "0.4.1"
         assert open_run.get_labels() == (stored_data.LABELS if has_labels else {})
+        has_unclassified_frame = request.node.callspec.params["restored_cluster"].name >= "0.4.2"
+        assert open_run.get_result(0).unclassified_frames == ([1] if has_unclassified_frame else [])
         for run in runs:
             run_cli("verify", run.name, cluster=restored_cluster)
 
