@@ -447,6 +447,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lost-start-with-repeated-ids](bugs/gateway/lost-start-with-repeated-ids.md): Two series with the same ids shared a run, unmarked, if a start message was lost
 - [metadata-keys-in-the-log](bugs/gateway/metadata-keys-in-the-log.md): A metadata key such as `filename` made `wait` hang for good
 - [missed-trigger-mixes-exposures](bugs/gateway/missed-trigger-mixes-exposures.md): A missed trigger, or unequal counters, mixed two exposures in frames that looked whole
+- [new-assembler-lacks-watermarks](bugs/gateway/new-assembler-lacks-watermarks.md): An assembler that joined after a port's end delayed the finish of its run
 - [next-run-ready-without-subscription](bugs/gateway/next-run-ready-without-subscription.md): `PUT /next-run` reported a JUNGFRAU's gateway as ready before it had subscribed
 - [outlying-frame-number](bugs/gateway/outlying-frame-number.md): One wrong JUNGFRAU header created a run, or cost its port's later pieces
 - [overlapping-gateways-split-run](bugs/gateway/overlapping-gateways-split-run.md): A successor that overlapped with its predecessor paused and split a JUNGFRAU's run
@@ -686,6 +687,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
+- [mutation-needs-hundreds-of-seeds](bugs/tests/mutation-needs-hundreds-of-seeds.md): Two mutations of the simulation took hundreds of seeds to show
 - [second-reading-of-changed-tests](bugs/tests/second-reading-of-changed-tests.md): A second reading of the changed tests and limits
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [tests-that-a-pause-failed](bugs/tests/tests-that-a-pause-failed.md): Three tests failed after a pause of a few seconds
@@ -709,6 +711,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [escaped-dollar-in-command](bugs/workers/escaped-dollar-in-command.md): `--command` kept the backslash of `\$` in double quotes
 - [example-marks-no-hits](bugs/workers/example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
 - [failure-hides-no-workers](bugs/workers/failure-hides-no-workers.md): One failure hid that a run had no workers
+- [generated-script-marks-run](bugs/workers/generated-script-marks-run.md): A job script that a Python processor wrote for each wedge marked every run as mixed code
 - [hung-scratch-disk](bugs/workers/hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
 - [idle-claims-starve-other-fingerprint](bugs/workers/idle-claims-starve-other-fingerprint.md): Expiring claims of one fingerprint starved the claims of another
 - [idle-claims-starve-other-processor](bugs/workers/idle-claims-starve-other-processor.md): Expiring claims of one processor starved the claims of another

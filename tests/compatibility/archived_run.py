@@ -11,7 +11,7 @@ import subprocess
 import numpy as np
 
 import wedgeline
-from tests.support import WEDGELINE_COMMAND, wait_until
+from tests.support import WEDGELINE_COMMAND, find_paths, wait_until
 
 ARCHIVE_NAME = "archive"
 PIXEL_MASK = np.eye(16, 24, dtype=np.uint32)
@@ -55,7 +55,7 @@ def write_archived_run(cluster, client):
         sender.send_frames(0, [bytes(5 << 20)] * 15)
     with run_archiver(cluster):
         wait_until(lambda: run.get_status().released_frame_count == 11)
-        wait_until(lambda: len({path.parent for path in cluster.directory.rglob("*.dropped")}) >= 2)
+        wait_until(lambda: len({path.parent for path in find_paths(cluster.directory, "**/*.dropped")}) >= 2)
         wait_until((cluster.directory / ARCHIVE_NAME / "images/images_master.h5").exists)
     filler_run.delete(force=True)
     shutil.rmtree(cluster.directory / ARCHIVE_NAME / filler_run.name, ignore_errors=True)

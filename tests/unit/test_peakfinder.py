@@ -56,9 +56,10 @@ def process_payloads(payloads, start=None, **parameters):
     )
     records = [json.loads(line) for line in processor.find_hits(wedge).splitlines()]
     assert verify_declaration(wedge)
-    assert wedge.hit_frames.get_marked_frames() ^ wedge.unclassified_frames == {
-        record["frame"] for record in records if record["is_hit"]
-    }
+    unclassified_frames = {record["frame"] for record in records if record.get("unclassified_reason")}
+    assert wedge.unclassified_frames == unclassified_frames
+    hit_frames = {record["frame"] for record in records if record["is_hit"]} - unclassified_frames
+    assert wedge.hit_frames.get_marked_frames() == hit_frames
     return wedge, records
 
 

@@ -21,7 +21,6 @@ The same happens in 8 of 200 random schedules with restarted numbers, and in 18 
 |---|---|
 | The random schedules with restarted numbers and a failing port | That a paused run has no mixed frame, even from before its pause |
 | `FinishLedger.record_seal` | The reason is right, but the rule is too wide. After any request without a count, *every* sealed session excuses exclusions from its extent to the end of that wedge, also a session that is behind the others |
-| `process_payloads` of the peakfinder's tests | Its XOR accepts a hit that is marked as unclassified, and the reverse. Three other tests check the two sets |
 | The qualification driver | It reprocesses with `keeps_exclusions=False`, so no fault scenario covers the new default |
 | `test_successor_reports_the_series_that_a_killed_gateway_had_not_saved` | It awaits the end of the finding, not that of the recorded ids |
 | e4068a3d, e37d687e | No test reaches the real `LOOKUP_TIMEOUT` on purpose, and the test of a stale draft runs untraced. The assertions are as strict |
