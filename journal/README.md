@@ -655,6 +655,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [returned-run-excludes-forgotten-repeats](bugs/restore/returned-run-excludes-forgotten-repeats.md): A returned run excluded forgotten repeats, and an export omitted them
 - [second-restore-lacks-evidence](bugs/restore/second-restore-lacks-evidence.md): The restore of a dump from before two disk replacements prevents the next restore
 - [second-restore-refuses-known-disk](bugs/restore/second-restore-refuses-known-disk.md): A second restore refused a disk that its dump lists
+- [stage-keeps-outdated-label](bugs/restore/stage-keeps-outdated-label.md): After a reset, a stage can keep a label that its parent has corrected
 - [takeover-hides-forgotten-deletion](bugs/restore/takeover-hides-forgotten-deletion.md): A forced deletion just after a takeover removed a forgotten run's frames
 - [unadopted-frames-called-unsaved](bugs/restore/unadopted-frames-called-unsaved.md): After a restore, frames that awaited adoption were called unsaved and could be excluded
 - [user-directory-called-forgotten-run](bugs/restore/user-directory-called-forgotten-run.md): After a restore, status called a user's directory of links a forgotten run
