@@ -422,6 +422,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deleted-part-loses-start](bugs/gateway/deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
 - [deletion-without-the-shared-calibration](bugs/gateway/deletion-without-the-shared-calibration.md): `run delete` accepted an export that lacked a short run's calibration
 - [detector-link-outage](bugs/gateway/detector-link-outage.md): An outage of the detector's link lost its queued images
+- [doubt-is-lost](bugs/gateway/doubt-is-lost.md): A gateway's doubt of a run can be lost (open)
 - [early-stop-after-silence-or-restart](bugs/gateway/early-stop-after-silence-or-restart.md): An early stop got a false gap if its series had been silent or resumed
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series

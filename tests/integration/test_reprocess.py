@@ -9,6 +9,7 @@ import pytest
 
 import wedgeline
 from tests.support import run_cli
+from wedgeline.protocol import control
 from wedgeline.synthetic.stream_v2 import SyntheticSeries
 
 SHAPE = (16, 24)
@@ -154,3 +155,10 @@ def test_last_frames_that_were_excluded_as_missing_are_late_and_not_inherited(cl
     source.finish()
     assert (commit_wedges(client, source, []), source.get_status().late_frame_count) == ([[0, 1]], 2)
     assert commit_wedges(client, source.reprocess(f"{name}-b"), []) == [[0, 1, 2, 3]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The reason for a pause belongs to one run")
+def test_new_run_keeps_the_doubt_of_a_paused_source(client):
+    source = create_run(client)
+    client.registry.call(control.SetPaused(source.info.run_id, True, "it may hold two series"), control.Done)
+    assert source.reprocess(f"{source.name}-b").get_status().pause_reason == "it may hold two series"

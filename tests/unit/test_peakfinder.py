@@ -448,3 +448,9 @@ def test_hot_pixels_make_no_weak_hit_a_non_hit():
         assert classify_image(image)["is_hit"]
         image[25:1000:50, 20:1000:40] = 2000
         assert classify_image(image)["is_hit"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A single frame shares every marker with itself")
+def test_saturated_spots_in_a_wedge_of_one_frame_are_kept():
+    payload, start = encode_run(draw_saturated_spots(65535), saturation_value=60_000)
+    assert process_payloads([payload], change_start(start, pixel_mask_enabled=True))[0].unclassified_frames == {0}
