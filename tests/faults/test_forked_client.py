@@ -81,12 +81,19 @@ sys.exit(os.waitpid(pid, 0)[1] != 0)
 
 
 @pytest.mark.parametrize(
-    "name", ["sender.streams", "sender.images", "formats.run_image_format", "formats.kernels.chunks"]
+    "name", ["sender.streams", "sender.images", "formats.run_image_format", "formats.kernels.chunks", "numpy.ma"]
 )
 def test_child_that_is_forked_during_a_deferred_import_sends_an_image(shared_cluster, client, name):
     image_format = wedgeline.ImageFormat((8, 8), "uint16")
     runs = [client.create_run(f"{name}-{role}", None, image_format=image_format) for role in ("parent", "child")]
-    command = [sys.executable, "-c", FORK_PROGRAM, shared_cluster.config_path, name, f"wedgeline.{name}"]
+    command = [
+        sys.executable,
+        "-c",
+        FORK_PROGRAM,
+        shared_cluster.config_path,
+        name,
+        name if name == "numpy.ma" else f"wedgeline.{name}",
+    ]
     subprocess.run(command, check=True, timeout=300)
     assert [run.get_status().saved_frame_count for run in runs] == [1, 1]
 

@@ -7,3 +7,6 @@
 **Fix.** A fork waits for those imports, as it did for compilations. Both use one lock, because two would be taken in opposite orders by the fork and by an import that compiles. The sender's cached properties have no lock.
 
 **Tests.** `test_child_that_is_forked_during_a_deferred_import_sends_an_image` and `test_cached_property_of_one_instance_does_not_wait_for_that_of_another`.
+
+The first fix missed that NumPy imports `numpy.ma` on first use, which `send_image` triggered outside the lock. The new test failed once in CI for that reason, and 20 of 144 children hung in a loop with random delays.
+That module is now imported with the encoder, and a child gets a new lock for the senders' loops.

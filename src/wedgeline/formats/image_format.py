@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import cbor2
 import msgspec
 import numpy as np
+from numpy.ma import MaskedArray  # NumPy would import this on first use, without `FORK_LOCK`.
 
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.compression import (
@@ -194,7 +195,7 @@ class ImageEncoder:
     def validate_array(self, array: object) -> "NDArray[Any]":
         if not isinstance(array, np.ndarray):
             raise InvalidRequestError(f"the image is {type(array).__name__}, expected a NumPy array")
-        if isinstance(array, np.ma.MaskedArray):
+        if isinstance(array, MaskedArray):
             raise InvalidRequestError("the image is a masked array, whose mask would be lost; pass array.filled(value)")
         if array.shape != self.shape:
             raise InvalidRequestError(f"the image has the shape {array.shape}, expected {self.shape}")

@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import logging
 import math
+import os
 import secrets
 import threading
 import time
@@ -47,6 +48,7 @@ OutcomeCallback = Callable[[list[int], Sequence[Payload | RemotePayload], Wedgel
 
 _loops: dict[RegistryClient, "SenderLoop"] = {}
 _loops_lock = threading.RLock()
+os.register_at_fork(after_in_child=_loops_lock._at_fork_reinit)  # type: ignore[attr-defined]
 # All loops share the ids, since the answer of a holder can outlast the loop that asked.
 _sender_ids = itertools.count()
 
