@@ -6,6 +6,7 @@ which costs a system call and a GIL round trip for each few hundred kilobytes in
 
 import contextlib
 import ctypes
+import encodings.idna  # noqa: F401  A thread would import it at its first connection, which a fork may interrupt.
 import errno
 import os
 import select
