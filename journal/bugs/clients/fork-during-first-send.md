@@ -11,3 +11,4 @@
 The first fix missed that NumPy imports `numpy.ma` on first use, which `send_image` triggered outside the lock. The new test failed once in CI for that reason, and 20 of 144 children hung in a loop with random delays.
 That module is now imported with the encoder, and a child gets a new lock for the senders' loops.
 One of 288 then failed because a thread's first connection imports the `idna` codec, so that is imported in advance too.
+One of 600 then hung in the first encoding by cbor2, so the encoder is created under the lock. Other first uses of a library in another thread may remain: the lock covers those that were seen.

@@ -348,7 +348,8 @@ class Sender:
             raise InvalidRequestError(f"run {self._run.name} has no image_format; pass one to create_run")
         self._intake.require_open()
         self._driver.batch_delay = IMAGE_BATCH_DELAY
-        self._image_writer = writer = ImageWriter(image_format)
+        with FORK_LOCK:  # cbor2 initializes itself under a lock of its own when it first encodes a header.
+            self._image_writer = writer = ImageWriter(image_format)
         return writer
 
     def _add_frame(self, number: int, frame: Payload) -> Future[None]:
