@@ -217,6 +217,15 @@ def print_requests(trial):
     print_table("Requests, in seconds", ["Request", "Count", "Median", "p99", "Maximum"], rows)
 
 
+def print_resent_bytes(trial):
+    sizes = collections.Counter()
+    for sender in trial.run.senders:
+        sizes.update(sender.closed.resent_bytes_by_cause if sender.closed else {})
+    frame_bytes = trial.acknowledgments["size"].sum(dtype=float)
+    rows = [[cause, round(size / 1e6), f"{size / frame_bytes:.2%}"] for cause, size in sizes.most_common()]
+    print_table("Copies that senders sent again", ["Cause", "MB", "Share of the frames' bytes"], rows)
+
+
 def print_shares(trial):
     end_time = np.percentile(trial.list_processing_end_times(), 90)
     rows = []
@@ -295,7 +304,8 @@ def check_pixels(trial):
 def print_report(directory: Path):
     """Print the tables of the qualification in `directory`."""
     trial = Trial(directory)
-    for print_section in (print_duration, print_phases, print_requests, print_shares, print_last_ones):
+    sections = print_duration, print_phases, print_requests, print_resent_bytes, print_shares, print_last_ones
+    for print_section in sections:
         print_section(trial)
     if trial.scenario.load.images:
         check_pixels(trial)

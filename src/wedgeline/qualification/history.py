@@ -121,6 +121,7 @@ class SenderClosed(Event):
     time: float
     is_flushed: bool
     unsaved_ranges: list[tuple[int, int]]  # (start, stop) from UnsavedFramesError.
+    resent_bytes_by_cause: dict[str, int] = {}
 
 
 class Granted(Event):

@@ -108,7 +108,8 @@ class RecordingSender:
         self._is_closed.set()
         self._thread.join()
         self._record_completions()
-        self._recorder.record(history.SenderClosed(self._sender_id, close_time, is_flushed, unsaved_ranges))
+        causes = {str(cause): size for cause, size in self._sender.get_status().resent_bytes_by_cause.items()}
+        self._recorder.record(history.SenderClosed(self._sender_id, close_time, is_flushed, unsaved_ranges, causes))
 
     def _note_completion(self, send_index: int, number: int, emission_time: float, future: Future[Any]) -> None:
         outcome = classify_error(future.exception())

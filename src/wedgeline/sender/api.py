@@ -33,6 +33,7 @@ from wedgeline.rpc.registry_waits import record_registry_wait
 from wedgeline.sender import events
 from wedgeline.sender.core import State
 from wedgeline.sender.driver import IMAGE_BATCH_DELAY, OutcomeCallback, SenderDriver
+from wedgeline.sender.failover import ResendCause
 from wedgeline.sender.futures import FutureList, Waiter
 from wedgeline.sender.pool import is_pooled
 from wedgeline.sender.remote import RemotePayload
@@ -72,6 +73,7 @@ class SenderStatus(msgspec.Struct, frozen=True):
     failed_frame_count: int
     resent_bytes: int
     problem: str | None  # The problem says why frames are delayed. It is None while they flow.
+    resent_bytes_by_cause: dict[ResendCause, int] = {}
 
 
 class Sender:
@@ -325,6 +327,7 @@ class Sender:
                 len(core.ledger.get_unsaved_frames() | self._intake.get_failed_frames()),
                 core.failover.resent_bytes,
                 core.find_problem(),
+                dict(core.failover.resent_bytes_by_cause),
             )
 
     def _open_session(self) -> control.SessionOpened:

@@ -19,10 +19,10 @@ See journal/decisions/sender-flow-control.md.
 
 import itertools
 import statistics
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from wedgeline.protocol.placement import ReceiverInfo
 
@@ -32,6 +32,8 @@ BATCH_OVERHEAD_BYTES = 64 << 10
 PAUSE_HALF_LIFE = 2.0
 MIN_BACKLOG_AGE = 0.05  # A receiver whose attempts are all younger than this is not behind.
 OVERSIZE_RETRY_DELAY = 1.0
+
+ResendCause = Literal["timeout", "forward_timeout", "disconnect", "refusal"]
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,7 @@ class _Batch:
     attempts: list["_Attempt"] = field(default_factory=list)  # These attempts are neither answered nor abandoned.
     tried_names: set[str] = field(default_factory=set)
     is_queued: bool = False
+    resend_cause: ResendCause | None = None  # The reason for which it was last queued.
     oversize_refusal_count: int = 0
 
 
@@ -132,7 +135,11 @@ class FailoverPolicy:
         self._retry_budget = float(settings.retry_budget_bytes)
         self._tick_time: float | None = None
         self._median_latency = 0.0
-        self.resent_bytes = 0
+        self.resent_bytes_by_cause: Counter[ResendCause] = Counter()
+
+    @property
+    def resent_bytes(self) -> int:
+        return self.resent_bytes_by_cause.total()
 
     def set_receivers(self, receivers: Iterable[ReceiverInfo]) -> None:
         for receiver in receivers:
@@ -166,13 +173,13 @@ class FailoverPolicy:
         self.on_credit(name, 0, reason)
         for route in self._routes.values():
             if name in (route.via.info.name, route.target.info.name):
-                self._abandon_attempts(route)
+                self._abandon_attempts(route, "disconnect")
             if name == route.via.info.name:
                 route.abandoned_ids.clear()  # No answer can arrive any more.
         # The receiver may return with an empty disk, so a copy that it reported earlier no longer counts.
         for batch in self._batches.values():
             if batch.copies.pop(name, None):
-                self._requeue(batch)
+                self._requeue(batch, "disconnect")
 
     def on_outcome(self, via: str, name: str, batch_id: int, failure: str | None, now: float) -> bool:
         """`via` has answered for the copy of the batch on `name`. Return whether that acknowledges the batch."""
@@ -204,7 +211,7 @@ class FailoverPolicy:
             if is_oversize and batch.oversize_refusal_count > len(self._peers):  # Each receiver has had a turn.
                 self._delayed.setdefault(batch, now + OVERSIZE_RETRY_DELAY)
             else:
-                self._requeue(batch)
+                self._requeue(batch, "refusal")
             return False
         batch.copies[name] = route.target.info.failure_domain
         if len(set(batch.copies.values())) < COPY_COUNT:
@@ -249,7 +256,7 @@ class FailoverPolicy:
     def retry_batches(self, now: float) -> None:
         while self._delayed and self._delayed[batch := next(iter(self._delayed))] <= now:
             del self._delayed[batch]
-            self._requeue(batch)
+            self._requeue(batch, "refusal")
         while self._queue:
             batch = self._queue[0]
             if batch.batch_id in self._batches:
@@ -293,13 +300,13 @@ class FailoverPolicy:
         for route in self._routes.values():
             if route is stalled or (is_direct and stalled.target in (route.via, route.target)):
                 self._retry_budget -= sum(attempt.batch.cost for attempt in route.attempts.values())
-                self._abandon_attempts(route)
+                self._abandon_attempts(route, "timeout" if is_direct else "forward_timeout")
 
-    def _abandon_attempts(self, route: _Route) -> None:
+    def _abandon_attempts(self, route: _Route, cause: ResendCause) -> None:
         for attempt in reversed(list(route.attempts.values())):
             route.abandoned_ids.add(attempt.batch.batch_id)
             self._end_attempt(attempt)
-            self._requeue(attempt.batch)
+            self._requeue(attempt.batch, cause)
 
     def _end_attempt(self, attempt: _Attempt) -> None:
         del attempt.route.attempts[attempt.batch.batch_id]
@@ -308,9 +315,9 @@ class FailoverPolicy:
         attempt.route.via.forward_times.pop(attempt, None)
         attempt.route.target.outstanding_cost -= attempt.batch.cost
 
-    def _requeue(self, batch: _Batch) -> None:
+    def _requeue(self, batch: _Batch, cause: ResendCause) -> None:
         if not batch.is_queued:
-            batch.is_queued = True
+            batch.is_queued, batch.resend_cause = True, cause
             self._queue.appendleft(batch)
 
     def _choose_targets(self, batch: _Batch, now: float) -> list[_Peer] | None:
@@ -363,8 +370,8 @@ class FailoverPolicy:
             yield from self._peers.values()
 
     def _start_attempts(self, batch: _Batch, targets: list[_Peer], now: float) -> None:
-        if batch.tried_names:
-            self.resent_bytes += (batch.cost - BATCH_OVERHEAD_BYTES) * len(targets)
+        if batch.resend_cause and targets:
+            self.resent_bytes_by_cause[batch.resend_cause] += (batch.cost - BATCH_OVERHEAD_BYTES) * len(targets)
         if len(targets) == 2 and self._settings.is_forwarding and self._get_route(*targets).is_usable(now):
             primary, secondary = targets
             self._add_attempt(batch, self._get_route(primary, primary), now)

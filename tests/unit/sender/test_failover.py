@@ -114,7 +114,7 @@ def test_outcome_for_a_copy_that_was_never_sent_is_ignored(driver):
 def test_primary_resets_before_any_outcome(driver):
     driver.submit_batch(0)
     assert driver.disconnect_receiver("a") == [Send(0, "c", "b")]
-    assert driver.policy.resent_bytes == 2 * BATCH_SIZE
+    assert driver.policy.resent_bytes_by_cause == {"disconnect": 2 * BATCH_SIZE}
 
 
 def test_primary_resets_after_relaying_the_second_copy(driver):
@@ -168,6 +168,7 @@ def test_hung_secondary_does_not_stall_its_primary(driver):
     driver.report_copy(0, "a")
     assert driver.advance_time(0.25) == [Send(0, "c", None)]
     assert driver.submit_batch(1, "acb") == [Send(1, "a", "c")]
+    assert driver.policy.resent_bytes_by_cause == {"forward_timeout": BATCH_SIZE}
 
 
 def test_abandoned_attempt_succeeds_before_its_replacement(driver):
