@@ -29,6 +29,12 @@ def test_slots_drain_a_run_and_log_each_grant_and_commit(pool):
         )
 
 
+def test_log_says_what_the_reads_of_a_wedge_have_cost(pool):
+    pool.create_run(1)
+    (event,) = pool.start_worker("--slots", 1).wait_for_events("commit_accepted")
+    assert event["reads"]["reply_count"] == 1 and event["reads"]["connection_count"] >= 1
+
+
 def test_processor_gets_the_wedge_with_the_worker_credential(pool, tmp_path):
     run = pool.create_run(2, {1: "describe_wedge"}, {"geometry": b"clen = 0.1"}, sample="lysozyme")
     config = load_config(pool.cluster.config_path)

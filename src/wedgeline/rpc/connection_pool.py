@@ -10,6 +10,7 @@ from wedgeline.config import Credential
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.messages import unwrap_reply
+from wedgeline.rpc.read_statistics import ReadStatistics
 from wedgeline.transport.connection import CONNECT_TIMEOUT, Connection, Endpoint
 
 MAX_IDLE_CONNECTION_COUNT = 4  # The pool keeps at most this many idle connections for each receiver.
@@ -48,7 +49,8 @@ def open_data_connection(
 
 
 class ConnectionPool:
-    def __init__(self, credential: Credential) -> None:
+    def __init__(self, credential: Credential, statistics: ReadStatistics | None = None) -> None:
+        self._statistics = statistics or ReadStatistics()
         self._credential = credential
         self._lock = threading.Lock()
         self._idle: defaultdict[_Key, list[Connection]] = defaultdict(list)
@@ -71,7 +73,9 @@ class ConnectionPool:
                 return self._use_connection(connection, timeout, exchange)
             except ConnectionError:
                 pass  # The receiver may have restarted since this connection was last used.
+        start_time = time.monotonic()
         connection = self.open_connection(receiver, registry_id, min(timeout, MAX_CONNECT_TIMEOUT))
+        self._statistics.add_amounts(connection_count=1, connection_seconds=time.monotonic() - start_time)
         return self._use_connection(connection, timeout, exchange)
 
     def _use_connection(

@@ -41,6 +41,7 @@ from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.object_transfer import Transfer
 from wedgeline.rpc.object_upload import ObjectUpload, OutgoingObject, group_objects
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
+from wedgeline.rpc.read_statistics import ReadStatistics
 from wedgeline.rpc.receiver_health import ReceiverHealth
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, describe_error
@@ -75,7 +76,8 @@ class RecordClient:
         get_membership: Callable[[], Membership],
         check_membership: Callable[[], None] = lambda: None,
     ) -> None:
-        self.connections = ConnectionPool(credential)
+        self.statistics = ReadStatistics()
+        self.connections = ConnectionPool(credential, self.statistics)
         self._get_membership, self._check_membership = get_membership, check_membership
         self._executor = DaemonExecutor(64, "wedgeline-records")
         self._health = ReceiverHealth(self.connections)
@@ -250,7 +252,7 @@ class RecordClient:
                 # Half of the remaining time, so that the other copy gets an attempt too.
                 attempt_timeout = max((deadline - time.monotonic()) / 2, RETRY_DELAY)
                 request = replace(request, table=table or missing_table)
-                exchange = partial(_read_records, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
+                exchange = partial(_read_records, self.statistics, request, min(QUEUE_TIMEOUT * scale, attempt_timeout))
                 silence_timeout = min(READ_SILENCE_TIMEOUT * scale, attempt_timeout)
                 domain = receiver.failure_domain
                 if table is None and len(silent_names[domain]) > 1 and domain not in probed_domains:
@@ -262,6 +264,7 @@ class RecordClient:
                         failed_names.add(name)
                         problems[name] = problem
                     continue
+                start_time = time.monotonic()
                 try:
                     valid_table, received = self.connections.run_exchange(
                         receiver, silence_timeout, exchange, registry_id
@@ -273,6 +276,7 @@ class RecordClient:
                 except RegistryResetError as error:
                     return _yield_then_raise([], error)
                 except CONNECTION_ERRORS as error:
+                    self.statistics.add_amounts(failure_count=1, failure_seconds=time.monotonic() - start_time)
                     failed_names.add(receiver.name)
                     problems[receiver.name] = describe_error(error)
                     if isinstance(error, QueueTimeoutError):  # It stays first, because no other has the frames cached.
@@ -312,7 +316,7 @@ class RecordClient:
         Asked in turn, the receivers of a dead failure domain would outlast the read, and no second pass could give a
         slow holder more time.
         """
-        exchange = partial(_read_records, replace(request, table=request.table[: ROW.size]), 0.0)
+        exchange = partial(_read_records, self.statistics, replace(request, table=request.table[: ROW.size]), 0.0)
         executor = DaemonExecutor(len(receivers), "wedgeline-probe")
         try:
             futures = {
@@ -352,15 +356,17 @@ def _yield_then_raise(values: Iterable[_Value], error: Exception) -> Iterator[_V
 
 
 def _read_records(
-    request: data.ReadRecords, queue_timeout: float, connection: Connection
+    statistics: ReadStatistics, request: data.ReadRecords, queue_timeout: float, connection: Connection
 ) -> tuple[bytes, Iterable[bytes]]:
     """Return the table of the records that arrived intact, and their payloads.
 
     Small payloads are copied out of the reply only as they are consumed. Each then reuses the memory of the previous
     one, which is in the CPU's cache and needs no page fault.
     """
+    start_time = time.monotonic()
     connection.send_message(request)
     table = receive_reply(connection, data.Records, queue_timeout).table
+    reply_time = time.monotonic()
     if table != request.table and not set(unpack_rows(table)) <= set(unpack_rows(request.table)):
         raise ProtocolError("the reply lists records that were not requested")
     sizes = list_sizes(table)
@@ -372,6 +378,11 @@ def _read_records(
     else:
         body = connection.receive_bytes(total_size)
         payloads, views = split_payloads(table, body), split_payloads(table, memoryview(body))
+    if table:
+        wait_seconds, transfer_seconds = reply_time - start_time, time.monotonic() - reply_time
+        statistics.add_amounts(reply_count=1, wait_seconds=wait_seconds, transfer_seconds=transfer_seconds)
+    else:
+        statistics.add_amounts(miss_count=1, miss_seconds=reply_time - start_time)
     checksums = list(map(compute_checksum, views))
     if checksums == list_checksums(table).tolist():
         return table, payloads

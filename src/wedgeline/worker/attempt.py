@@ -42,6 +42,7 @@ class Attempt:
     renewal_deadline: float = -math.inf  # The slot sets the deadline when the attempt starts.
     fencing_error: StaleTokenError | None = None
     commit: Commit | None = None
+    read_statistics: dict[str, float] = field(default_factory=dict)
     is_released: bool = False  # The release has been sent.
     has_ended: bool = False
 
@@ -65,7 +66,7 @@ class Attempt:
             is_inferred=not output.is_declared,
             observed_digests=output.observed_digests,
         )
-        self.commit = Commit(request, output.result)
+        self.commit, self.read_statistics = Commit(request, output.result), output.read_statistics
         return self.commit
 
 
@@ -163,7 +164,10 @@ class LeaseKeeper:
             return {"result_checksum": f"{commits[attempt].request.result.row[2]:016x}"}
 
         def describe_acceptance(attempt: Attempt) -> dict[str, object]:
-            return describe_result(attempt) | {"seconds": time.monotonic() - attempt.grant_time}
+            return describe_result(attempt) | {
+                "seconds": time.monotonic() - attempt.grant_time,
+                "reads": attempt.read_statistics,
+            }
 
         def describe_refusal(attempt: Attempt) -> dict[str, object]:
             return describe_result(attempt) | {"reason": str(commits[attempt].error)}

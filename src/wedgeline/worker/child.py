@@ -234,6 +234,7 @@ class JobRunner:
             groups,
             is_declared,
             encode_unclassified_frames(wedge.unclassified_frames - wedge.hit_frames, wedge.frame_numbers),
+            read_statistics=self._records.statistics.take_totals(),
         ), view
 
 

@@ -85,6 +85,7 @@ class Completed(msgspec.Struct, frozen=True, tag=True):
     observed_digests: dict[str, bytes] = {}  # A difference in these digests only marks the run.
     start_time: float = 0.0  # The child started the attempt at this `time.monotonic`.
     end_time: float = math.inf  # The child had counted its signals by this `time.monotonic`.
+    read_statistics: dict[str, float] = {}  # See rpc/read_statistics.py.
     # The result is empty on the socket, where its bytes follow the message. The supervisor fills it in.
     result: bytes = b""
 
