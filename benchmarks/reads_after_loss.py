@@ -1,8 +1,9 @@
 """What the fetch and the commit of a wedge cost before and after a failure domain goes silent.
 
-The cluster has real processes, and a model of the main job's traffic: frames of 20 kB are placed and read one by one,
-as those of 1.6 MB are. Readers wait `round_trip` seconds for each exchange with a receiver, and each write to a disk
-takes `write_seconds`. Receivers are paused at random, as on a busy hypervisor. Every frame and result is compared.
+The cluster has real processes, and a model of the main job's traffic: frames of 10 kB are placed and read in stripes of
+ten, as images of 1.6 MB are, and several senders share each stripe. Readers wait `round_trip` seconds for each exchange
+with a receiver, and each write to a disk takes `write_seconds`. Receivers are paused at random, as on a busy
+hypervisor. Every frame and result is compared.
 """
 
 import contextlib
@@ -29,10 +30,11 @@ from wedgeline.rpc import read_blocks
 from wedgeline.storage.segment import SegmentWriter
 from wedgeline.transport import connection
 
-FRAME_SIZE = 20_000
+FRAME_SIZE = 10_000
+STRIPE_SIZE = 10
 RESULT_SIZE = 4096
 DOMAIN_COUNT = 6
-SENDER_COUNT = 4
+SENDER_COUNT = 5
 SETTLING_SECONDS = 5.0  # The first seconds of the run, and those after the loss, are reported apart.
 WRITE_SECONDS_VARIABLE = "BENCHMARK_WRITE_SECONDS"
 COUNT_NAMES = ("miss_count", "failure_count", "connection_count", "miss_seconds", "wait_seconds")
@@ -48,20 +50,22 @@ def add_delay(owner, name, seconds):
 
 
 def send_frames(config_path, index, start_time, frame_rate, frame_count):
-    placement.STRIPE_SIZES = ()
+    placement.STRIPE_SIZES = ((FRAME_SIZE + 1, STRIPE_SIZE),)
     partition = placement.Partition(index, SENDER_COUNT)
-    with wedgeline.connect(config_path) as client:
-        with client.get_run("run").open_sender(on_overflow="refuse", partition=partition) as sender:
-            for number in range(index, frame_count, SENDER_COUNT):
-                time.sleep(max(start_time + number / frame_rate - time.monotonic(), 0))
-                sender.send_frame(number, create_payload(number))
+    with (
+        wedgeline.connect(config_path) as client,
+        client.get_run("run").open_sender(on_overflow="refuse", partition=partition) as sender,
+    ):
+        for number in range(index, frame_count, SENDER_COUNT):
+            time.sleep(max(start_time + number / frame_rate - time.monotonic(), 0))
+            sender.send_frame(number, create_payload(number))
 
 
 def process_wedges(config_path, is_new, round_trip, end_event, samples):
     """A reader that `is_new` connects again for each wedge."""
     read_blocks.BLOCK_SIZE = FRAME_SIZE
     add_delay(connection, "_connect_socket", 2 * round_trip)  # TCP's handshake, and the challenge.
-    add_delay(connection.Connection, "send_message", round_trip)
+    add_delay(connection.Connection, "send_part", round_trip)
     while not end_event.is_set():
         with wedgeline.connect(config_path) as client:
             while not end_event.is_set():
@@ -125,7 +129,7 @@ def print_samples(title, samples):
 
 def measure_reads(
     receiver_count: int = 72,
-    reader_count: int = 16,
+    reader_count: int = 24,
     frame_rate: float = 400,
     phase_seconds: float = 20,
     round_trip: float = 0.01,
@@ -145,7 +149,11 @@ def measure_reads(
         tasks = [(send_frames, index, start_time, frame_rate, frame_count) for index in range(SENDER_COUNT)]
         tasks += [(process_wedges, index % 2, round_trip, end_event, sample_queue) for index in range(reader_count)]
         processes = [
-            context.Process(target=function, args=(cluster.worker_config_path if function is process_wedges else cluster.config_path, *arguments), daemon=True)
+            context.Process(
+                target=function,
+                args=(cluster.worker_config_path if function is process_wedges else cluster.config_path, *arguments),
+                daemon=True,
+            )
             for function, *arguments in tasks
         ]
         samples = []

@@ -139,13 +139,13 @@ MUTATIONS = {
             Replacement(
                 "storage/reader.py", "Mask = is_read & verify_payloads(locations, buffer, offsets)", "Mask = is_read"
             ),
-            Replacement("rpc/record_client.py", "map(compute_checksum, views)", "list_checksums(table)"),
+            Replacement("rpc/block_fetch.py", "map(compute_checksum, views)", "list_checksums(table)"),
         ],
     ),
     "skip-client-checksum": Mutation(
         "tests/faults/test_receiver_protocol.py::test_reader_rejects_a_copy_that_is_corrupted_in_transit",
         "read with corrupt bytes",
-        [Replacement("rpc/record_client.py", "map(compute_checksum, views)", "list_checksums(table)")],
+        [Replacement("rpc/block_fetch.py", "map(compute_checksum, views)", "list_checksums(table)")],
     ),
     "skip-repair": Mutation(
         "lost-disk",

@@ -72,7 +72,9 @@ class Client:
                 f"the lookup of {', '.join(hosts)} did not end within {lookup_timeout:g} s; check the name servers"
             )
         self.registry = RegistryClient(config.registry_nodes, credential, registry_id, config_path=config.get_path())
-        self.records = RecordClient(credential, self.registry.get_membership, self.registry.check_membership)
+        self.records = RecordClient(
+            credential, self.registry.get_membership, self.registry.check_membership, self.registry.get_down_names
+        )
         self.last_refusal: control.NoWork | None = None  # This reply says why the latest `claim_wedge` returned None.
         self._archive_access = ArchiveAccess(archive_directory)
         # This maps the request key of each waiting claim to the event that cancels it.

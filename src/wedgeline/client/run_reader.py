@@ -164,6 +164,9 @@ class RunReader(ReadableRun):
 
         def iter_headers(rows: list[Row]) -> Iterator[tuple[int, bytes]]:
             connections, membership = self._records.connections, self.registry.get_membership()
+            down_names = self.registry.get_down_names()  # A frame that lacks a header without them is read whole.
+            receivers = [receiver for receiver in membership.receivers if receiver.name not in down_names]
+            membership = msgspec.structs.replace(membership, receivers=receivers)
             return iter_frame_headers(connections, membership, self.info.frame_set_id, rows, convert_timeout(timeout))
 
         exports = self._call(control.GetExports(self.info.run_id), control.ExportList, timeout)

@@ -1663,6 +1663,8 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     client_count: int = 0
     # The generation of the registry `registry_id` is 0 unless `registry reset` has started that registry.
     generation: int = 0
+    # This roaring bitmap holds the index in the membership of each receiver that is down. It is empty if none is.
+    down_receivers: bytes = b""
 
 
 call_decoder = msgspec.msgpack.Decoder(Call)

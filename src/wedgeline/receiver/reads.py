@@ -50,9 +50,16 @@ class _Part(NamedTuple):
 
 
 def schedule_read(context: ReceiverContext, connection: Connection, request: data.ReadRecords) -> None:
-    """Try the cache first, so that a read from memory never waits for the disk."""
+    """Try the cache first, so that a read from memory never waits for the disk.
+
+    A miss moves no payload, so it never waits: a reader may have to ask every receiver.
+    """
     traffic_class = _CLASSES_BY_PRIORITY.get(request.priority, TrafficClass.WORKER)
-    rows, size = parse_table(request.table)
+    rows, _ = parse_table(request.table)
+    if not len(locations := context.store.locate(request.collection_id, request.origin, rows)):
+        connection.send_message(data.Records(b""))
+        return
+    size = int(locations["size"].sum())
     for resources in ((Resource.OUTBOUND_LINK,), (Resource.DISK, Resource.OUTBOUND_LINK)):
         operation = ScheduledOperation(
             TrafficClass.REPAIR if request.is_repair else traffic_class,

@@ -620,6 +620,7 @@ class StateMachine:
             self._proof_cache[1],
             max(len(state.connection_counts), self.scheduler.claim_count),
             state.head.generation,
+            state.locations.encode_down_receivers(),
         )
         data = encode_message(answer)
         if len(data) - PREFIX_SIZE > MAX_CONTROL_MESSAGE_SIZE:

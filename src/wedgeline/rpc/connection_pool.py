@@ -24,10 +24,16 @@ class QueueTimeoutError(UnavailableError):
     """The receiver is alive, but busy."""
 
 
-def receive_reply(connection: Connection, reply_type: type[_Value], queue_timeout: float = float("inf")) -> _Value:
+def receive_reply(
+    connection: Connection,
+    reply_type: type[_Value],
+    queue_timeout: float = float("inf"),
+    on_queued: Callable[[], None] = lambda: None,
+) -> _Value:
     """Return the next reply, or raise the error that it carries. The receiver may queue it for `queue_timeout`."""
     deadline = time.monotonic() + queue_timeout
     while isinstance(reply := connection.receive_message(data.data_reply_decoder), data.Queued):
+        on_queued()
         if time.monotonic() > deadline:
             raise QueueTimeoutError(f"the request was queued for more than {queue_timeout:g} s")
     return unwrap_reply(reply, reply_type)
@@ -49,8 +55,8 @@ def open_data_connection(
 
 
 class ConnectionPool:
-    def __init__(self, credential: Credential, statistics: ReadStatistics | None = None) -> None:
-        self._statistics = statistics or ReadStatistics()
+    def __init__(self, credential: Credential) -> None:
+        self.statistics = ReadStatistics()
         self._credential = credential
         self._lock = threading.Lock()
         self._idle: defaultdict[_Key, list[Connection]] = defaultdict(list)
@@ -75,7 +81,7 @@ class ConnectionPool:
                 pass  # The receiver may have restarted since this connection was last used.
         start_time = time.monotonic()
         connection = self.open_connection(receiver, registry_id, min(timeout, MAX_CONNECT_TIMEOUT))
-        self._statistics.add_amounts(connection_count=1, connection_seconds=time.monotonic() - start_time)
+        self.statistics.add_amounts(connection_count=1, connection_seconds=time.monotonic() - start_time)
         return self._use_connection(connection, timeout, exchange)
 
     def _use_connection(

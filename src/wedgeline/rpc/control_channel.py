@@ -102,6 +102,7 @@ class ControlChannel:
     ) -> None:
         self.registry_id = registry_id
         self.membership_version = 0  # The latest answer carried this membership version.
+        self.down_receivers = b""  # The latest answer carried this `Answer.down_receivers`.
         self.route: Route | None = None
         self.wakeup_time = 0.0
         self._client_id = client_id
@@ -232,7 +233,7 @@ class ControlChannel:
             route.confirmation_time = now
             if self.registry_id in (None, answer.registry_id):
                 self.registry_id = answer.registry_id
-                self.membership_version = answer.membership_version
+                self.membership_version, self.down_receivers = answer.membership_version, answer.down_receivers
                 self._seen = max(self._seen, (answer.position, answer.position_proof))
         if call := self._calls.pop(answer.call_id, None):
             self._actions.append(DeliverReply(call, reply))

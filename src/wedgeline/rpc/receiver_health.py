@@ -1,6 +1,9 @@
-"""Orders receivers so that those that have failed come last.
+"""Orders receivers so that the *suspected* ones come last: those that are down in the registry, or have failed here.
 
-A receiver that has failed stays last until it completes a handshake. That probe runs in the background, because a
+The registry's report spares a new client the timeouts. A client's own failures cover the time before that report, a
+registry that is unavailable, and a receiver that only this host cannot reach.
+
+A receiver that has failed stays suspected until it completes a handshake. That probe runs in the background, because a
 silent receiver would otherwise cost some read its whole timeout after each `PROBE_INTERVAL`. The order only affects
 speed: a caller still tries every receiver.
 """
@@ -9,7 +12,7 @@ import contextlib
 import math
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.rpc.connection_pool import MAX_CONNECT_TIMEOUT, ConnectionPool
@@ -20,11 +23,16 @@ PROBE_INTERVAL = 5.0  # Seconds from a failure to the next probe. Only a caller 
 MAX_PROBE_THREAD_COUNT = 8
 
 
+def format_problems(problems: dict[str, str]) -> str:
+    """`problems` has the latest problem of each receiver, by name."""
+    return "; ".join(f"{name}: {text}" for name, text in sorted(problems.items())) or "every receiver answered"
+
+
 class ReceiverHealth:
     """Thread-safe."""
 
-    def __init__(self, connections: ConnectionPool) -> None:
-        self._connections = connections
+    def __init__(self, connections: ConnectionPool, get_down_names: Callable[[], frozenset[str]]) -> None:
+        self._connections, self._get_down_names = connections, get_down_names
         self._executor = DaemonExecutor(MAX_PROBE_THREAD_COUNT, "wedgeline-probe")
         self._lock = threading.Lock()
         # The time of the next probe of each failed receiver, by name. It is infinite while a probe is pending.
@@ -34,19 +42,22 @@ class ReceiverHealth:
         with self._lock:
             self.probe_times.setdefault(receiver.name, time.monotonic() + PROBE_INTERVAL)
 
+    def is_suspected(self, receiver: ReceiverInfo) -> bool:
+        return receiver.name in self.probe_times or receiver.name in self._get_down_names()
+
     def sort_receivers(self, receivers: Iterable[ReceiverInfo]) -> list[ReceiverInfo]:
-        """Return `receivers` with the failed ones last, and start the probes that are due."""
-        receivers = list(receivers)
-        if not self.probe_times:
+        """Return `receivers` with the failed ones and then the down ones last, and start the probes that are due."""
+        receivers, down_names = list(receivers), self._get_down_names()
+        if not (self.probe_times or down_names):
             return receivers
         with self._lock:
             now = time.monotonic()
             for receiver in receivers:
-                if self.probe_times.get(receiver.name, math.inf) <= now:
+                if self.probe_times.get(receiver.name, math.inf) <= now and receiver.name not in down_names:
                     with contextlib.suppress(RuntimeError):  # The client is closed.
                         self._executor.submit(self._probe_receiver, receiver)
                         self.probe_times[receiver.name] = math.inf
-            return sorted(receivers, key=lambda receiver: receiver.name in self.probe_times)
+            return sorted(receivers, key=lambda each: 2 if each.name in down_names else each.name in self.probe_times)
 
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)

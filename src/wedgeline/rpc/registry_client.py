@@ -19,6 +19,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import convert_timeout
 from wedgeline.protocol.messages import Failure, Position, describe_reset, unwrap_reply
 from wedgeline.protocol.placement import Membership
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.rpc.control_channel import OutgoingCall
 from wedgeline.rpc.control_driver import CLOSED_MESSAGE, ControlDriver
 from wedgeline.rpc.futures import InterruptSafeFuture, start_thread
@@ -58,6 +59,8 @@ class RegistryClient:
         self._driver = ControlDriver(coordinators, credential, registry_id, seen_position, config_path)
         self._channel = self._driver.channel
         self._membership: Membership | None = None
+        # This holds the arguments and the result of the latest computation in `get_down_names`.
+        self._down_names: tuple[Membership | None, bytes, frozenset[str]] = None, b"", frozenset()
         self._membership_check: Future[control.Reply] | None = None
         self._lock = threading.RLock()  # The lock orders each use of `_loop` before the close.
         self._loop = uvloop.new_event_loop()
@@ -139,6 +142,20 @@ class RegistryClient:
                 # The cached membership counts as current until the registry answers again.
                 self._channel.membership_version = self._membership.version
         return self._membership
+
+    def get_down_names(self) -> frozenset[str]:
+        """Return the receivers that were down at the registry's latest answer, which may be old. Never blocks.
+
+        The membership only grows, so an outdated one maps no index to a wrong name.
+        """
+        membership, encoded, names = self._down_names
+        if membership is not self._membership or encoded != self._channel.down_receivers:
+            membership, encoded = self._membership, self._channel.down_receivers
+            receivers = membership.receivers if membership else []
+            indexes = decode_bitmap(encoded) if encoded else ()
+            names = frozenset(receivers[index].name for index in indexes if index < len(receivers))
+            self._down_names = membership, encoded, names
+        return names
 
     def check_membership(self) -> None:
         """Ask the registry for the version of the membership, without waiting. Raise an error after a reset.

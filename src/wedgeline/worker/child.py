@@ -153,7 +153,9 @@ class JobRunner:
         self._prefetch_bytes = prefetch_bytes
         self._job: messages.Job
         self._archive = ArchiveMount()
-        self._records = RecordClient(credential, lambda: self._job.membership)
+        self._records = RecordClient(
+            credential, lambda: self._job.membership, get_down_names=lambda: self._job.down_names
+        )
         self._shared_read = SharedRead(self._records, prefetch_bytes)
         # Two runs, because a live run usually overlaps with the backlog of the previous one.
         self._get_attachments = functools.lru_cache(2)(

@@ -51,6 +51,7 @@ class Job(msgspec.Struct, frozen=True):
     # The child starts none of `further_grants` after this `time.monotonic`. It reads the clock only after it has sent
     # the previous reply, so a supervisor that lacks a reply at this time knows that no later wedge will start.
     start_deadline: float = 0.0
+    down_names: frozenset[str] = frozenset()  # The registry has reported these receivers as down.
 
 
 class Ready(msgspec.Struct, frozen=True, tag=True):

@@ -265,7 +265,9 @@ class Slot:
         )
         run, membership, registry_id = leases[0].run_info, registry.get_membership(), registry.registry_id or ""
         self._child.send_message(
-            messages.Job(run, grant, membership, registry_id, tuple(further_grants), start_deadline)
+            messages.Job(
+                run, grant, membership, registry_id, tuple(further_grants), start_deadline, registry.get_down_names()
+            )
         )
 
     def _receive_outcome(self, attempt: Attempt, timeout: float, deadline: float) -> messages.Outcome:

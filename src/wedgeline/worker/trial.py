@@ -28,7 +28,8 @@ def try_wedge(
     with contextlib.closing(ChildProcess(dataclasses.replace(settings, hashes_code=False), credential)) as child:
         child.wait_for_reply(lambda: False)
         child.receive_fingerprint()
-        child.send_message(messages.Job(run.info, grant, client.registry.get_membership()))
+        membership = client.registry.get_membership()
+        child.send_message(messages.Job(run.info, grant, membership, down_names=client.registry.get_down_names()))
         child.wait_for_reply(lambda: False)
         outcome = child.receive_output()
         assert not isinstance(outcome, messages.Skipped)

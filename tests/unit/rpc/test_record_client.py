@@ -6,6 +6,7 @@ import threading
 import time
 from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -15,7 +16,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo
 from wedgeline.protocol.records import compute_checksum, pack_rows, unpack_rows
-from wedgeline.rpc import record_client
+from wedgeline.rpc import block_fetch, record_client
 
 ROWS = [(0, 5, 0)]
 
@@ -25,11 +26,12 @@ def create_membership(version, receiver_count, port):
     return Membership(version, [ReceiverInfo(name, "127.0.0.1", port, name) for name in names])
 
 
-def read_records(get_membership, run_exchange, primaries=(), timeout=5):
-    client = record_client.RecordClient(Credential(Role.ADMIN, bytes(32)), get_membership)
+def read_records(get_membership, run_exchange, primaries=(), timeout=60, down_names=(), **options):
+    credential = Credential(Role.ADMIN, bytes(32))
+    client = record_client.RecordClient(credential, get_membership, get_down_names=lambda: frozenset(down_names))
     client.connections.run_exchange = run_exchange
     try:
-        return list(client.iter_records(1, None, pack_rows(ROWS), 1, primaries, timeout=timeout))
+        return list(client.iter_records(1, None, pack_rows(ROWS), 1, primaries, timeout=timeout, **options))
     finally:
         client.close()
 
@@ -54,34 +56,126 @@ def test_read_succeeds_with_a_membership_that_is_older_than_the_run():
 
 
 def test_read_from_silent_receivers_ends_at_its_timeout():
-    timeouts = []
+    timeouts, reading_thread = [], threading.current_thread()
 
     def run_exchange(_receiver, timeout, *_):
-        timeouts.append(timeout)
+        timeouts.append((timeout, threading.current_thread() is reading_thread))
         time.sleep(timeout)
         raise TimeoutError
 
     with pytest.raises(UnavailableError, match="timed out"):
-        read_records(lambda: create_membership(1, 12, 1), run_exchange, timeout=0.5)
-    assert sum(timeouts) < 1
+        read_records(lambda: create_membership(1, 120, 1), run_exchange, timeout=0.5)
+    assert max(timeouts)[0] <= 0.25 and sum(timeout for timeout, is_serial in timeouts if is_serial) < 0.5
+    assert len(timeouts) < 20  # No request starts after the timeout.
 
 
-@pytest.mark.parametrize(("holder_index", "expected_timeout_count"), [(0, 1), (95, 15)])
-def test_read_tries_the_rest_of_a_silent_failure_domain_last(holder_index, expected_timeout_count):
-    receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(96)]
-    silent_domain, holder = "rack-5", receivers[holder_index]
-    timed_out_names = []
+def create_receivers(count):
+    return [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(count)]
+
+
+def list_preferred(receivers):
+    return Placement(1, (), Membership(1, receivers)).get_preference_list(0)
+
+
+def serve_from(holder, asked_receivers):
+    def run_exchange(receiver, *_):
+        asked_receivers.append(receiver)
+        return (pack_rows(ROWS), [b"frame"]) if receiver == holder else (b"", [])
+
+    return run_exchange
+
+
+@pytest.mark.parametrize("receiver_count", [6, 192])
+def test_first_read_asks_no_receiver_that_the_registry_reports_as_down(receiver_count):
+    receivers, asked_receivers = create_receivers(receiver_count), []
+    primary, secondary, *_ = list_preferred(receivers)
+    down_names = {each.name for each in receivers if each.failure_domain == primary.failure_domain}
+    run_exchange = serve_from(secondary, asked_receivers)
+    assert read_records(lambda: Membership(1, receivers), run_exchange, down_names=down_names) == [(0, b"frame")]
+    assert asked_receivers == [secondary]
+
+
+@pytest.mark.parametrize("down_count", [1, 2, 96, 192])
+def test_holder_that_is_wrongly_reported_as_down_is_read_in_the_first_pass(down_count):
+    receivers, asked_receivers = create_receivers(192), []
+    preferred = list_preferred(receivers)
+    down_names, run_exchange = {each.name for each in preferred[:down_count]}, serve_from(preferred[0], asked_receivers)
+    assert read_records(lambda: Membership(1, receivers), run_exchange, down_names=down_names) == [(0, b"frame")]
+    assert set(Counter(asked_receivers).values()) == {1}
+
+
+@pytest.mark.parametrize("position", [0, 1, 2])
+def test_copy_near_the_head_of_the_list_is_requested_from_no_later_receiver(position):
+    receivers, asked_receivers = create_receivers(192), []
+    preferred = list_preferred(receivers)
+    assert read_records(lambda: Membership(1, receivers), serve_from(preferred[position], asked_receivers))
+    assert asked_receivers == preferred[: position + 1]
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_search_waits_for_no_receiver_of_a_silent_failure_domain(is_reported):
+    """The holder is the last of the list, and no silent receiver times out before the read has ended."""
+    receivers, has_ended, timed_out_names = create_receivers(192), threading.Event(), []
+    preferred = list_preferred(receivers)
+    silent_names = {each.name for each in receivers if each.failure_domain == preferred[3].failure_domain}
+    answer_request = serve_from(preferred[-1], [])
 
     def run_exchange(receiver, *_):
-        if receiver == holder:
-            return pack_rows(ROWS), [b"frame"]
-        if receiver.failure_domain == silent_domain:
+        if receiver.name not in silent_names:
+            return answer_request(receiver)
+        if not has_ended.wait(60):
             timed_out_names.append(receiver.name)
-            raise TimeoutError
+        raise TimeoutError
+
+    try:
+        down_names = silent_names if is_reported else ()
+        assert read_records(lambda: Membership(1, receivers), run_exchange, (), 600, down_names) == [(0, b"frame")]
+        assert timed_out_names == []
+    finally:
+        has_ended.set()
+
+
+def test_search_asks_a_late_holder_again_without_waiting_for_the_others():
+    receivers, asked_receivers, has_ended = create_receivers(192), [], threading.Event()
+    holder, *others = list_preferred(receivers)
+
+    def run_exchange(receiver, *_):
+        asked_receivers.append(receiver)
+        if receiver == holder:
+            if asked_receivers.count(holder) == 1:
+                raise BlockingIOError
+            return pack_rows(ROWS), [b"frame"]
+        assert receiver in others[:2] or has_ended.wait(60)
         return b"", []
 
-    assert read_records(lambda: Membership(1, receivers), run_exchange) == [(0, b"frame")]
-    assert len(timed_out_names) == expected_timeout_count
+    try:
+        assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=600) == [(0, b"frame")]
+        assert set(asked_receivers) <= {holder, *others[:4]}
+    finally:
+        has_ended.set()
+
+
+def test_request_that_is_still_queued_when_the_search_ends_is_withdrawn():
+    receivers, is_queued, errors = create_receivers(6), threading.Event(), []
+    *_, busy_receiver, holder, _ = list_preferred(receivers)
+
+    def receive_message(_):
+        is_queued.set()
+        time.sleep(0.001)
+        return data.Queued()
+
+    def run_exchange(receiver, _, exchange, _registry_id):
+        if receiver == busy_receiver:
+            try:
+                return exchange(SimpleNamespace(send_message=id, receive_message=receive_message))
+            except Exception as error:
+                errors.append(error)
+                raise
+        return (pack_rows(ROWS), [b"frame"]) if receiver == holder and is_queued.wait(60) else (b"", [])
+
+    with mock.patch.object(block_fetch, "QUEUE_TIMEOUT", 600):
+        assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=1200) == [(0, b"frame")]
+    assert isinstance(wait_until(lambda: errors)[0], block_fetch._CancelledError)
 
 
 @pytest.mark.parametrize("has_silent_peer", [False, True])
@@ -90,10 +184,11 @@ def test_read_reaches_a_slow_holder_behind_a_silent_failure_domain(
     monkeypatch, holder_timeout_count, holder_seconds, has_silent_peer
 ):
     """The clock is virtual. Concurrent timeouts advance it once."""
-    receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(192)]
+    receivers = create_receivers(192)
     holder, timed_out_names, clock = receivers[0], [], SimpleNamespace(now=0.0)
     silent_receivers = receivers[5::6] + receivers[6:7] * has_silent_peer
-    reading_thread, probe_receivers = threading.current_thread(), record_client.RecordClient._probe_receivers
+    reading_thread, search_receivers = threading.current_thread(), block_fetch.BlockFetch._search_receivers
+    search_timeouts = [0]
 
     def advance_clock(seconds):
         clock.now += seconds
@@ -104,37 +199,37 @@ def test_read_reaches_a_slow_holder_behind_a_silent_failure_domain(
             return pack_rows(ROWS), [b"frame"]
         if receiver == holder or receiver in silent_receivers:
             timed_out_names.append(receiver.name)
-            advance_clock(timeout * (threading.current_thread() is reading_thread))
+            (advance_clock if threading.current_thread() is reading_thread else search_timeouts.append)(timeout)
             raise BlockingIOError if receiver == holder else TimeoutError  # The timeouts of `recv` and of `connect`.
         return b"", []
 
-    def probe_in_one_timeout(client, peers, timeout, *arguments):
-        advance_clock(timeout)
-        return probe_receivers(client, peers, timeout, *arguments)
+    def search_in_one_timeout(*arguments):
+        search_receivers(*arguments)
+        advance_clock(max(search_timeouts))
+        del search_timeouts[1:]
 
-    monkeypatch.setattr(record_client, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=advance_clock))
-    monkeypatch.setattr(record_client.RecordClient, "_probe_receivers", probe_in_one_timeout)
+    for module in (record_client, block_fetch):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.now, sleep=advance_clock))
+    monkeypatch.setattr(block_fetch.BlockFetch, "_search_receivers", search_in_one_timeout)
     monkeypatch.setattr("wedgeline.rpc.receiver_health.PROBE_INTERVAL", 1e6)
     records = read_records(lambda: Membership(1, receivers), run_exchange, timeout=record_client.DEFAULT_TIMEOUT)
     assert records == [(0, b"frame")]
 
 
 def test_pass_omits_no_receiver_of_a_silent_failure_domain():
-    """The holder is the last receiver that the pass asks in a domain whose other receivers are silent."""
-    receivers = [ReceiverInfo(f"receiver-{index}", "127.0.0.1", 1, f"rack-{index % 6}") for index in range(96)]
-    preference_list = Placement(1, (), Membership(1, receivers)).get_preference_list(0)
-    holder, asked_names = [each for each in preference_list if each.failure_domain == "rack-5"][-1], []
+    """No receiver has the frame, which `check_missing` may learn only after each was asked, and each only once."""
+    receivers, asked_names = create_receivers(96), []
 
     def run_exchange(receiver, *_):
         asked_names.append(receiver.name)
-        if receiver == holder:
-            return pack_rows(ROWS), [b"frame"]
         if receiver == receivers[0] or receiver.failure_domain == "rack-5":
             raise TimeoutError
         return b"", []
 
-    assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
-    assert Counter(asked_names) == Counter(receiver.name for receiver in [*receivers, holder])
+    down_names, check_missing = {each.name for each in receivers[5::12]}, mock.Mock(side_effect=LookupError)
+    with pytest.raises(LookupError):
+        read_records(lambda: Membership(1, receivers), run_exchange, (), 300, down_names, check_missing=check_missing)
+    assert Counter(asked_names) == Counter(receiver.name for receiver in receivers)
 
 
 class ModelReceivers:

@@ -227,6 +227,7 @@ class Locations(ReplicaPolicy):
         self._changed_collection_ids = changed_collection_ids
         self._first_intact_id = first_intact_epoch << ID_COUNTER_BITS
         self.receivers: dict[str, Receiver] = {}
+        self._down_receivers: bytes | None = None  # The result of `encode_down_receivers`, until a receiver changes.
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
         self._dirty = AssessmentQueue()
@@ -351,6 +352,17 @@ class Locations(ReplicaPolicy):
     def list_draining_receivers(self) -> list[Receiver]:
         return [receiver for receiver in self.receivers.values() if receiver.info.state == ReceiverState.DRAINING]
 
+    def encode_down_receivers(self) -> bytes:
+        """Return `Answer.down_receivers`. An awaited receiver is down only if it was before the takeover."""
+        if self._down_receivers is None:
+            indexes = BitMap(
+                index
+                for index, receiver in enumerate(self.receivers.values())
+                if not (receiver.is_up or receiver.is_retired) and (receiver.is_known_down or not receiver.is_awaited)
+            )
+            self._down_receivers = bitmaps.serialize_bitmap(indexes) if indexes else b""
+        return self._down_receivers
+
     def has_all_inventories(self) -> bool:
         """Whether each receiver has sent its inventory since the takeover, or has timed out."""
         return not any(receiver.is_awaited for receiver in self.receivers.values())
@@ -368,6 +380,7 @@ class Locations(ReplicaPolicy):
 
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
+        self._down_receivers = None
         self.may_have_lost_copies = True
         self.updated_collection_ids.update(receiver.inventory.series_by_collection)
         for series, numbers in (*receiver.inventory.items(), *receiver.quarantined.items()):
