@@ -174,6 +174,7 @@ def compare_case(generator, dtype):
             search_reference(image, is_valid, is_saturated, parameters),
         )
         assert result == expected_result, (shape, dtype, parameters, lowest, highest, result, expected_result)
+        assert np.array_equal(peak_search.confirm_peaks(image, peaks, 0), peaks)
         peak_count += len(peaks)
     return peak_count
 

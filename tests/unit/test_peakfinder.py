@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import uuid
 from pathlib import Path
 
 import cbor2
@@ -44,13 +45,13 @@ def draw_counts(photons, dtype="u2"):
     return np.random.default_rng(0).poisson(np.broadcast_to(photons, SHAPE)).astype(dtype)
 
 
-def process_payloads(payloads, start=None, **parameters):
-    """Return the wedge and the lines of its result."""
+def process_payloads(payloads, start=None, run_name=None, first_frame=0, **parameters):
+    """Return the wedge and the lines of its result. By default, it is the first wedge of a new run."""
     wedge = Wedge(
-        run_name="run",
+        run_name=run_name or uuid.uuid4().hex,
         wedge_index=0,
-        frame_numbers=range(len(payloads)),
-        iter_frames=lambda: (Frame(*item) for item in enumerate(payloads)),
+        frame_numbers=range(first_frame, first_frame + len(payloads)),
+        iter_frames=lambda: (Frame(*item) for item in enumerate(payloads, first_frame)),
         metadata={"peakfinder": parameters},
         attachments={} if start is None else {"start.cbor": start},
     )
@@ -71,6 +72,11 @@ def encode_run(image, **options):
 def classify_image(image, parameters=None, **options):
     payload, start = encode_run(image, **options)
     return process_payloads([payload], start, **(parameters or {}))[1][0]
+
+
+def classify_images(images, **options):
+    payloads = [encode_run(image)[0] for image in images]
+    return process_payloads(payloads, encode_run(images[0], **options)[1])[1]
 
 
 def test_kernel_agrees_with_the_reference_for_every_dtype_and_target():
@@ -223,7 +229,8 @@ def test_impossible_or_incomplete_geometry_costs_only_the_resolution(fields):
 
 
 def test_real_eiger_image_without_diffraction_is_no_hit():
-    (record,) = process_payloads([read_sample("image")], read_sample("start"))[1]
+    """Its mask was applied and not sent, so only a second frame shows that its markers are dead pixels."""
+    record, _ = process_payloads([read_sample("image")] * 2, read_sample("start"))[1]
     assert record == {"frame": 0, "is_hit": False, "peak_count": 2, "resolution": 1.53}
 
 
@@ -405,9 +412,9 @@ def test_gain_parameter_that_is_too_high_is_named():
 @pytest.mark.parametrize("sigma_count", [12, 100])
 def test_many_hot_pixels_make_no_hit_and_hide_no_spot(background, sigma_count):
     noise = math.sqrt(background + 1)
-    images = np.random.default_rng(0).poisson(background, (16, *SHAPE)).astype("u2")
-    images[:, 5::20, 5::25] = background + sigma_count * noise
-    record = classify_image(images)
+    images, other = np.random.default_rng(0).poisson(background, (2, 16, *SHAPE)).astype("u2")
+    images[:, 5::20, 5::25] = other[:, 5::20, 5::25] = background + sigma_count * noise
+    record, _ = classify_images([images, other])
     assert record["peak_count"] <= 2 and not record["is_hit"]
     images[0] += draw_counts(compute_spots(10 * noise))
     assert 12 <= classify_image(images)["peak_count"] <= 14
@@ -424,10 +431,14 @@ def test_blank_frame_with_read_noise_and_shared_charge_is_a_non_hit(background, 
     assert not classify_image(image, {"gain": gain})["is_hit"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An offset counts as photons, whose noise hides spots")
-def test_frame_of_dense_spots_on_a_large_offset_is_kept():
+@pytest.mark.parametrize(("dtype", "offset"), [("u2", 1000), ("u2", 60_000), ("i2", -500), ("f4", 30)])
+@pytest.mark.parametrize(("background", "height"), [(2, 100), (0.1, 20), (50, 400)])
+def test_frame_of_dense_spots_on_a_large_offset_is_kept(dtype, offset, background, height):
     centers = [(100 + 3 * row, 100 + 3 * column) for row, column in np.ndindex(12, 12)]
-    assert classify_image(draw_counts(2 + compute_spots(100, 0.5, centers)) + 1000)["is_hit"]
+    blank, image = (
+        draw_counts(background + spots, dtype) + offset for spots in (0, compute_spots(height, 0.5, centers))
+    )
+    assert (classify_image(blank)["is_hit"], classify_image(image)["is_hit"]) == (False, True)
 
 
 def test_hit_shows_that_the_markers_of_the_only_other_frame_are_no_dead_pixels():
@@ -437,20 +448,54 @@ def test_hit_shows_that_the_markers_of_the_only_other_frame_are_no_dead_pixels()
     assert (wedge.hit_frames.get_marked_frames(), wedge.unclassified_frames) == ({1}, {0})
 
 
+def draw_sharp_spots(generator, height, spot_count):
+    means, (rows, columns) = np.full((1024, 1024), 30.0), np.mgrid[-3:4, -3:4]
+    for row, column in itertools.islice(np.ndindex(4, 5), spot_count):
+        squares = (rows - generator.uniform(-0.5, 0.5)) ** 2 + (columns - generator.uniform(-0.5, 0.5)) ** 2
+        means[97 + 200 * row :, 97 + 200 * column :][:7, :7] += height * np.exp(-squares / (2 * 0.42**2))
+    return generator.poisson(means).astype("u2")
+
+
 def test_hot_pixels_make_no_weak_hit_a_non_hit():
-    generator, (rows, columns) = np.random.default_rng(0), np.mgrid[-3:4, -3:4]
+    generator = np.random.default_rng(0)
     for _ in range(15):
-        means = np.full((1024, 1024), 30.0)
-        for row, column in np.ndindex(4, 5):
-            squares = (rows - generator.uniform(-0.5, 0.5)) ** 2 + (columns - generator.uniform(-0.5, 0.5)) ** 2
-            means[97 + 200 * row :, 97 + 200 * column :][:7, :7] += 100 * np.exp(-squares / (2 * 0.42**2))
-        image = generator.poisson(means).astype("u2")
+        image = draw_sharp_spots(generator, 100, 20)
         assert classify_image(image)["is_hit"]
         image[25:1000:50, 20:1000:40] = 2000
         assert classify_image(image)["is_hit"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A single frame shares every marker with itself")
+@pytest.mark.parametrize("wedge_size", [1, 3, 24])
+def test_many_hot_pixels_cost_no_hit_of_narrow_peaks_and_keep_no_blank_frame(wedge_size):
+    """Each spot has one neighbor, which fails the threshold of an image with so many hot pixels."""
+    images = np.random.default_rng(0).poisson(100, (24, 1024, 1024)).astype("u2")
+    for index, image in enumerate(images[1::2]):
+        image[500, 20 + index : 1000 : 80], image[500, 21 + index : 1001 : 80] = 250, 142
+    hit_frames = {record["frame"] for record in classify_images(images) if record["is_hit"]}
+    assert hit_frames == set(range(1, 24, 2))
+    images[:, 10::20, 10::20] = 2000
+    payloads, start, kept_frames = [encode_run(image)[0] for image in images], encode_run(images[0])[1], set()
+    for first in range(0, 24, wedge_size):
+        _, records = process_payloads(payloads[first : first + wedge_size], start, f"hot-{wedge_size}", first)
+        kept_frames |= {record["frame"] for record in records if record["is_hit"]}
+    assert kept_frames == hit_frames | ({0} if wedge_size == 1 else set())
+
+
 def test_saturated_spots_in_a_wedge_of_one_frame_are_kept():
     payload, start = encode_run(draw_saturated_spots(65535), saturation_value=60_000)
     assert process_payloads([payload], change_start(start, pixel_mask_enabled=True))[0].unclassified_frames == {0}
+
+
+def test_only_other_frames_of_the_run_show_that_the_markers_of_a_short_wedge_are_dead_pixels():
+    blank = draw_saturated_spots(65535)
+    spots = np.maximum(blank, np.roll(blank, 10, 0))
+    start = change_start(encode_run(blank, saturation_value=60_000)[1], pixel_mask_enabled=True)
+
+    def list_unclassified_frames(run_name, first_frame, images):
+        payloads = [encode_run(image)[0] for image in images]
+        return sorted(process_payloads(payloads, start, run_name, first_frame)[0].unclassified_frames)
+
+    assert [list_unclassified_frames("markers", number, [blank]) for number in (0, 0, 1)] == [[0], [0], []]
+    assert list_unclassified_frames("markers", 2, [spots]) == [2]
+    assert list_unclassified_frames("markers", 3, [spots, spots]) == [3, 4]
+    assert list_unclassified_frames("other-markers", 5, [blank]) == [5]

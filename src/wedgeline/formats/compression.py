@@ -195,11 +195,17 @@ def validate_chunk(chunk: memoryview, compression: Compression, dtype: np.dtype[
 
 
 def decompress_chunk(
-    chunk: memoryview, compression: Compression, shape: tuple[int, ...], dtype: np.dtype[Any]
+    chunk: memoryview,
+    compression: Compression,
+    shape: tuple[int, ...],
+    dtype: np.dtype[Any],
+    output: "NDArray[Any] | None" = None,
 ) -> "NDArray[Any]":
-    """Return a new array. The caller has checked that the size in the chunk's header is that of `shape` and `dtype`."""
+    """Return `output`, or a new array. The caller has checked that the chunk's size is that of `shape` and `dtype`."""
+    if output is not None and not (output.shape == shape and output.dtype == dtype and output.flags.carray):
+        raise ValueError(f"output is {output.dtype} {output.shape}, expected a writable, contiguous {dtype} {shape}")
     block_size = _read_header(chunk, compression, dtype.itemsize)[1]
-    array, start = np.empty(shape, dtype), get_address(chunk) + CHUNK_HEADER.size
+    array, start = np.empty(shape, dtype) if output is None else output, get_address(chunk) + CHUNK_HEADER.size
     if compression == "bslz4":
         with FORK_LOCK:
             from wedgeline.formats.kernels import chunks, compiler

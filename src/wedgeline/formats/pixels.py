@@ -39,6 +39,12 @@ class PixelData:
             return np.frombuffer(self.chunk, self.dtype).reshape(self.shape).copy()
         return decompress_chunk(self.chunk, self.compression, self.shape, self.dtype)
 
+    def view_pixels(self, buffer: "NDArray[Any]") -> "NDArray[Any]":
+        """Return the pixels without allocating them: in `buffer`, or as a view of the message if it is uncompressed."""
+        if self.compression is None:
+            return np.frombuffer(self.chunk, self.dtype).reshape(self.shape)
+        return decompress_chunk(self.chunk, self.compression, self.shape, self.dtype, buffer)
+
     def validate_chunk(self) -> None:
         """Raise `ProtocolError` exactly if `to_array` would, at a fraction of its cost."""
         if self.compression is not None:

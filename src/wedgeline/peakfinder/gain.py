@@ -15,21 +15,27 @@ from numpy.typing import NDArray
 SAMPLED_BAND_COUNT = 8  # A band is two rows of bins.
 BIN_SIZE = 4  # A bin has this many rows and columns.
 BLOCK_LENGTH = 16  # The bins of a band are measured in blocks, of which the median ignores spots and hot pixels.
+_MAX_FLOAT = float(np.finfo(np.float32).max)
 
 
-def estimate_gain(panels: NDArray[Any], is_unmasked: NDArray[np.bool_], valid_range: tuple[float, float]) -> float:
-    """Return the estimate, or infinity if the valid pixels have no noise to measure."""
+def find_lower_gain(
+    panels: NDArray[Any], is_unmasked: NDArray[np.bool_], valid_range: tuple[float, float], limit: float
+) -> float | None:
+    """Return the estimate if it is below `limit`, or None if it is not, or if the valid pixels have no noise."""
+    lowest, highest = (min(max(bound, -_MAX_FLOAT), _MAX_FLOAT) for bound in valid_range)
     rows, unmasked_rows = (array.reshape(-1, array.shape[-1]) for array in (panels, is_unmasked))
     band_starts = np.arange(0, len(rows) - 2 * BIN_SIZE + 1, 2 * BIN_SIZE)
     for step in dict.fromkeys([max(len(band_starts) // SAMPLED_BAND_COUNT, 1), 1]):  # A sparse image needs every band.
         indexes = band_starts[step // 2 :: step] + np.arange(2 * BIN_SIZE).reshape(2, BIN_SIZE, 1)
         with np.errstate(all="ignore"):
-            pairs = rows[indexes].astype(np.float32)
-            is_valid = unmasked_rows[indexes] & (pairs >= valid_range[0]) & (pairs <= valid_range[1])
-            pairs = np.where((is_valid & np.isfinite(pairs)).all(axis=0), pairs, 0)
-            if (differences := np.abs(pairs[0] - pairs[1])).any():
-                return max(float(differences[differences > 0].min()), _measure_dispersion(pairs))
-    return math.inf
+            pairs = rows[indexes].astype(np.float32, copy=False)
+            is_valid = unmasked_rows[indexes] & (pairs >= lowest) & (pairs <= highest)
+            np.copyto(pairs, 0, where=~(is_valid[0] & is_valid[1]))
+            if (is_different := pairs[0] != pairs[1]).any():
+                if (gain := _measure_dispersion(pairs)) < limit:
+                    gain = max(float(np.abs(pairs[0] - pairs[1])[is_different].min()), gain)
+                return gain if gain < limit else None
+    return None
 
 
 def _measure_dispersion(pairs: NDArray[np.float32]) -> float:

@@ -4,8 +4,8 @@ A stage skips a non-hit, and `archive --keep hits` may discard it. So a frame is
 - Its pixels were decoded, they are not raw JUNGFRAU values, and at least `MIN_SEARCHED_FRACTION` of them were searched.
 - It has fewer peaks than `min_peak_count`, after that number is scaled by the fraction of the unmasked pixels that were
   searched, because a frame with lost rows or modules shows fewer of its peaks.
-- It has too few even with its possible spots, which spot_count.py defines. If the detector has applied a mask without
-  sending it, the markers that every frame of the wedge has are dead pixels, and the others are possible spots.
+- It has too few even with its possible spots, which spot_count.py defines. Those that other frames show to be dead or
+  hot pixels do not count: see defects.py.
 
 Any frame that fails the first or the last rule is *unclassified*. It is in `unclassified_frames`, and its line has the
 reason.
@@ -16,7 +16,6 @@ Importing this module compiles every kernel that a frame can need, so a slot is 
 import functools
 import math
 from collections import Counter
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -32,9 +31,10 @@ from wedgeline.formats.kernels import chunks, compiler
 from wedgeline.formats.peakfinder_parameters import PeakfinderParameters, parse_peakfinder_parameters
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_cached_start, parse_image
+from wedgeline.peakfinder.defects import DefectFinder, Features
 from wedgeline.peakfinder.resolution import ResolutionModel
 from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, compile_kernels
-from wedgeline.peakfinder.spot_count import SATURATED_KIND, SpotCount, SpotCounter
+from wedgeline.peakfinder.spot_count import NARROW_KIND, SATURATED_KIND, SpotCounter
 from wedgeline.worker.wedge import Wedge
 
 MIN_SEARCHED_FRACTION = 0.5
@@ -52,14 +52,17 @@ class FrameResult(msgspec.Struct, omit_defaults=True):
 class _Detector(NamedTuple):
     spot_counter: SpotCounter
     resolution_model: ResolutionModel
+    pixel_buffer: NDArray[Any]  # Every frame is decoded into it, because Linux zeroes the pages of a new array.
 
 
 class _Candidate(NamedTuple):
     """A frame that is a non-hit unless its possible spots would make it a hit."""
 
     result: FrameResult
-    spots: SpotCount
-    min_peak_count: int
+    missing_peak_count: int
+    possible_spots: Counter[str]  # This field and the next two are those of `SpotCount`.
+    marker_sites: frozenset[int]
+    narrow_sites: frozenset[int]
 
 
 def compute_source_digest() -> str:
@@ -75,53 +78,55 @@ def _load_detector(
 ) -> _Detector:
     if shape[-1] > MAX_COLUMN_COUNT:
         raise InvalidRequestError(f"the image has {shape[-1]} columns, expected at most {MAX_COLUMN_COUNT}")
-    return _Detector(SpotCounter(start, channel, shape, dtype, parameters), ResolutionModel(start, shape))
+    return _Detector(
+        SpotCounter(start, channel, shape, dtype, parameters), ResolutionModel(start, shape), np.empty(shape, dtype)
+    )
+
+
+@functools.lru_cache(maxsize=2)
+def _get_reference_frames(run_name: str, start: StartMessage) -> dict[int, Features]:
+    """Return the same dictionary for each wedge of a run."""
+    return {}
 
 
 def _search_frame(
-    frame: Frame,
-    start: StartMessage,
-    parameters: PeakfinderParameters,
-    last_hit: list[tuple[SpotCounter, NDArray[Any]]],
+    frame: Frame, start: StartMessage, parameters: PeakfinderParameters, defects: DefectFinder
 ) -> FrameResult | _Candidate:
-    """If the frame is a hit, it replaces the content of `last_hit`."""
+    """Also add the frame to `defects`, if enough of it was searched."""
     try:
         message = parse_image(frame.payload)
         pixels = message.get_channel()
         detector = _load_detector(start, message.default_channel, pixels.shape, pixels.dtype, parameters)
-        image = pixels.to_array()
+        image = pixels.view_pixels(detector.pixel_buffer)
     except (InvalidRequestError, ProtocolError) as error:
         return FrameResult(frame.number, True, None, None, str(error))
     spots = detector.spot_counter.count_spots(image)
     peak_count, searched_count = len(spots.peaks), spots.searched_pixel_count
     resolution = detector.resolution_model.compute_resolution(spots.peaks)
     result = FrameResult(frame.number, True, peak_count, resolution and round(resolution, 2))
+    if searched_count >= (min_count := math.ceil(MIN_SEARCHED_FRACTION * image.size)):
+        defects.add_frame(frame.number, spots.features)
     if peak_count >= parameters.min_peak_count:
-        last_hit[:] = [(detector.spot_counter, image)]
         return result
-    if searched_count < (min_count := math.ceil(MIN_SEARCHED_FRACTION * image.size)):
+    if searched_count < min_count:
         result.unclassified_reason = f"only {searched_count} pixels could be searched, expected at least {min_count}"
         return result
     min_peak_count = -(-parameters.min_peak_count * searched_count // detector.spot_counter.unmasked_pixel_count)
-    return result if peak_count >= min_peak_count else _Candidate(result, spots, min_peak_count)
+    if peak_count >= min_peak_count:
+        return result
+    return _Candidate(result, min_peak_count - peak_count, spots.possible_spots, spots.marker_sites, spots.narrow_sites)
 
 
-def classify_frames(
-    frames: Iterable[Frame], start: StartMessage, parameters: PeakfinderParameters
-) -> list[FrameResult]:
-    last_hit: list[tuple[SpotCounter, NDArray[Any]]] = []
-    outcomes = [_search_frame(frame, start, parameters, last_hit) for frame in frames]
-    candidates = [outcome for outcome in outcomes if isinstance(outcome, _Candidate)]
-    site_counts = Counter(site for candidate in candidates for site in candidate.spots.marker_sites)
-    dead_sites = {site for site, count in site_counts.items() if count == len(candidates)}
-    for spot_counter, image in last_hit:
-        dead_sites -= spot_counter.select_valid_sites(image, dead_sites)
-    for result, spots, min_peak_count in candidates:
-        marker_count = len(spots.marker_sites - dead_sites)
-        possible_spots = spots.possible_spots + Counter({SATURATED_KIND: marker_count})
-        result.is_hit = len(spots.peaks) + possible_spots.total() >= min_peak_count
+def _classify_frames(wedge: Wedge, start: StartMessage, parameters: PeakfinderParameters) -> list[FrameResult]:
+    defects = DefectFinder(_get_reference_frames(wedge.run_name, start))
+    outcomes = [_search_frame(frame, start, parameters, defects) for frame in wedge.iter_frames()]
+    candidates, dead_sites = (each for each in outcomes if isinstance(each, _Candidate)), defects.find_dead_pixels()
+    for result, missing_peak_count, possible_spots, marker_sites, narrow_sites in candidates:
+        possible_spots[SATURATED_KIND] += len(marker_sites - dead_sites)
+        possible_spots[NARROW_KIND] = len(narrow_sites) - defects.count_hot_pixels(result.frame, narrow_sites)
+        result.is_hit = possible_spots.total() >= missing_peak_count
         if result.is_hit:
-            kinds = ", ".join(f"{count} {kind}" for kind, count in possible_spots.most_common())
+            kinds = ", ".join(f"{count} {kind}" for kind, count in (+possible_spots).most_common())
             result.unclassified_reason = f"it has too few peaks, but further possible spots: {kinds}"
     return [outcome.result if isinstance(outcome, _Candidate) else outcome for outcome in outcomes]
 
@@ -135,7 +140,7 @@ def find_hits(wedge: Wedge) -> bytes:
     except (InvalidRequestError, ProtocolError) as error:
         results = [FrameResult(number, True, None, None, str(error)) for number in wedge.frame_numbers]
     else:
-        results = classify_frames(wedge.iter_frames(), start, parameters)
+        results = _classify_frames(wedge, start, parameters)
     wedge.processed_frames.update(result.frame for result in results)
     wedge.unclassified_frames.update(result.frame for result in results if result.unclassified_reason is not None)
     wedge.hit_frames.update({result.frame for result in results if result.is_hit} - wedge.unclassified_frames)

@@ -2,6 +2,7 @@
 
 import ctypes
 import math
+from collections import defaultdict
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE
 from wedgeline.formats.peakfinder_parameters import MAX_PEAK_COUNT, PeakfinderParameters
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.peakfinder import row_kernel, search_kernel
+from wedgeline.peakfinder.search_kernel import MAX_SITE_COUNT, TILE_SIZE
 
 MAX_COLUMN_COUNT = 1 << 16  # The ring buffer then has 17 MB.
 NEIGHBOR_SNR_FACTOR = 0.55  # By default, the neighbors of a maximum are significant at this fraction of `min_snr`.
@@ -23,7 +25,20 @@ class SearchResult(NamedTuple):
     isolated_count: int  # search_kernel.py defines isolated maxima, clusters and saturated sites.
     cluster_count: int
     site_count: int
-    sites: NDArray[np.int64]  # The first `MAX_PEAK_COUNT` saturated sites, as indexes into the flattened image.
+    rim_count: int  # This many peaks have a saturated neighbor.
+    # These are the first `MAX_SITE_COUNT` isolated maxima and saturated sites, as indexes into the flattened image.
+    isolated_sites: NDArray[np.int64]
+    sites: NDArray[np.int64]
+
+
+class _Region(NamedTuple):
+    """A rectangle of tiles, with the bounds that `search_kernel.search_panel` takes."""
+
+    panel: int
+    top: int
+    bottom: int
+    left: int
+    right: int
 
 
 def _get_kernel_dtype(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -94,24 +109,48 @@ class PeakSearch:
             np.ascontiguousarray(row_steps * stride + column_steps, np.int32),
             np.array([parameters.min_snr, 0, 0, parameters.min_pixel_count, is_mask_known], np.float32),
         )
+        self._positions = np.empty((MAX_PEAK_COUNT, 2), np.int32)
+        self._sites = np.empty((2, MAX_SITE_COUNT), np.int64)  # The saturated sites precede the isolated maxima.
         self._neighbor_snr = float(np.float32(parameters.min_snr) * np.float32(NEIGHBOR_SNR_FACTOR))
         self._gain = parameters.gain
         self._addresses = ctypes.cast(convert_row, ctypes.c_void_p).value, *(a.ctypes.data for a in self._arrays)
 
-    def search_image(self, image: NDArray[Any], min_neighbor_snr: float = 0, gain: float | None = None) -> SearchResult:
-        """`min_neighbor_snr` raises the threshold of a maximum's neighbors, and `gain` replaces that parameter."""
+    def search_image(self, image: NDArray[Any], gain: float | None = None) -> SearchResult:
+        """`gain` replaces that parameter."""
+        height, width = self._shape[-2:]
+        regions = [_Region(panel, 0, height, 0, width) for panel in range(math.prod(self._shape[:-2]))]
+        return self._search_regions(image, regions, 0, gain)
+
+    def confirm_peaks(
+        self, image: NDArray[Any], peaks: NDArray[np.int32], min_neighbor_snr: float, gain: float | None = None
+    ) -> NDArray[np.int32]:
+        """Return those of the `peaks` of `search_image` whose neighbors are also significant at `min_neighbor_snr`."""
+        (height, width), columns = self._shape[-2:], defaultdict[tuple[int, int], list[int]](list)
+        for panel, row, column in peaks.tolist():
+            columns[panel, row & -TILE_SIZE].append(column & -TILE_SIZE)
+        regions = [
+            _Region(panel, top, min(top + TILE_SIZE, height), min(lefts), min(max(lefts) + TILE_SIZE, width))
+            for (panel, top), lefts in columns.items()
+        ]
+        return self._search_regions(image, regions, min_neighbor_snr, gain).peaks
+
+    def _search_regions(
+        self, image: NDArray[Any], regions: list[_Region], min_neighbor_snr: float, gain: float | None
+    ) -> SearchResult:
         if (image.shape, image.dtype) != (self._shape, self._dtype):
             raise ValueError(f"image is {image.dtype} {image.shape}, expected {self._dtype} {self._shape}")
         image = np.ascontiguousarray(image, self._kernel_dtype)
         height, width = self._shape[-2:]
         row_size, mask_row_size = width * image.itemsize, self._mask_row_size
         self._arrays[-1][1:3] = max(self._neighbor_snr, min_neighbor_snr), gain or self._gain
-        positions, sites = np.empty((MAX_PEAK_COUNT, 2), np.int32), np.empty(MAX_PEAK_COUNT, np.int64)
-        counters, sites_address = (ctypes.c_int64 * 4)(), sites.ctypes.data
-        image_address, mask_address, output_address = (array.ctypes.data for array in (image, self._mask, positions))
-        peak_counts, peak_count = [], 0
-        for first_row in range(0, image.size // width, height):
-            panel_peak_count = self._search_panel(
+        counters = (ctypes.c_int64 * 5)()
+        image_address, mask_address, output_address, sites_address = (
+            array.ctypes.data for array in (image, self._mask, self._positions, self._sites)
+        )
+        panels: list[int] = []
+        for panel, *bounds in regions:
+            first_row = panel * height
+            panels += [panel] * self._search_panel(
                 image_address + first_row * row_size,
                 height,
                 width,
@@ -119,17 +158,19 @@ class PeakSearch:
                 mask_address + first_row * mask_row_size,
                 mask_row_size,
                 *self._addresses,
-                output_address + peak_count * search_kernel.PEAK_SIZE,
-                MAX_PEAK_COUNT - peak_count,
+                output_address + len(panels) * search_kernel.PEAK_SIZE,
+                MAX_PEAK_COUNT - len(panels),
                 ctypes.addressof(counters),
                 sites_address,
-                MAX_PEAK_COUNT,
+                sites_address + self._sites.strides[0],
                 first_row * width,
+                *bounds,
             )
-            peak_counts.append(panel_peak_count)
-            if (peak_count := peak_count + panel_peak_count) == MAX_PEAK_COUNT:
+            if len(panels) == MAX_PEAK_COUNT:
                 break
-        panels = np.repeat(np.arange(len(peak_counts), dtype=np.int32), peak_counts)
-        peaks = np.column_stack([panels, positions[:peak_count]])
-        pair_count, isolated_count, cluster_count, site_count = counters
-        return SearchResult(peaks, 2 * pair_count, isolated_count, cluster_count, site_count, sites[:site_count])
+        peaks = np.column_stack([np.array(panels, np.int32), self._positions[: len(panels)]])
+        pair_count, isolated_count, cluster_count, site_count, rim_count = counters
+        sites, isolated_sites = self._sites[0, :site_count].copy(), self._sites[1, :isolated_count].copy()
+        return SearchResult(
+            peaks, 2 * pair_count, isolated_count, cluster_count, site_count, rim_count, isolated_sites, sites
+        )

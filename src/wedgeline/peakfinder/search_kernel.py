@@ -22,8 +22,9 @@ Rules:
   that pixel. A neighboring peak does not cover a whole ray.
 - Dense spots do cover a ray, and they raise the variance of their tile. So a maximum that is no peak is a *cluster* if
   it passes the same tests against the brightest pixel of a circle around it, with the noise that this circle shows. A
-  ring or a streak crosses every circle. A tile is *crowded* if it has more variance than photon counts have, and far
-  more bright pixels than dark ones, unlike read noise. There, lower maxima count too, and need no neighbor.
+  ring or a streak crosses every circle. A tile is *crowded* if it has far more bright pixels than dark ones, unlike
+  photon counts and read noise. There, lower maxima count too, and need no neighbor.
+- Only differences of pixels count, so a constant offset changes nothing.
 
 The kernel reads the panel once, into a ring buffer of floats that fits the second-level cache. Every invalid pixel and
 every position outside the panel is NaN there, so the search needs no bounds check. The arithmetic is in 32 bits and in
@@ -58,15 +59,18 @@ RAY_DISTANCES = range(14, 2, -1)  # A ray has one pixel at each of these distanc
 RAY_FACTOR = 1.5
 CIRCLE_RADII = (2.2, 3, 4, 5.5, 7)  # The first circle just excludes the eight neighbors.
 CIRCLE_RANGE_SIGMAS = 4  # The pixels of a circle span about this many standard deviations of their noise.
-MAX_DISPERSION = 2  # The variance of a crowded tile exceeds that of photon counts by this factor.
+MAX_DISPERSION = 2  # A pixel is also dark if photon counts above it would explain the variance to within this factor.
 BRIGHT_SIGMAS = 1.5  # A bright or dark pixel differs from the mean of its tile by this many standard deviations.
 MIN_BRIGHT_RATIO = 3  # A crowded tile has more than this many bright pixels for each dark one.
+MAX_DARK_EXCESS = 4  # A tile is not crowded if its first rows have this many more dark pixels than that ratio allows.
+BALANCE_ROW_COUNT = 8  # The bright and the dark pixels are compared after each group of this many rows.
 MARGIN = max(RAY_DISTANCES)  # The search of a tile reads up to this many pixels beyond it.
 BUFFER_ROW_COUNT = 2 * TILE_SIZE  # A power of two, and at least `TILE_SIZE + 2 * MARGIN`.
 PADDING = LANE_COUNT  # This many NaNs precede the buffer and follow each of its rows. It is at least `MARGIN`.
 PEAK_SIZE = 8  # A peak is its row and its column, as 32-bit integers.
-SITE_SIZE = 8  # A saturated site is its index in the flattened image, as a 64-bit integer.
-PAIR_COUNT, ISOLATED_COUNT, CLUSTER_COUNT, SITE_COUNT = range(4)  # These are the indexes of the 64-bit counters.
+SITE_SIZE = 8  # A site is the index of a pixel in the flattened image, as a 64-bit integer.
+MAX_SITE_COUNT = 1 << 17
+PAIR_COUNT, ISOLATED_COUNT, CLUSTER_COUNT, SITE_COUNT, RIM_COUNT = range(5)  # These index the 64-bit counters.
 _TILE_ROW, _EIGHT_FLOATS, _FOUR_FLOATS, _RAYS = (ir.VectorType(F32, count) for count in (TILE_SIZE, 8, 4, RAY_COUNT))
 _INDEXES, _INDEXES_SIZE = ir.VectorType(I32, RAY_COUNT), 4 * RAY_COUNT
 
@@ -193,17 +197,22 @@ class _Search:
     def find_bright_threshold(self, row: Value, column: Value, background: _Background) -> Value:
         """Return the value that the bright pixels of a crowded tile exceed, or infinity for any other tile."""
         code, threshold = self._code, self._code.create_variable(self._code.create_constant(math.inf, F32))
-        photon_variance = self._gain * code.select_maximum(background.mean, self._gain * 0.5)
-        with code.branch_if(background.variance > photon_variance * MAX_DISPERSION):
+        with code.branch_if(background.variance > self._gain * self._gain):
             margin, balance = code.compute_square_root(background.variance) * BRIGHT_SIGMAS, code.create_variable(0)
-            highest, lowest = background.mean + margin, background.mean - margin
-            with code.loop_range(row, row + TILE_SIZE, 1) as pixel_row:
-                values = code.load(self.get_address(pixel_row, column), _TILE_ROW)
-                bright_count, dark_count = (
-                    flags.pack_bits().count_set_bits()
-                    for flags in (values > highest.broadcast(_TILE_ROW), values < lowest.broadcast(_TILE_ROW))
-                )
-                balance.increment(bright_count - dark_count * MIN_BRIGHT_RATIO)
+            highest = background.mean + margin
+            lowest = background.mean - code.select_minimum(margin, background.variance / (self._gain * MAX_DISPERSION))
+            first_row = code.create_variable(row)
+            with code.loop_while(
+                lambda: (first_row < row + TILE_SIZE) & (balance > -MAX_DARK_EXCESS * MIN_BRIGHT_RATIO)
+            ):
+                for step in range(BALANCE_ROW_COUNT):
+                    values = code.load(self.get_address(first_row + step, column), _TILE_ROW)
+                    bright_count, dark_count = (
+                        flags.pack_bits().count_set_bits()
+                        for flags in (values > highest.broadcast(_TILE_ROW), values < lowest.broadcast(_TILE_ROW))
+                    )
+                    balance.increment(bright_count - dark_count * MIN_BRIGHT_RATIO)
+                first_row.increment(BALANCE_ROW_COUNT)
             threshold.assign(code.select(balance > 0, highest, math.inf))
         return threshold
 
@@ -347,8 +356,12 @@ def search_panel(
     max_peak_count: Value,
     counters: Value,
     sites: Value,
-    max_site_count: Value,
+    isolated_sites: Value,
     first_index: Value,
+    top: Value,
+    bottom: Value,
+    left: Value,
+    right: Value,
 ) -> Value:
     """Write up to `max_peak_count` peaks, which is positive, to `peaks`, and return their number.
 
@@ -357,18 +370,21 @@ def search_panel(
       the first call, and only calls with the same `width` write them.
     - `ray_offsets` has `row * stride + column` for each step of `compute_ray_steps`, as 32-bit integers.
     - `parameters` has `min_snr`, `neighbor_snr`, `gain`, `min_pixel_count` and `is_mask_known` as 32-bit floats.
-    - The valid pairs, isolated maxima, clusters and saturated sites of the searched tiles are added to `counters`.
-    - `sites` gets the saturated sites while their counter is below `max_site_count`. The first pixel of the panel has
-      the index `first_index`.
+    - The valid pairs, isolated maxima, clusters, saturated sites and peaks with a saturated neighbor of the searched
+      tiles are added to `counters`.
+    - `sites` gets the saturated sites, and `isolated_sites` the isolated maxima, while their counter is below
+      `MAX_SITE_COUNT`. The first pixel of the panel has the index `first_index`.
+    - The tiles are searched from the row `top` and the column `left`, which are multiples of `TILE_SIZE`, up to but
+      excluding `bottom` and `right`, which are at most `height` and `width`.
     """
 
     def increment_counter(index: int, amount: Value | int = 1) -> Value:
         code.store(counters + 8 * index, (count := code.load(counters + 8 * index, I64)) + amount)
         return count
 
-    def add_site(row: Value, column: Value) -> None:
-        with code.branch_if((site_index := increment_counter(SITE_COUNT)) < max_site_count):
-            code.store(sites + site_index * SITE_SIZE, first_index + row * width + column)
+    def add_site(row: Value, column: Value, output: Value = sites, counter_index: int = SITE_COUNT) -> None:
+        with code.branch_if((site_index := increment_counter(counter_index)) < MAX_SITE_COUNT):
+            code.store(output + site_index * SITE_SIZE, first_index + row * width + column)
 
     def classify_maximum(row: Value, column: Value, background: _Background, is_crowded: Value) -> None:
         significance = search.measure_significance(row, column, background.mean, background.variance)
@@ -379,18 +395,19 @@ def search_panel(
         with code.branch_if(is_peak & (significance.has_enough_pixels | search.is_mask_known)):
             code.store(peaks + peak_count * PEAK_SIZE, row | column << 32)
             peak_count.increment(1)
+            increment_counter(RIM_COUNT, significance.has_saturated_neighbor.extend())
             code.return_if(peak_count == max_peak_count, peak_count)
         with code.branch_if(is_peak & ((significance.has_enough_pixels | search.is_mask_known) ^ 1)):
             add_site(row, column)
-        is_isolated = significance.is_center_significant & (significance.is_peak() ^ 1)
-        increment_counter(ISOLATED_COUNT, is_isolated.extend())
+        with code.branch_if(significance.is_center_significant & (significance.is_peak() ^ 1)):
+            add_site(row, column, isolated_sites, ISOLATED_COUNT)
         may_be_cluster = significance.has_enough_pixels | is_crowded
         with code.branch_if(may_be_cluster & (is_peak ^ 1)):
             increment_counter(CLUSTER_COUNT, search.exceeds_circle(row, column, is_above ^ 1).extend())
 
     search = _Search(code, buffer, get_buffer_stride(width), ray_offsets, parameters)
-    peak_count, next_row = code.create_variable(0), code.create_variable(-MARGIN)
-    with code.loop_range(0, height, TILE_SIZE) as tile_row:
+    peak_count, next_row = code.create_variable(0), code.create_variable(top - MARGIN)
+    with code.loop_range(top, bottom, TILE_SIZE) as tile_row:
         with code.loop_range(next_row, tile_row + (TILE_SIZE + MARGIN), 1) as row:
             output = search.get_address(row, 0)
             with code.branch_if_else((row >= 0) & (row < height)) as (is_inside, is_outside):
@@ -400,7 +417,7 @@ def search_panel(
                 with is_outside, code.loop_range(0, width, LANE_COUNT) as column:
                     code.store(output + column * FLOAT_SIZE, code.create_constant(math.nan, FLOATS))
         next_row.assign(tile_row + (TILE_SIZE + MARGIN))
-        with code.loop_range(0, width, TILE_SIZE) as tile_column:
+        with code.loop_range(left, right, TILE_SIZE) as tile_column:
             background = search.measure_tile(tile_row, tile_column)
             increment_counter(PAIR_COUNT, background.pair_count.convert(I64))
             with (

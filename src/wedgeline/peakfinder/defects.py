@@ -1,0 +1,55 @@
+"""Tells the defects of a detector from spots, which one frame cannot do: a defect is also in the other frames.
+
+Rules:
+- The *reference frames* are the last `REFERENCE_FRAME_COUNT` frames of the run that this process has searched. So a
+  shorter wedge also has those of earlier wedges.
+- A frame is no evidence about itself. Without another reference frame, nothing is a defect.
+- A marker is a *dead pixel* if every searched frame of the wedge and every reference frame has it.
+- A maximum is a *hot pixel* if it is isolated in `MIN_HOT_FRACTION` of the other reference frames. In the rest, noise
+  can have given it a neighbor.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+REFERENCE_FRAME_COUNT = 16
+MIN_HOT_FRACTION = 0.75
+
+
+class Features(NamedTuple):
+    """The features of a frame that defects can cause, as indexes into the flattened image."""
+
+    marker_sites: frozenset[int]
+    isolated_sites: NDArray[np.int64]
+
+
+class DefectFinder:
+    """Collects the evidence of one wedge. It updates `references`, which has the reference frames by frame number."""
+
+    def __init__(self, references: dict[int, Features]) -> None:
+        self._references = references
+        self._shared_markers: frozenset[int] | None = None  # None means that no frame was added.
+
+    def add_frame(self, frame_number: int, features: Features) -> None:
+        markers = features.marker_sites
+        self._shared_markers = markers if self._shared_markers is None else self._shared_markers & markers
+        self._references.pop(frame_number, None)  # An earlier attempt can have added it.
+        self._references[frame_number] = features._replace(isolated_sites=np.sort(features.isolated_sites))
+        if len(self._references) > REFERENCE_FRAME_COUNT:
+            del self._references[next(iter(self._references))]
+
+    def find_dead_pixels(self) -> frozenset[int]:
+        if self._shared_markers is None or len(self._references) < 2:
+            return frozenset()
+        return self._shared_markers.intersection(*(each.marker_sites for each in self._references.values()))
+
+    def count_hot_pixels(self, frame_number: int, sites: frozenset[int]) -> int:
+        """Return how many of `sites`, which are maxima of the frame `frame_number`, are hot pixels."""
+        others = [each.isolated_sites for number, each in self._references.items() if number != frame_number]
+        if not (sites and others):
+            return 0
+        indexes = np.fromiter(sites, np.int64)
+        counts = np.sum([each.searchsorted(indexes, "right") - each.searchsorted(indexes) for each in others], axis=0)
+        return int(np.count_nonzero(counts >= MIN_HOT_FRACTION * len(others)))
