@@ -59,7 +59,7 @@ def test_result_that_declares_other_frames_is_refused(pool, tmp_path, processed_
     [
         ("read_all", True),
         ("read_first", False),
-        ("read_nothing", False),
+        ("read_nothing", True),
         ("read_first,declare", True),
         ("read_all,start_program", False),
         ("read_all,start_program,declare", True),
@@ -70,3 +70,14 @@ def test_completeness_of_a_python_processor(pool, steps, is_complete):
     pool.start_worker()
     assert wait_for_result(run) == ([0], is_complete)
     assert run.get_status().undeclared_wedge_count == (is_complete and "declare" not in steps)
+
+
+def test_processor_that_reads_no_frame_selects_only_in_a_wedge_where_it_names_a_hit(pool):
+    """Without a hit, the same calls are those of a hit finder that has returned after an error in its set-up."""
+    run = pool.create_run(2, {0: "mark_first_frame read_nothing", 1: "mark_no_frame"})
+    pool.start_worker()
+    run.wait_until_complete(120)
+    assert [run.get_result(index).is_complete for index in range(2)] == [True, False]
+    with pytest.warns(match="wedge"):
+        hits = run.reprocess(f"{run.name}-hits", f"{run.name}-hits", wedge_size=4, hits_only=True)
+    assert list(pool.client.claim_wedge(hits.name, 60).frame_numbers) == [0, 2, 3]

@@ -148,6 +148,11 @@ def mark_first_frame(wedge, steps):
     return b"result"
 
 
+def mark_no_frame(wedge, _):
+    wedge.hit_frames.update([])
+    return b"result"
+
+
 def run_program(wedge, command):
     return subprocess.check_output(shlex.split(command))
 

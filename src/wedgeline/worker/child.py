@@ -214,7 +214,8 @@ class JobRunner:
         hit_frames = encode_hit_frames(wedge.hit_frames.get_marked_frames(), wedge.frame_numbers)
         is_declared = verify_declaration(wedge)
         is_complete = is_declared or len(read_numbers) == len(wedge.frame_numbers)
-        is_complete |= not read_numbers and hit_frames is None  # The result is not about the frames.
+        # Without a read, the result is not about the frames, or its hits come from another source, such as a list.
+        is_complete |= not read_numbers and (hit_frames is None or bool(wedge.hit_frames))
         counters = validate_counters(wedge.counters)
         crystal_counts, indexed_frames = validate_crystals(
             wedge.crystal_counts, wedge.indexed_frames, wedge.frame_numbers

@@ -6,7 +6,8 @@ Rules:
 - A declaration that differs from the frames of the wedge fails the attempt. Any other proves the result complete.
 - Without a declaration, a result is complete only if the processor's return is evidence of its own: every thread was
   traced, no other process or hidden handler could have taken a signal (see interruption.py), and the processor did
-  not stop reading frames before the last one.
+  not stop reading frames before the last one. One that reads no frame and marks `hit_frames` must name a hit, because
+  an empty set is also what a hit finder returns after an error in its set-up.
 - A processor can read a frame and yet not examine it, so that inference only selects the frames of stages and of
   `reprocess --hits-only`, which destroys nothing. `archive --keep hits` needs a declaration. The registry ignores the
   inference in a run that has a declared result, because the processor has then examined no frame of this wedge.
