@@ -17,6 +17,7 @@ from wedgeline.protocol.messages import Failure, Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, RecordTable, Series, pack_rows
 from wedgeline.protocol.status import ReceiverHealth
+from wedgeline.registry import bitmaps
 from wedgeline.registry.core import CloseConnection, CoordinatorCore, SendAnswer
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.schema import HEAD_KEY
@@ -322,7 +323,9 @@ class ModelReceiver:
             self.free_bytes -= sum(row[1] for row in rows)
 
     def _verify_rows(self, task, series, numbers):
-        for number in numbers & self.corrupt.pop(series, BitMap()):
+        corrupt_numbers = numbers & self.corrupt.get(series, BitMap())
+        bitmaps.remove_numbers(self.corrupt, series, corrupt_numbers)
+        for number in corrupt_numbers:
             del self.rows[series][number]
             self.quarantined.setdefault(series, BitMap()).add(number)
         if len(self.get_rows(task.records)) == len(numbers):

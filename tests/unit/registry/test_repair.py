@@ -203,7 +203,7 @@ def test_repair_is_shared_by_every_target():
     run = admin.create_run()
     series = Series(run.frame_set_id, admin.save_frames(run, range(12 * 4096)))  # Twelve tasks of 4 MB.
     harness.advance_time(1)
-    with mock.patch.object(copying, "SYNC_BYTES", 6_000_000):
+    with mock.patch.multiple(copying, MIN_PLANNED_BYTES=6_000_000, PLANNED_TASK_COUNT=1):
         admin.call(control.DrainReceiver("receiver-0", is_dead=True))
         harness.wait_until(lambda: count_damage(admin, run) == (0, 0))
     assert [len(receiver.rows.get(series, ())) for receiver in harness.receivers[2:]] == [2 * 4096] * 6
@@ -390,12 +390,12 @@ def test_drain_verifies_other_copies_that_count_only_after_its_start(cause):
     harness.advance_time(1)
     for receiver in harness.receivers:
         receiver.accepts_repair = False
+    for receiver in harness.receivers[1:3]:
+        receiver.corrupt[series] = BitMap([0])
     if cause == "cancelled drain":
         admin.call(control.DrainReceiver("receiver-2", is_dead=False))
     admin.call(control.DrainReceiver("receiver-0", is_dead=False))
     harness.advance_time(1)
-    for receiver in harness.receivers[1:3]:
-        receiver.corrupt[series] = BitMap([0])
     if cause == "cancelled drain":
         admin.call(control.DrainReceiver("receiver-2", is_dead=False, cancel=True))
     elif cause == "late inventory":

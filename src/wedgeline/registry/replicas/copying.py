@@ -1,14 +1,16 @@
 """Plans the copies that bring records up to their target.
 
-A target is given tasks when it syncs and has fewer than `MAX_TASK_COUNT`, so faster receivers take more. Each task goes
-to the least busy source. After a failed task, that pair of source and target backs off, and others take the records.
+A target is given tasks when it syncs, until it has work for `PLANNED_SECONDS` at its recent rate. So a faster receiver
+takes more, and all of them end at about the same time. Each task goes to the least busy of a sample of the sources in
+`CopyBacklog`, so the cost of a sync does not grow with the repair.
+After a failed task, that pair of source and target backs off, and others take the records.
 A target that neither stores a byte nor ends a task for `PROGRESS_TIMEOUT` loses its tasks, and gets no more until then.
 """
 
-import itertools
-from collections import Counter
+import random
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
@@ -20,15 +22,23 @@ from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.inventory import Liveness, Receiver, find_readable_copies, find_second_copies
 from wedgeline.registry.model.replica_policy import Inventory
+from wedgeline.registry.replicas.copy_backlog import CopyBacklog
 from wedgeline.registry.replicas.space import Reservation, SpaceBudget
 from wedgeline.registry.schema import SessionState
 from wedgeline.registry.state import State
 
-TASK_SIZE = 48_000_000
+PLANNED_SECONDS = 5.0
+MIN_PLANNED_BYTES = 16_000_000
+PLANNED_TASK_COUNT = 6  # The planned bytes are split into this many tasks, unless that makes them too large.
+MAX_TASK_SIZE = 96_000_000
+MIN_TASK_COUNT = 2  # A target with fewer tasks gets another of any size, so that it does not idle during a sync.
 MAX_TASK_COUNT = 16  # One target has at most this many tasks. It syncs again as soon as a task ends.
-SYNC_BYTES = 3 * TASK_SIZE // 2  # No further task in one sync, or the first targets to sync would take all the work.
+# One source has at most this many tasks, or the last and slowest would queue the reads of all targets until they fail.
+MAX_SOURCE_TASK_COUNT = 32
+SOURCE_SAMPLE_SIZE = 8
+ATTEMPT_BUDGET = 768  # In one sync of every receiver, about this many entries of the backlog may yield no task.
 UNKNOWN_RECORD_SIZE = 4_000_000
-SERIES_SCAN_BUDGET = 384  # One sync of every receiver examines this many series in all.
+UNCLAIMED_TASK_SIZE = 12 * UNKNOWN_RECORD_SIZE  # The size of a task in a series whose mean record size is unknown.
 INITIAL_BACKOFF = 0.5
 MAX_BACKOFF = 15.0
 PROGRESS_TIMEOUT = 30.0
@@ -50,6 +60,21 @@ class Progress:
     time: float
 
 
+@dataclass(slots=True)
+class TargetPlan:
+    """The tasks of one sync. The last two fields cost a pass over the receivers, so they are set at their first use."""
+
+    target: Receiver
+    byte_limit: int  # The target gets no further task once its tasks have this many bytes.
+    copies: list[Copy] = field(default_factory=list)
+    domain_replicas: list[Receiver] | None = None
+    reservation: Reservation | None = None
+
+
+def _is_replica_in_domain(receiver: Receiver, failure_domain: str) -> bool:
+    return receiver.info.failure_domain == failure_domain and receiver.counts_as_replica
+
+
 class CopyPlanner:
     def __init__(self, state: State, space: SpaceBudget, task_ids: Iterator[int]) -> None:
         self._state = state
@@ -60,7 +85,9 @@ class CopyPlanner:
         self._source_loads: Counter[str] = Counter()
         # This maps a source and a target to the end time of their backoff and their failure count.
         self._backoffs: dict[tuple[str, str], tuple[float, int]] = {}
-        self._scan_offsets: Counter[str] = Counter()
+        self._backlog = CopyBacklog(state.locations, self._assigned)
+        self._random = random.Random(0)
+        self._target_rates: defaultdict[str, RateMeter] = defaultdict(RateMeter)
         # This maps the name of each target that runs a copy to its latest progress.
         self._progress: dict[str, Progress] = {}
         self.byte_rate = RateMeter()
@@ -80,8 +107,11 @@ class CopyPlanner:
             end_time, failure_count = self._backoffs.get(pair, (0.0, 0))
             if task.numbers <= target.inventory.get(task.series, BitMap()):
                 self.byte_rate.add_amount(clock.monotonic, task.byte_count)
+                self._target_rates[target.info.name].add_amount(clock.monotonic, task.byte_count)
                 self._backoffs.pop(pair, None)
-            elif end_time <= clock.service:
+                continue
+            self._backlog.add_entry(task.source, task.series)
+            if end_time <= clock.service:
                 backoff = compute_backoff(failure_count + 1, INITIAL_BACKOFF, MAX_BACKOFF)
                 self._backoffs[pair] = (clock.service + backoff, failure_count + 1)
 
@@ -115,91 +145,123 @@ class CopyPlanner:
         """`unclaimed_records` are not required yet, but need another copy. They go first."""
         if not target.is_writable or self._is_stalled(target):
             return []
+        locations, clock = self._state.locations, self._state.clock
+        self._backlog.advance_scan(clock.service)
+        if not (self._backlog.series_by_source or any(unclaimed_records)):
+            return []
         self.tasks.setdefault(target.info.name, {})
-        planned: list[Copy] = []
-        byte_limit = self._count_planned_bytes(target) + SYNC_BYTES
-        work = self._iter_work(target, unclaimed_records)
-        while self._accepts_task(target, byte_limit) and (item := next(work, None)):
-            series, numbers = item
+        rate = self._target_rates[target.info.name].get_rate(clock.monotonic)
+        plan = TargetPlan(target, max(int(rate * PLANNED_SECONDS), MIN_PLANNED_BYTES))
+        for series, numbers in (item for inventory in unclaimed_records for item in inventory.items()):
+            if not self._accepts_task(plan):
+                break
             if unassigned := numbers - self._assigned.get(series, BitMap()):
-                planned += self._plan_series(target, series, unassigned, byte_limit)
-        return planned
+                sources = [source for source in locations.receivers.values() if series in source.inventory]
+                self._plan_unclaimed(plan, series, unassigned, sources)
+        if self._accepts_task(plan) and not self._is_inventory_awaited():
+            self._plan_backlog(plan)
+        return plan.copies
+
+    def _is_inventory_awaited(self) -> bool:
+        """Return whether what a receiver holds is unknown since the takeover, and it may be about to return."""
+        return any(
+            receiver.liveness is Liveness.SUSPECTED and not (receiver.has_inventory or receiver.is_known_down)
+            for receiver in self._state.locations.receivers.values()
+        )
 
     def _count_planned_bytes(self, target: Receiver) -> int:
         return sum(task.byte_count for task in self.tasks[target.info.name].values())
 
-    def _accepts_task(self, target: Receiver, byte_limit: int) -> bool:
-        return len(self.tasks[target.info.name]) < MAX_TASK_COUNT and self._count_planned_bytes(target) < byte_limit
+    def _accepts_task(self, plan: TargetPlan) -> bool:
+        task_count = len(self.tasks[plan.target.info.name])
+        return task_count < MAX_TASK_COUNT and (
+            task_count < MIN_TASK_COUNT or self._count_planned_bytes(plan.target) < plan.byte_limit
+        )
 
-    def _iter_work(self, target: Receiver, unclaimed_records: list[Inventory]) -> Iterator[tuple[Series, BitMap]]:
-        for inventory in unclaimed_records:
-            yield from inventory.items()
-        locations = self._state.locations
-        if not (series_count := len(locations.repairable) + len(locations.metadata_below_target)):
-            return
-        for receiver in locations.receivers.values():
-            if receiver.liveness == Liveness.SUSPECTED and not (receiver.has_inventory or receiver.is_known_down):
-                return  # What that receiver holds is unknown since the takeover, and it may be about to return.
-        if self._scan_offsets[target.info.name] >= series_count:
-            self._scan_offsets[target.info.name] = 0
-        offset = self._scan_offsets[target.info.name]
-        scan_count = max(SERIES_SCAN_BUDGET // len(locations.receivers), 1)
-        all_series = itertools.chain(locations.repairable, locations.metadata_below_target)
-        scanned_series = dict.fromkeys(itertools.islice(all_series, offset, offset + scan_count))
-        for series in sorted(scanned_series, key=lambda series: series.holds_frames):
-            numbers = locations.repairable.get(series, BitMap()) | locations.metadata_below_target.get(series, BitMap())
-            yield series, locations.select_assessed(series, numbers)
-        self._scan_offsets[target.info.name] += scan_count
+    def _is_available(self, source: Receiver, target: Receiver) -> bool:
+        return (
+            self._source_loads[source.info.name] < MAX_SOURCE_TASK_COUNT
+            and self._backoffs.get((source.info.name, target.info.name), (0.0, 0))[0] <= self._state.clock.service
+            and not _is_replica_in_domain(source, target.info.failure_domain)
+        )
 
-    def _plan_series(self, target: Receiver, series: Series, numbers: BitMap, byte_limit: int) -> list[Copy]:
-        state, tasks = self._state, self.tasks[target.info.name]
-        holders = [receiver for receiver in state.locations.receivers.values() if series in receiver.inventory]
-        for holder in holders:
-            if holder.counts_as_replica and holder.info.failure_domain == target.info.failure_domain:
-                numbers -= holder.inventory[series]
-        sources = [
-            holder
-            for holder in holders
-            if holder.is_up
-            and numbers.intersect(holder.inventory[series])
-            and self._backoffs.get((holder.info.name, target.info.name), (0.0, 0))[0] <= state.clock.service
-        ]
-        record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
-        usable_bytes = self._compute_usable_bytes(target, series, numbers, keeps_headroom=True)
-        if usable_bytes - self._count_planned_bytes(target) < (record_size or 1):
-            numbers -= find_second_copies(series, numbers, holders)
-            usable_bytes = self._compute_usable_bytes(target, series, numbers, keeps_headroom=False) if numbers else 0
-        planned = []
-        while numbers and sources and self._accepts_task(target, byte_limit):
-            free_bytes = usable_bytes - self._count_planned_bytes(target)
-            if free_bytes < (record_size or 1):
-                break
-            record_count = min(TASK_SIZE, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
-            source = min(sources, key=lambda source: (source.has_hung_disk, self._source_loads[source.info.name]))
-            readable = find_readable_copies(series, numbers, [source])
-            selected = bitmaps.take_lowest(readable, max(1, min(record_count, MAX_BATCH_RECORD_COUNT)))
-            if not selected:
+    def _rank_source(self, source: Receiver) -> tuple[bool, int]:
+        return source.has_hung_disk, self._source_loads[source.info.name]
+
+    def _plan_unclaimed(self, plan: TargetPlan, series: Series, numbers: BitMap, holders: list[Receiver]) -> None:
+        sources = [holder for holder in holders if holder.is_up and numbers.intersect(holder.inventory[series])]
+        while sources and self._accepts_task(plan):
+            source = min(sources, key=self._rank_source)
+            unassigned = numbers - self._assigned.get(series, BitMap())
+            if not (self._is_available(source, plan.target) and self._plan_task(plan, source, series, unassigned)):
                 sources.remove(source)
-                continue
-            numbers -= selected
-            bitmaps.add_numbers(self._assigned, series, selected)
-            self._source_loads[source.info.name] += 1
-            task_id = next(self._task_ids)
-            repeats = selected & state.locations.get_released_frames(series.collection_id)
-            tasks[task_id] = Task(source, series, selected, len(selected) * (record_size or 1), repeats)
-            planned.append(Copy(task_id, source.info.name, RecordSet.create(series, selected)))
-        return planned
 
-    def _compute_usable_bytes(self, target: Receiver, series: Series, numbers: BitMap, keeps_headroom: bool) -> int:
+    def _plan_backlog(self, plan: TargetPlan) -> None:
+        """The sample and the number of attempts are random, so that no entry that `plan` cannot use hides another."""
+        backlog = self._backlog.series_by_source
+        candidates = list(backlog)
+        sources: list[Receiver] = []
+        while candidates and len(sources) < SOURCE_SAMPLE_SIZE:
+            if self._is_available(source := candidates.pop(self._random.randrange(len(candidates))), plan.target):
+                sources.append(source)
+        attempt_limit = ATTEMPT_BUDGET // len(self._state.locations.receivers) // SOURCE_SAMPLE_SIZE
+        attempt_counts = {
+            source: min(len(backlog[source]), attempt_limit + self._random.randint(1, 2)) for source in sources
+        }
+        while attempt_counts and self._accepts_task(plan):
+            source = min(attempt_counts, key=self._rank_source)
+            series, numbers = self._backlog.take_entry(source)
+            attempt_counts[source] -= not (numbers and self._plan_task(plan, source, series, numbers))
+            if not (attempt_counts[source] and source in backlog and self._is_available(source, plan.target)):
+                del attempt_counts[source]
+
+    def _plan_task(self, plan: TargetPlan, source: Receiver, series: Series, numbers: BitMap) -> bool:
+        """Add a task with the first `numbers` that the target can take from `source`, and return whether it did."""
+        state, target, receivers = self._state, plan.target, self._state.locations.receivers.values()
+        numbers = find_readable_copies(series, numbers, [source])
+        if plan.domain_replicas is None:
+            plan.domain_replicas = [
+                each for each in receivers if _is_replica_in_domain(each, target.info.failure_domain)
+            ]
+        for replica in plan.domain_replicas:
+            if series in replica.inventory:
+                numbers -= replica.inventory[series]
+        if not numbers:
+            return False
+        record_size = max(state.locations.get_mean_size(series), 1) if series in state.locations.required else None
+        planned_bytes = self._count_planned_bytes(target)
+        free_bytes = self._compute_usable_bytes(plan, series, numbers, keeps_headroom=True) - planned_bytes
+        if free_bytes < (record_size or 1):
+            free_bytes = self._compute_usable_bytes(plan, series, numbers, keeps_headroom=False) - planned_bytes
+            if free_bytes < (record_size or 1):
+                return False
+            if not (numbers := numbers - find_second_copies(series, numbers, receivers)):
+                return False
+        task_size = min(plan.byte_limit // PLANNED_TASK_COUNT, MAX_TASK_SIZE) if record_size else UNCLAIMED_TASK_SIZE
+        record_count = min(task_size, free_bytes) // (record_size or UNKNOWN_RECORD_SIZE)
+        selected = bitmaps.take_lowest(numbers, max(1, min(record_count, MAX_BATCH_RECORD_COUNT)))
+        bitmaps.add_numbers(self._assigned, series, selected)
+        self._source_loads[source.info.name] += 1
+        task_id = next(self._task_ids)
+        repeats = selected & state.locations.get_released_frames(series.collection_id)
+        self.tasks[target.info.name][task_id] = Task(
+            source, series, selected, len(selected) * (record_size or 1), repeats
+        )
+        plan.copies.append(Copy(task_id, source.info.name, RecordSet.create(series, selected)))
+        return True
+
+    def _compute_usable_bytes(self, plan: TargetPlan, series: Series, numbers: BitMap, keeps_headroom: bool) -> int:
         """Objects, and the frames that a seal or a drain waits for, are few, so they do not yield to open senders."""
-        locations = self._state.locations
+        locations, target = self._state.locations, plan.target
         is_required = numbers.intersect(locations.required.get(series, BitMap()))
         is_unreported = series in locations.unreported_single_copies and self._has_open_session(series)
         if not (is_required or is_unreported or self._has_archived_frames(series, numbers)):
             return target.health.free_bytes if target.health else 0
-        receiver_count = len(locations.list_writable_receivers())
-        reservation = self._space.compute_reservation(receiver_count) if series.holds_frames else Reservation()
-        return self._space.compute_spare_bytes(target, reservation, keeps_headroom)
+        if not series.holds_frames:
+            return self._space.compute_spare_bytes(target, Reservation(), keeps_headroom)
+        if plan.reservation is None:
+            plan.reservation = self._space.compute_reservation(len(locations.list_writable_receivers()))
+        return self._space.compute_spare_bytes(target, plan.reservation, keeps_headroom)
 
     def _has_open_session(self, series: Series) -> bool:
         frame_set = self._state.frame_sets.get(series.collection_id)
