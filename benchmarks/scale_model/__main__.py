@@ -24,9 +24,9 @@ def _run_in_namespaces(model, directory):
             if model.roles[index] == "receiver":
                 limit_link(model.receiver_rate, namespace)
             options = ["--cluster-directory", directory / "cluster", "--host-index", str(index)]
-            processes.append(
-                stack.enter_context(subprocess.Popen(["ip", "netns", "exec", namespace, *command, *options]))
-            )
+            # The kernel shares the CPUs by session, so a host then waits less for the other processes of this machine.
+            host = subprocess.Popen(["ip", "netns", "exec", namespace, *command, *options], start_new_session=True)
+            processes.append(stack.enter_context(host))
             stack.callback(processes[-1].terminate)
         return processes[0].wait()
 

@@ -103,12 +103,29 @@ def _fit_slope(samples, key):
     return np.polyfit([sample["second"] for sample in samples], [sample[key] for sample in samples], 1)[0]
 
 
+def _summarize_repair(model, samples):
+    """The limit of repair is the spare rate of the inbound links, each of which carries two copies of its frames."""
+    repaired_bytes = [sample["repaired_bytes"] - samples[0]["repaired_bytes"] for sample in samples]
+    if model.load >= 1 or repaired_bytes[-1] < model.receiver_rate:
+        return {}
+    # These are the times at which 2% and 98% were repaired.
+    seconds = np.interp(
+        np.array([0.02, 0.98]) * repaired_bytes[-1], repaired_bytes, [each["second"] for each in samples]
+    )
+    repair_rate = 0.96 * repaired_bytes[-1] / (seconds[1] - seconds[0])
+    return {
+        "repair_mb_s": repair_rate / 1e6,
+        "repair_share_of_spare_link": repair_rate / (2 * (1 - model.load) * model.roofline),
+    }
+
+
 def _summarize_samples(model, samples):
     figures = {"final_backlog_wedges": samples[-1]["backlog_wedges"]}
     read_bytes, disk_read_bytes = (samples[-1][key] - samples[0][key] for key in ("read_bytes", "disk_read_bytes"))
     figures["share_read_from_disk"] = disk_read_bytes / max(read_bytes, 1)
     if seconds := [sample["second"] for sample in samples if sample["single_copies"]]:
         figures["two_copies_after_s"] = None if samples[-1]["single_copies"] else seconds[-1] - seconds[0] + 1
+    figures |= _summarize_repair(model, samples)
     settled_second = max(model.fault_seconds, model.join_seconds or 0) + model.wedge_seconds
     if len(settled := [sample for sample in samples if sample["second"] >= settled_second]) > 1:
         figures["backlog_wedges_per_minute"] = 60 * _fit_slope(settled, "backlog_wedges")

@@ -2,6 +2,9 @@
 
 A *pressure* is the standing delay of frames as a share of an allowance. The standing delay is the lowest report of an
 interval, which a burst does not raise (RFC 8289). Traffic that yields to a pressure waits while it is above 1.
+
+The whole delay counts against the sender's buffer, which overflows whatever the cause is. The fixed limits on latency
+apply only to the part that other traffic may have caused. See `QueueDelayEstimator`.
 """
 
 import math
@@ -13,11 +16,13 @@ from wedgeline.flow.gate import (
     DelayGate,
     OverloadDetector,
 )
+from wedgeline.flow.queue_delay import QueueDelayEstimator
 from wedgeline.protocol.data import SenderLoad
 
 INTERVAL = 0.1
 SENDER_TIMEOUT = 1.0
 MAXIMUM_SPARE_ALLOWANCE = 0.18
+MAXIMUM_REPAIR_ALLOWANCE = 0.4
 MINIMUM_ALLOWANCE = 0.025
 # Allowances as shares of a sender's time to overflow: the delay is then a fifth and two fifths of its buffer.
 SPARE_ALLOWANCE_SHARE = 1 / 4
@@ -40,7 +45,8 @@ class IngestMonitor:
         self.loads: list[SenderLoad] = []  # Senders have reported these loads in the current interval.
         self.standing_load = SenderLoad()
         self._spare_gate, self._reservation_gate, self._overload = DelayGate(), DelayGate(), OverloadDetector()
-        self._overflow_gate = DelayGate()
+        self._overflow_gate, self._repair_gate = DelayGate(), DelayGate()
+        self._queue_delay = QueueDelayEstimator()
         self._steady_time = -math.inf  # From then on, the buffer is nearly full, and neither drains nor overflows.
         self._frame_time = self._refusing_sender_time = self._load_expiry_time = -math.inf
 
@@ -60,7 +66,9 @@ class IngestMonitor:
         if load.time_to_overflow < math.inf:
             self._refusing_sender_time = now
 
-    def end_interval(self, now: float) -> None:
+    def end_interval(self, now: float, is_unloaded: bool = False) -> None:
+        """`is_unloaded` says that no operation waits, and that no repair has run recently."""
+        is_unloaded &= bool(self.loads)
         if loads := self.loads:
             self.standing_load = SenderLoad(
                 min(load.delay for load in loads),
@@ -73,7 +81,12 @@ class IngestMonitor:
             self.repair_pressure = self.repair_overflow_pressure = 0.0
             return
         delay, time_to_overflow = self.standing_load.delay, self.standing_load.time_to_overflow
-        self.queue_share = max(delay / MAXIMUM_BUFFER_SECONDS, self.standing_load.occupancy)
+        # The unloaded delay is excused only as far as the buffer has room for it, beyond the spare allowance.
+        spare_delay = max(
+            self._queue_delay.update_estimate(delay, is_unloaded, now),
+            delay - max(SPARE_ALLOWANCE_SHARE * time_to_overflow - MAXIMUM_SPARE_ALLOWANCE, 0.0),
+        )
+        self.queue_share = max(spare_delay / MAXIMUM_BUFFER_SECONDS, self.standing_load.occupancy)
         allowance = max(RESERVATION_ALLOWANCE_SHARE * time_to_overflow, MINIMUM_ALLOWANCE)
         occupancy = self.standing_load.occupancy
         self.overflow_pressure = trial_pressure = self._reservation_gate.update_pressure(delay, allowance, now)
@@ -91,9 +104,13 @@ class IngestMonitor:
         self.repair_overflow_pressure = min(self.overflow_pressure, trial_pressure)
         allowance = max(min(SPARE_ALLOWANCE_SHARE * time_to_overflow, MAXIMUM_SPARE_ALLOWANCE), MINIMUM_ALLOWANCE)
         # Reserved traffic can cause the baseline of the spare gate, which must still close before the other gate.
-        self.spare_pressure = max(
-            self._spare_gate.update_pressure(delay, allowance, now), SPARE_PRESSURE_MARGIN * self.overflow_pressure
-        )
+        spare_pressure = self._spare_gate.update_pressure(spare_delay, allowance, now)
+        self.spare_pressure = max(spare_pressure, SPARE_PRESSURE_MARGIN * self.overflow_pressure)
         self.repair_pressure = self.spare_pressure
+        # Repair's own reservation can fail the trial of the spare gate. It is at its minimum in a trial of this gate.
+        latency_pressure = self._repair_gate.update_pressure(spare_delay, MAXIMUM_REPAIR_ALLOWANCE, now)
         if self._spare_gate.has_baseline:
-            self.repair_pressure = SPARE_PRESSURE_MARGIN * self.repair_overflow_pressure
+            self.repair_pressure = max(
+                SPARE_PRESSURE_MARGIN * self.repair_overflow_pressure,
+                0.0 if self._repair_gate.has_baseline else latency_pressure,
+            )

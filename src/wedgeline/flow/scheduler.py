@@ -105,7 +105,7 @@ class Scheduler(Generic[_Operation]):
         self._served_bytes: defaultdict[tuple[_QueueKey, bool], float] = defaultdict(float)
         self._balances = dict.fromkeys(Reservation, 0.0)
         self._ingest_bytes = 0.0
-        self._interval_end_time = -math.inf
+        self._interval_end_time = self._repair_time = -math.inf
 
     def record_ingest(self, load: SenderLoad, size: int, now: float) -> None:
         """A sender has sent `size` bytes of frames to this receiver, or a heartbeat."""
@@ -137,6 +137,8 @@ class Scheduler(Generic[_Operation]):
             if not operation.is_cancelled:
                 self._charge_operation(operation, reservation)
                 started.append(operation)
+                if operation.traffic_class is TrafficClass.REPAIR:
+                    self._repair_time = now
         return started
 
     def release_slot(self, operation: Operation) -> None:
@@ -206,7 +208,7 @@ class Scheduler(Generic[_Operation]):
         # A window grows slowly beside frames, whose delay is reported late, and not at all between two reports.
         ingest = self.ingest
         gain = (INGEST_GROWTH_GAIN if ingest.loads else 0.0) if ingest.is_active(now) else IDLE_GROWTH_GAIN
-        ingest.end_interval(now)
+        ingest.end_interval(now, is_unloaded=not self.waiting_count and now > self._repair_time + HISTORY_SECONDS)
         for resource, window in zip(Resource, self.windows, strict=True):
             is_delaying_frames = resource is not Resource.DISK or self.has_pending_writes
             window.end_interval(ingest.spare_pressure * is_delaying_frames, gain)

@@ -4,8 +4,10 @@ A resource serves its active flows equally, as fair queueing does. That is the w
 operation is a flow of its own. With `is_fifo`, the link's backlog also shows in the round-trip time.
 """
 
+import bisect
 import itertools
 import math
+import random
 from collections import Counter, deque
 from dataclasses import dataclass, field
 
@@ -46,16 +48,18 @@ class Model:
     is_blocking: bool = False
     burst_frame_count: int = 1
     sync_seconds: float = 0.01
+    sync_sigma: float = 0.0  # The time of a sync is log-normal with this parameter. Syncs do not wait for each other.
     reader_rate: float = math.inf
     is_fifo: bool = False
     has_live_workers: bool = False  # They read each frame once, a wedge at a time.
     greedy_traffic: list = field(default_factory=list)
+    greedy_read_count: int = 64  # This many reads of each kind are requested at a time.
 
     def __post_init__(self):
         self.scheduler, self.now, self.size = Scheduler(), 0.0, round(self.rate * self.frame_seconds)
         self.jobs, self.unsent, self.syncing, self.reports = [], deque(), deque(), deque()
         self.arrival_times, self.pending_counts = [], Counter()
-        self.delays = DelayTracker()
+        self.delays, self.random = DelayTracker(), random.Random(0)
         self.due_frames = self.acknowledged_count = self.backlog_count = 0
         self.buffer_frames = max(self.buffer_seconds * self.load / 2 / self.frame_seconds, 1)
         self.wedge_size = round(0.2 / self.frame_seconds)
@@ -102,7 +106,7 @@ class Model:
 
     def _start_operations(self):
         for kind in {*self.greedy_traffic, CACHE_READ}:
-            limit = THREAD_COUNT if kind == REPAIR_WRITE else 64
+            limit = THREAD_COUNT if kind == REPAIR_WRITE else self.greedy_read_count
             while self.pending_counts[kind] < limit and (kind in self.greedy_traffic or self.backlog_count):
                 self.backlog_count -= kind not in self.greedy_traffic
                 self.pending_counts[kind] += 1
@@ -157,4 +161,5 @@ class Model:
             self.pending_counts[operation.traffic_class, operation.resources] -= 1
             self.counts[operation.traffic_class, operation.resources] += 1
         else:
-            self.syncing.append((self.now + self.sync_seconds, job.start_time))
+            sync_seconds = self.sync_seconds * self.random.lognormvariate(0, self.sync_sigma)
+            bisect.insort(self.syncing, (self.now + sync_seconds, job.start_time))
