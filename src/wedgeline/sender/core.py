@@ -170,7 +170,7 @@ class SenderCore:
                     self._admit_batch(batch)
             case events.Tick():
                 self._has_intake_frames = event.has_intake_frames
-                self._handle_tick()
+                self._handle_tick(event.free_buffer_bytes)
             case events.RegistryAnswered():
                 self._has_intake_frames = event.has_intake_frames
                 self.ledger.frame_extent = max(self.ledger.frame_extent, event.frame_extent)
@@ -495,10 +495,10 @@ class SenderCore:
 
     # Time
 
-    def _handle_tick(self) -> None:
+    def _handle_tick(self, free_buffer_bytes: float) -> None:
         now = self._now
         self._check_holders()
-        self.failover.on_tick(now)
+        self.failover.on_tick(now, free_buffer_bytes)
         if self.state is State.OPEN and now >= self._next_heartbeat_time:
             self._next_heartbeat_time = now + KEEPALIVE_INTERVAL
             self._actions.append(events.SendHeartbeats(self.session_id))

@@ -134,7 +134,8 @@ class SenderDriver:
         self._tick_time = self.loop.now
         # This call also collects a frame whose caller was interrupted before it could wake this thread.
         self.drain_intake()
-        self.handle_event(events.Tick(self.intake.has_frames))
+        free_buffer_bytes = self.intake.usage.byte_limit * max(1 - self._get_occupancy(), 0)
+        self.handle_event(events.Tick(self.intake.has_frames, free_buffer_bytes))
         with self.core_lock:
             self.intake.delay_description = self.core.describe_delay()
 
@@ -170,10 +171,13 @@ class SenderDriver:
             self._is_wake_pending = True
             self.loop.call_soon(self.drain_intake)
 
-    def _get_load(self, receiver: str) -> data.SenderLoad:
+    def _get_occupancy(self) -> float:
+        """Return the occupancy of the buffer that refuses frames when it is full, or 0 if there is none."""
         usage = self.intake.usage
-        occupancy = self.get_caller_occupancy() if self.intake.is_blocking else usage.byte_count / usage.byte_limit
-        return self.core.delays.compute_load(receiver, self.core.queue_delay, occupancy)
+        return self.get_caller_occupancy() if self.intake.is_blocking else usage.byte_count / usage.byte_limit
+
+    def _get_load(self, receiver: str) -> data.SenderLoad:
+        return self.core.delays.compute_load(receiver, self.core.queue_delay, self._get_occupancy())
 
     def _handle_answer(self, reply: control.Reply) -> None:
         self.handle_event(events.RegistryAnswered(reply, self.intake.frame_extent, self.intake.has_frames))

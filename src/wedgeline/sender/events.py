@@ -1,5 +1,6 @@
 """What `SenderCore` takes, and what it returns."""
 
+import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -77,6 +78,7 @@ class MembershipChanged(NamedTuple):
 
 class Tick(NamedTuple):
     has_intake_frames: bool = False  # Callers have passed frames that no event has carried yet.
+    free_buffer_bytes: float = math.inf  # Frames are refused after this many further bytes.
 
 
 class Aborted(NamedTuple):

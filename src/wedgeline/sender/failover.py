@@ -7,24 +7,29 @@ Rules:
   costs no resent byte, only one more request to a reader. A late forwarded copy may be the fault of either receiver, so
   it excludes only that pair. A receiver that has more copies to forward than the others is passed over as a primary.
 - A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route is
-  *stalled* when its storing receiver confirms nothing, on any route, for much longer than the others ever pause. Its
-  attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered them all. An
-  abandoned attempt still counts if it succeeds.
+  *overdue* when its storing receiver confirms nothing, on any route, for the *base timeout*, which is much longer than
+  the others usually pause. An overdue route is passed over.
+- An overdue route is *stalled* after the base timeout, which `ResendBudget` doubles while too many resends have proved
+  needless. Its attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered
+  them all. An abandoned attempt still counts if it succeeds.
+- A refused frame is lost, whereas a needless resend costs only bytes. So no timeout is doubled while the batches of
+  overdue routes take more than half as much of the sender's buffer as is free.
 - A batch that is retried goes before new ones. One that was refused and exceeds the receiver's credit may fit on no
   disk, so it waits apart for `OVERSIZE_RETRY_DELAY`, and smaller batches are sent meanwhile.
-- Every timeout is relative, and stalls draw on a retry budget, so general overload ends in backpressure.
+- Every timeout is relative to the other receivers, so general overload ends in backpressure.
 
-See journal/decisions/sender-flow-control.md.
+See journal/decisions/sender-flow-control.md and journal/decisions/spurious-failovers.md.
 """
 
 import itertools
-import statistics
+import math
 from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.sender.resend_budget import MAX_DOUBLING_COUNT, ResendBudget
 
 COPY_COUNT = 2
 # Each batch counts this many further bytes against credit, so that credit also bounds the number of batches.
@@ -39,13 +44,10 @@ ResendCause = Literal["timeout", "forward_timeout", "disconnect", "refusal"]
 @dataclass(frozen=True)
 class FailoverSettings:
     minimum_stall_timeout: float = 0.125
-    pause_factor: float = 3.0  # The stall timeout, as a multiple of the longest recent pause of a typical receiver.
-    # An attempt stalls its route despite other progress when its age exceeds this many stall timeouts and latencies.
+    pause_factor: float = 3.0  # The base timeout, as a multiple of the longest recent pause of a typical receiver.
+    # A route is overdue despite other progress when its age exceeds this many base timeouts and latencies.
     slow_attempt_factor: float = 6.0
     failure_backoff: float = 0.25
-    retry_budget_bytes: int = 512 << 20
-    retry_budget_share: float = 0.1  # This share of the acknowledged bytes is added to the retry budget.
-    retry_budget_bytes_per_second: float = 16e6
     # Off: the sender sends both copies itself. That saves a hop at low rates but doubles the load on the sender's link,
     # which is the scarcest resource. Turn it off only if that link is much faster than the detector.
     # See journal/decisions/write-path.md.
@@ -59,6 +61,15 @@ class Send(NamedTuple):
 
 
 @dataclass(slots=True, eq=False)
+class _Stall:
+    pause: float  # The pause at which the route stalled.
+    doubling_count: int  # That of its timeout.
+    spurious_deadline: float  # An answer before this time shows that a longer timeout would have saved the resends.
+    is_spurious: bool = False
+    uncharged_cost: int = 0  # The cost of the resends that the budget has not been charged with.
+
+
+@dataclass(slots=True, eq=False)
 class _Batch:
     batch_id: int
     cost: int
@@ -68,6 +79,7 @@ class _Batch:
     tried_names: set[str] = field(default_factory=set)
     is_queued: bool = False
     resend_cause: ResendCause | None = None  # The reason for which it was last queued.
+    stall: _Stall | None = None  # This stall queued it.
     oversize_refusal_count: int = 0
 
 
@@ -109,7 +121,8 @@ class _Route:
     target: _Peer
     attempts: dict[int, _Attempt] = field(default_factory=dict)  # The oldest attempt is first.
     abandoned_ids: set[int] = field(default_factory=set)
-    stall_pause: float = 0.0  # The pause at which it stalled.
+    is_overdue: bool = False
+    stall: _Stall | None = None  # The route has not answered since this stall.
     backoff_deadline: float = 0.0
     last_failure: str | None = None
 
@@ -119,6 +132,19 @@ class _Route:
 
     def is_usable(self, now: float) -> bool:
         return not self.abandoned_ids and now >= self.backoff_deadline
+
+
+class _Median:
+    """The high median of zero and one value for each receiver."""
+
+    def __init__(self, values: dict[_Peer, float]) -> None:
+        self._values, self._sorted_values = values, sorted([0.0, *values.values()])
+
+    def get_value(self, excluded: _Peer | None = None) -> float:
+        if excluded not in self._values:
+            return self._sorted_values[len(self._sorted_values) // 2]
+        index = len(self._values) // 2
+        return self._sorted_values[index + (self._values[excluded] <= self._sorted_values[index])]
 
 
 class FailoverPolicy:
@@ -132,7 +158,7 @@ class FailoverPolicy:
         self._queue: deque[_Batch] = deque()  # These batches need another attempt.
         self._delayed: dict[_Batch, float] = {}  # Each of these batches returns to `_queue` at its time.
         self._sends: list[Send] = []
-        self._retry_budget = float(settings.retry_budget_bytes)
+        self._budget = ResendBudget()
         self._tick_time: float | None = None
         self._median_latency = 0.0
         self.resent_bytes_by_cause: Counter[ResendCause] = Counter()
@@ -188,9 +214,12 @@ class FailoverPolicy:
             return False
         peer = route.target
         # An answer after a stall shows that the receiver was only slow, so its next timeout is longer.
-        peer.longest_pause = max(peer.longest_pause, peer.get_pause(now), route.stall_pause)
+        peer.longest_pause = max(peer.longest_pause, peer.get_pause(now), route.stall.pause if route.stall else 0.0)
         peer.progress_time = now
-        route.stall_pause = 0.0
+        if route.stall and now < route.stall.spurious_deadline:
+            route.stall.is_spurious = True
+            self._charge_budget(route.stall)
+        route.stall = None
         route.last_failure = failure
         route.abandoned_ids.discard(batch_id)
         if attempt := route.attempts.get(batch_id):
@@ -217,41 +246,29 @@ class FailoverPolicy:
         if len(set(batch.copies.values())) < COPY_COUNT:
             return False
         del self._batches[batch_id]
-        self._retry_budget += batch.cost * self._settings.retry_budget_share
+        self._budget.record_acknowledgment(batch.cost)
         return True
 
-    def on_tick(self, now: float) -> None:
+    def on_tick(self, now: float, free_buffer_bytes: float = math.inf) -> None:
         """Detect stalled routes. Call it several times in each minimum stall timeout."""
-        settings = self._settings
         elapsed, self._tick_time = now - (self._tick_time or now), now
-        refill = elapsed * settings.retry_budget_bytes_per_second
-        self._retry_budget = min(self._retry_budget + refill, settings.retry_budget_bytes)
+        self._budget.record_elapsed_time(elapsed)
+        decay = 0.5 ** (elapsed / PAUSE_HALF_LIFE)
         pauses: dict[_Peer, float] = {}
         latencies: dict[_Peer, float] = {}
         for peer in self._peers.values():
-            peer.longest_pause *= 0.5 ** (elapsed / PAUSE_HALF_LIFE)
+            peer.longest_pause *= decay
             # Only direct attempts count: a late forwarded copy may be the fault of its primary.
-            age = self._get_route(peer, peer).get_age(now)
-            if peer.credit and (age or peer.latency):  # One that has had no batch says nothing.
+            if peer.credit and peer.start_times and (age := self._get_route(peer, peer).get_age(now)):
                 pauses[peer] = max(peer.longest_pause, min(age, now - peer.progress_time))
                 latencies[peer] = max(peer.latency, age)
-        self._median_latency = _get_median(latencies)
-        # There is a forwarded route for each pair of receivers, so only those that hold state are kept.
-        self._routes = {
-            key: route
-            for key, route in self._routes.items()
-            if route.via is route.target or route.attempts or not route.is_usable(now)
-        }
-        for route in self._routes.values():
-            if (age := route.get_age(now)) <= settings.minimum_stall_timeout or self._retry_budget <= 0:
-                continue
-            peer = route.target
-            usual_pause = max(_get_median(pauses, peer), peer.longest_pause * 2 / 3)
-            timeout = max(settings.minimum_stall_timeout, settings.pause_factor * usual_pause)
-            age_limit = settings.slow_attempt_factor * max(timeout, peer.latency, _get_median(latencies, peer))
-            if (pause := min(age, now - peer.progress_time)) > timeout or age > age_limit:
-                route.stall_pause = pause
-                self._stall_route(route)
+            elif peer.credit and peer.latency:  # One that has had no batch says nothing.
+                pauses[peer], latencies[peer] = peer.longest_pause, peer.latency
+        median_pause, median_latency = _Median(pauses), _Median(latencies)
+        self._median_latency = median_latency.get_value()
+        # There is a route for each pair of receivers, so only those that hold state are kept.
+        self._routes = {key: route for key, route in self._routes.items() if route.attempts or not route.is_usable(now)}
+        self._stall_late_routes(median_pause, median_latency, free_buffer_bytes, now)
 
     def retry_batches(self, now: float) -> None:
         while self._delayed and self._delayed[batch := next(iter(self._delayed))] <= now:
@@ -292,21 +309,56 @@ class FailoverPolicy:
     def _get_problem(self, peer: _Peer, now: float) -> str | None:
         if not peer.credit:
             return peer.problem or "no credit"
-        route = self._get_route(peer, peer)
-        return None if route.is_usable(now) else "not answering" if route.abandoned_ids else route.last_failure
+        route = self._routes.get((peer.info.name, peer.info.name))
+        if route is None or route.is_usable(now):
+            return None
+        return "not answering" if route.abandoned_ids else route.last_failure
 
-    def _stall_route(self, stalled: _Route) -> None:
+    def _stall_late_routes(
+        self, median_pause: _Median, median_latency: _Median, free_buffer_bytes: float, now: float
+    ) -> None:
+        lateness = {
+            route: self._compute_lateness(route, median_pause, median_latency, now) for route in self._routes.values()
+        }
+        for route, ratio in lateness.items():
+            route.is_overdue = ratio > 1
+        overdue_routes = [route for route in lateness if route.is_overdue]
+        batches = {attempt.batch for route in overdue_routes for attempt in route.attempts.values()}
+        overdue_bytes = sum(batch.cost - BATCH_OVERHEAD_BYTES for batch in batches if batch.batch_id in self._batches)
+        doubling_count = self._budget.doubling_count if overdue_bytes <= free_buffer_bytes / 2 else 0
+        for route in overdue_routes:
+            if route.attempts and lateness[route] > 2**doubling_count:
+                pause = min(route.get_age(now), now - route.target.progress_time)
+                remaining_time = pause * (2**MAX_DOUBLING_COUNT / lateness[route] - 1)
+                self._stall_route(route, _Stall(pause, doubling_count, now + remaining_time))
+
+    def _compute_lateness(self, route: _Route, median_pause: _Median, median_latency: _Median, now: float) -> float:
+        """Return the larger of the route's pause over its base timeout, and its age over its age limit."""
+        settings, peer = self._settings, route.target
+        if (age := route.get_age(now)) <= settings.minimum_stall_timeout:
+            return 0.0
+        usual_pause = max(median_pause.get_value(excluded=peer), peer.longest_pause * 2 / 3)
+        timeout = max(settings.minimum_stall_timeout, settings.pause_factor * usual_pause)
+        age_limit = settings.slow_attempt_factor * max(timeout, peer.latency, median_latency.get_value(excluded=peer))
+        return max(min(age, now - peer.progress_time) / timeout, age / age_limit)
+
+    def _stall_route(self, stalled: _Route, stall: _Stall) -> None:
+        stalled.stall = stall
         is_direct = stalled.via is stalled.target
         for route in self._routes.values():
             if route is stalled or (is_direct and stalled.target in (route.via, route.target)):
-                self._retry_budget -= sum(attempt.batch.cost for attempt in route.attempts.values())
-                self._abandon_attempts(route, "timeout" if is_direct else "forward_timeout")
+                self._abandon_attempts(route, "timeout" if is_direct else "forward_timeout", stall)
 
-    def _abandon_attempts(self, route: _Route, cause: ResendCause) -> None:
+    def _charge_budget(self, stall: _Stall) -> None:
+        if stall.is_spurious:
+            self._budget.record_spurious_resend(stall.uncharged_cost, stall.doubling_count)
+            stall.uncharged_cost = 0
+
+    def _abandon_attempts(self, route: _Route, cause: ResendCause, stall: _Stall | None = None) -> None:
         for attempt in reversed(list(route.attempts.values())):
             route.abandoned_ids.add(attempt.batch.batch_id)
             self._end_attempt(attempt)
-            self._requeue(attempt.batch, cause)
+            self._requeue(attempt.batch, cause, stall)
 
     def _end_attempt(self, attempt: _Attempt) -> None:
         del attempt.route.attempts[attempt.batch.batch_id]
@@ -314,10 +366,11 @@ class FailoverPolicy:
         attempt.route.target.start_times.pop(attempt, None)
         attempt.route.via.forward_times.pop(attempt, None)
         attempt.route.target.outstanding_cost -= attempt.batch.cost
+        attempt.route.is_overdue = False
 
-    def _requeue(self, batch: _Batch, cause: ResendCause) -> None:
+    def _requeue(self, batch: _Batch, cause: ResendCause, stall: _Stall | None = None) -> None:
         if not batch.is_queued:
-            batch.is_queued, batch.resend_cause = True, cause
+            batch.is_queued, batch.resend_cause, batch.stall = True, cause, stall
             self._queue.appendleft(batch)
 
     def _choose_targets(self, batch: _Batch, now: float) -> list[_Peer] | None:
@@ -345,7 +398,9 @@ class FailoverPolicy:
 
     def _is_late(self, via: _Peer, target: _Peer, now: float) -> bool:
         route = self._routes.get((via.info.name, target.info.name))
-        return route is not None and route.get_age(now) > 3 * self._median_latency + MIN_BACKLOG_AGE
+        return route is not None and (
+            route.is_overdue or route.get_age(now) > 3 * self._median_latency + MIN_BACKLOG_AGE
+        )
 
     def _is_forwarding_behind(self, peer: _Peer, now: float) -> bool:
         if now - next(iter(peer.forward_times.values()), now) <= max(self._median_latency, MIN_BACKLOG_AGE):
@@ -372,6 +427,9 @@ class FailoverPolicy:
     def _start_attempts(self, batch: _Batch, targets: list[_Peer], now: float) -> None:
         if batch.resend_cause and targets:
             self.resent_bytes_by_cause[batch.resend_cause] += (batch.cost - BATCH_OVERHEAD_BYTES) * len(targets)
+        if batch.stall:
+            batch.stall.uncharged_cost += batch.cost * len(targets)
+            self._charge_budget(batch.stall)
         if len(targets) == 2 and self._settings.is_forwarding and self._get_route(*targets).is_usable(now):
             primary, secondary = targets
             self._add_attempt(batch, self._get_route(primary, primary), now)
@@ -389,7 +447,3 @@ class FailoverPolicy:
             route.target.start_times[attempt] = start_time
         batch.attempts.append(attempt)
         batch.tried_names.add(route.target.info.name)
-
-
-def _get_median(values: dict[_Peer, float], excluded: _Peer | None = None) -> float:
-    return statistics.median_high([0.0, *(value for peer, value in values.items() if peer is not excluded)])

@@ -1,11 +1,13 @@
 """One named scenario for each race in the failover policy, on a virtual clock."""
 
+import math
 from collections import Counter, deque, namedtuple
 
 import pytest
 
 from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo
 from wedgeline.sender.failover import BATCH_OVERHEAD_BYTES, FailoverPolicy, FailoverSettings, Send
+from wedgeline.sender.resend_budget import INITIAL_BALANCE, SPURIOUS_RESEND_SHARE
 
 BATCH_SIZE = 1 << 20
 BATCH_COST = BATCH_SIZE + BATCH_OVERHEAD_BYTES
@@ -19,6 +21,7 @@ class Driver:
 
     def __init__(self, names=("a", "b", "c"), credit_batch_count=100, **settings):
         self.now, self.credit = 1000.0, credit_batch_count * BATCH_COST
+        self.free_buffer_bytes = math.inf
         self.policy = FailoverPolicy(FailoverSettings(**settings))
         self.receivers, self.unsent, self.acknowledgments = {}, deque(), []
         for name in names:
@@ -60,7 +63,7 @@ class Driver:
         actions = []
         for _ in range(round(seconds / TICK_INTERVAL)):
             self.now += TICK_INTERVAL
-            self.policy.on_tick(self.now)
+            self.policy.on_tick(self.now, self.free_buffer_bytes)
             actions += self.take_actions()
         return actions
 
@@ -229,12 +232,67 @@ def test_retry_goes_before_batches_that_wait_for_credit():
     assert driver.disconnect_receiver("a") == [Send(0, "c", "b")]
 
 
-def test_empty_retry_budget_delays_a_stall_until_it_refills():
-    driver = Driver("abcd", retry_budget_bytes=BATCH_COST, retry_budget_bytes_per_second=BATCH_COST / 2)
-    driver.submit_batch(0, "abcd")
-    assert driver.advance_time(0.25) == [Send(0, "c", "d")]  # Costs two copies, which is one more than the budget.
-    assert driver.advance_time(1.5) == []
-    assert driver.advance_time(1) != []
+def measure_timeout(driver, batch_id, silence_seconds, size=INITIAL_BALANCE):
+    """Receiver a answers a batch after `silence_seconds`. Return the ticks until it was resent, or None if it was not.
+
+    Forty seconds pass afterwards, so that the pause of a no longer lengthens its base timeout.
+    """
+    assert driver.submit_batch(batch_id, "abcd", size) == [Send(batch_id, "a", "b")]
+    resend_tick_count = None
+    for tick_count in range(1, round(silence_seconds / TICK_INTERVAL) + 1):
+        if driver.advance_time(TICK_INTERVAL):
+            resend_tick_count = tick_count
+            driver.report_copy(batch_id, "c")
+            driver.report_copy(batch_id, "d", via="c")
+    driver.report_copy(batch_id, "a")
+    driver.report_copy(batch_id, "b", via="a")
+    driver.advance_time(40)
+    return resend_tick_count
+
+
+@pytest.fixture
+def indebted_driver():
+    """Its base timeout is 5.2 ticks, and one spurious timeout has doubled that."""
+    driver = Driver("abcd", minimum_stall_timeout=0.13)
+    assert measure_timeout(driver, 0, 0.2) == 6
+    return driver
+
+
+def test_timeout_doubles_until_it_exceeds_the_pauses(indebted_driver):
+    tick_counts = [measure_timeout(indebted_driver, batch_id, 0.8) for batch_id in range(1, 5)]
+    assert tick_counts == [11, 21, None, None]
+    assert measure_timeout(indebted_driver, 5, 3) == 42
+
+
+def test_acknowledged_bytes_restore_the_base_timeout(indebted_driver):
+    assert measure_timeout(indebted_driver, 1, 0, size=round(INITIAL_BALANCE / SPURIOUS_RESEND_SHARE)) is None
+    assert measure_timeout(indebted_driver, 2, 0.2) == 6
+
+
+def test_hang_that_outlasts_every_timeout_does_not_lengthen_the_next_one():
+    driver = Driver("abcd", minimum_stall_timeout=0.13)
+    assert [measure_timeout(driver, batch_id, 1.1) for batch_id in range(3)] == [6, 6, 6]
+
+
+def test_timeout_is_not_doubled_while_the_buffer_needs_the_space(indebted_driver):
+    indebted_driver.free_buffer_bytes = 2 * BATCH_SIZE
+    assert measure_timeout(indebted_driver, 1, 0.2, size=BATCH_SIZE) is None
+    indebted_driver.free_buffer_bytes -= 1
+    assert measure_timeout(indebted_driver, 2, 0.2, size=BATCH_SIZE) == 6
+
+
+def test_overdue_receiver_is_passed_over_before_its_batch_is_resent(indebted_driver):
+    for batch_id, names in enumerate(("cd", "dc", "bc"), 1):  # Their latency keeps a from being behind the median.
+        indebted_driver.submit_batch(batch_id, names)
+    indebted_driver.advance_time(0.1)
+    for batch_id, names in enumerate(("cd", "dc", "bc"), 1):
+        for name in names:
+            indebted_driver.report_copy(batch_id, name, via=names[0])
+    indebted_driver.submit_batch(4)
+    while not indebted_driver.policy._routes["a", "a"].is_overdue:
+        assert indebted_driver.advance_time(TICK_INTERVAL) == []
+    assert indebted_driver.submit_batch(5) == [Send(5, "b", "c")]
+    assert indebted_driver.report_copy(4, "a") + indebted_driver.submit_batch(6) == [Send(6, "a", "b")]
 
 
 def run_load(get_service_seconds, batch_count=600, credit_batch_count=8):
