@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 import shutil
 import signal
 import socket
@@ -11,16 +12,17 @@ import time
 from pathlib import Path
 
 import wedgeline
+from benchmarks.failover_model import draw_pause
 from benchmarks.scale_model.network import limit_link
 from benchmarks.scale_model.trial import PartitionStream, format_run_name, run_trial
 from wedgeline.cluster import layout
 from wedgeline.cluster.parent_death import add_parent_death_signal
 
 BASE_PORT = 7400
-FAULTY_RECEIVER_INDEX = 2
 CONNECT_TIMEOUT = 120.0
 POLL_INTERVAL = 0.5
 CPU_SLICE = 0.05
+MEDIAN_PAUSE_SECONDS = 0.03
 
 
 def create_cluster_directory(directory, model, hosts):
@@ -39,8 +41,8 @@ def create_cluster_directory(directory, model, hosts):
         directory,
         [node | {"data_directory": "data"} for node in plan_nodes("registry", layout.REGISTRY_PORT_KEYS)],
         [
-            node | settings | {"failure_domain": node["name"]}
-            for node in plan_nodes("receiver", layout.RECEIVER_PORT_KEYS)
+            node | settings | {"failure_domain": f"domain-{model.get_domain_index(index)}"}
+            for index, node in enumerate(plan_nodes("receiver", layout.RECEIVER_PORT_KEYS))
         ],
         {},
     )
@@ -145,14 +147,26 @@ class Host:
                 process.send_signal(signal.SIGCONT)
                 _sleep_until(run, model.seconds)
                 process.terminate()
-        target = (
-            run.metadata["coordinator"] if model.fault == "cut-coordinator" else f"receiver-{FAULTY_RECEIVER_INDEX}"
-        )
-        if self._name == target:
+        if model.fault == "cut-coordinator":
+            is_target = self._name == run.metadata["coordinator"]
+        else:
+            is_target = self._role == "receiver" and model.fault != "none" and model.is_faulty(self._role_index)
+        if self._role == "receiver" and model.paused_share:
+            self._pause_in_bursts(run, model.fault_seconds if is_target else model.seconds)
+        if is_target:
             _sleep_until(run, model.fault_seconds)
             with contextlib.ExitStack() as undo:
                 self._inject_fault(undo, run)
                 _sleep_until(run, model.seconds + model.buffer_seconds)
+
+    def _pause_in_bursts(self, run, end_seconds):
+        generator = random.Random(f"{run.name} {self._name}")
+        while time.time() < run.metadata["start_time"] + end_seconds:
+            running_seconds, pause_seconds = draw_pause(generator, self._model.paused_share, MEDIAN_PAUSE_SECONDS)
+            time.sleep(running_seconds)
+            self._process.send_signal(signal.SIGSTOP)
+            time.sleep(pause_seconds)
+            self._process.send_signal(signal.SIGCONT)
 
     def _inject_fault(self, undo, run):
         model = self._model

@@ -11,6 +11,7 @@ Fault = Literal[
 WEDGE_SIZE = 100
 REGISTRY_NODE_COUNT = 3
 WORKER_MARGIN = 1.25
+FAULTY_DOMAIN_INDEX = 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -18,10 +19,20 @@ class Model:
     sender_count: int = 1
     """They take turns frame by frame. Latencies, resent bytes and the gaps by second are those of the first."""
     receiver_count: int = 6
+    domain_count: int | None = None
+    """A fault hits every receiver of one failure domain. Default: each receiver is a domain."""
+    paused_share: float = 0.0
+    """Each receiver is stopped for this share of the time, in bursts of random length, as by a hypervisor."""
     worker_host_count: int = 4
     receiver_rate: float = 80e6
     """The cap on each receiver's link (each way) or disk, in bytes per second."""
     frame_size: int = 1_100_000
+    max_frame_size: int | None = None
+    """If set, the sizes of frames are log-uniform from `frame_size` to this."""
+    burst_size: int = 1
+    """Each sender emits this many frames at once."""
+    stripe_size: int | None = None
+    """Default: that of frames of this size. Compressed images have 10."""
     load: float = 0.9
     """The offered share of the roofline that remains during the fault."""
     buffer_seconds: float = 1.0
@@ -61,11 +72,18 @@ class Model:
     @property
     def roofline(self):
         lost_shares = {"none": 0, "cut-coordinator": 0, "slow-link": 0.8, "external-slowdown": 0.8, "half-cpu": 0.5}
-        return (self.receiver_count - lost_shares.get(self.fault, 1)) * self.receiver_rate / 2
+        faulty_count = sum(map(self.is_faulty, range(self.receiver_count)))
+        return (self.receiver_count - faulty_count * lost_shares.get(self.fault, 1)) * self.receiver_rate / 2
+
+    @property
+    def mean_frame_size(self):
+        if self.max_frame_size is None:
+            return self.frame_size
+        return (self.max_frame_size - self.frame_size) / math.log(self.max_frame_size / self.frame_size)
 
     @property
     def frame_rate(self):
-        return self.load * self.roofline / self.frame_size
+        return self.load * self.roofline / self.mean_frame_size
 
     @property
     def frame_count(self):
@@ -76,6 +94,12 @@ class Model:
         wedge_rate = self.frame_rate / max(self.load, 1) / WEDGE_SIZE
         worker_count = self.worker_count or WORKER_MARGIN * (wedge_rate * self.wedge_seconds + 1)
         return math.ceil(worker_count / self.worker_host_count)
+
+    def get_domain_index(self, receiver_index):
+        return receiver_index % (self.domain_count or self.receiver_count)
+
+    def is_faulty(self, receiver_index):
+        return self.get_domain_index(receiver_index) == FAULTY_DOMAIN_INDEX
 
     def select_hosts(self, hosts, role):
         return [host for host, host_role in zip(hosts, self.roles, strict=True) if host_role == role]

@@ -29,10 +29,13 @@ class PartitionStream:
     def __init__(self, model, run, index):
         rate = model.frame_rate / model.sender_count
         numbers = range(index, model.frame_count, model.sender_count)
-        self.run, self.detector = run, Detector(load_source(run.metadata), numbers, Schedule(rate))
+        schedule = Schedule(rate, model.burst_size)
+        self.run, self.detector = run, Detector(load_source(run.metadata), numbers, schedule)
         self.start_time = time.monotonic() + run.metadata["start_time"] - time.time() + index / model.frame_rate
-        buffer_bytes = round(model.buffer_seconds * rate * model.frame_size)
+        buffer_bytes = round(model.buffer_seconds * rate * model.mean_frame_size)
         self.sender = run.open_sender(buffer_bytes, "refuse", wedgeline.Partition(index, model.sender_count))
+        if model.stripe_size:
+            self.sender._driver.propose_stripe_size(model.stripe_size)
 
     def __enter__(self):
         return self
@@ -153,7 +156,7 @@ def run_trial(client, model, trial_index):
     """Return the figures of the trial, and its samples."""
     _wait_for_empty_receivers(client, model)
     time.sleep(POOL_POPULATION_SECONDS if trial_index == 0 or model.fault == "kill" else 0)
-    frames = FrameSettings(frame_size=model.frame_size, seed=trial_index)
+    frames = FrameSettings(frame_size=model.frame_size, max_frame_size=model.max_frame_size, seed=trial_index)
     integration = IntegrationSettings(frame_seconds=0, hit_seconds=0, sleep_seconds=model.wedge_seconds / WEDGE_SIZE)
     start_time = time.time() + START_DELAY
     metadata = frames.to_metadata() | integration.to_metadata()
@@ -164,7 +167,7 @@ def run_trial(client, model, trial_index):
         threading.Thread(target=_sample_cluster, args=(client, stream, samples, stopped), daemon=True).start()
         summary = stream.send_frames()
         stopped.set()
-        resent_bytes = stream.sender.get_status().resent_bytes
+        resent_bytes = stream.sender.get_status().resent_bytes_by_cause
     failed_frames, detector = _check_results(model, stream), stream.detector
     wedge_indexes = set(range(model.frame_count // WEDGE_SIZE))
     whole_indexes = wedge_indexes - {number // WEDGE_SIZE for number in failed_frames}
@@ -179,7 +182,8 @@ def run_trial(client, model, trial_index):
         "latency_p50_s": summary.latency_p50_seconds,
         "latency_p99_s": summary.latency_p99_seconds,
         "latency_max_s": summary.latency_max_seconds,
-        "resent_share": resent_bytes / summary.acknowledged_bytes,
+        "resent_share": sum(resent_bytes.values()) / summary.acknowledged_bytes,
+        **{f"{cause}_share": size / summary.acknowledged_bytes for cause, size in resent_bytes.items()},
         **_summarize_samples(model, samples),
         **_summarize_wedges(model, run, whole_indexes, start_time),
     }
