@@ -146,6 +146,4 @@ def check_schedule(simulation, naming):
     for run in simulation.runs:
         mixed_ids = {image_id for image_id in run.mixed_ids if has_two_exposures(run.frames[image_id].values())}
         assert run.is_paused or not mixed_ids
-        # Nothing shows that the headers of a scan's first acquisition will repeat.
-        if naming != "equal headers" or run.acquisition_indexes - {"changed"} != {0, 1}:
-            assert not mixed_ids & run.unpaused_ids
+        assert not mixed_ids & run.unpaused_ids

@@ -193,9 +193,37 @@ def test_restart_with_equal_headers_that_a_port_has_lost_pauses_both_runs():
     assert [run.is_paused for run in run_lost_restart_with_equal_headers()] == [True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first run is paused after it has mixed frames")
 def test_restart_with_equal_headers_that_a_port_has_lost_mixes_no_frame_before_the_pause():
     assert not any(run.mixed_ids & run.unpaused_ids for run in run_lost_restart_with_equal_headers())
+
+
+@pytest.mark.parametrize("lags", [(0, 0, 0), (0, 0, 0.2), (0.08, 0.08, 0), (0.08, 0.3, 0)])
+@pytest.mark.parametrize(("first_lost_index", "next_index"), [(0, 0), (0, 10), (5, 10), (5, 19), (19, 0)])
+@pytest.mark.parametrize("has_earlier_acquisition", [False, True])
+def test_port_that_loses_part_of_the_first_two_acquisitions_of_a_scan_mixes_no_frame_before_the_pause(
+    lags, first_lost_index, next_index, has_earlier_acquisition
+):
+    """The last port loses all messages from `first_lost_index` of the first up to `next_index` of the second."""
+    first = TrueAcquisition(1, 20, 3, dropped={(2, index) for index in range(first_lost_index, 20)}, end_counts={2: 0})
+    second = TrueAcquisition(1, 20, dropped={(2, index) for index in range(next_index)})
+    simulation = Simulation(3)
+    simulation.lags = lags
+    simulation.add_acquisitions([TrueAcquisition(1, 5, sample="dark")] * has_earlier_acquisition + [first, second])
+    runs = simulation.run()[has_earlier_acquisition:]
+    assert_every_piece_is_stored(simulation)
+    assert all(run.is_paused and not run.mixed_ids & run.unpaused_ids for run in runs)
+
+
+@pytest.mark.parametrize("kills_reader", [False, True])
+def test_port_that_begins_after_the_others_have_ended_pauses_nothing_unless_they_repeat(kills_reader):
+    simulation = Simulation(3)
+    simulation.lags = [0, 0, 0.2]
+    simulation.add_acquisitions([TrueAcquisition(1, 20)])
+    if kills_reader:
+        simulation.schedule(0.5, simulation.kill_reader, 2)
+    (run,) = simulation.run()
+    assert not run.is_paused and run.series.finish.frame_count is FrameCount.RECEIVED
+    assert [len(pieces) for pieces in run.frames.values()] == [3 - kills_reader] * 20
 
 
 @pytest.mark.parametrize("first_numbers", [(1, 401), (1, 1)])

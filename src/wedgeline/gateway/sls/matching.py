@@ -12,6 +12,7 @@ Rules:
 - A segment continues its port's sequence if it has the same origin and a higher number. But if the numbers can repeat,
   a skip can hide an end and a start. The timestamps must then explain the delay, or another port must still be
   delivering the acquisition. Otherwise the segment starts a new sequence.
+- The images of a segment wait while `repeats.py` cannot tell whether their run must be paused first.
 - A sequence goes to a side run if its acquisition is closed, if it has the position of another port, or if it is short
   and has numbers that the other ports or its own next header contradict.
 - Any other sequence that nothing matches is an acquisition of its own.
@@ -56,6 +57,7 @@ class SequenceMatcher:
         self._ports: dict[str, Port] = {}
         self._numbers = itertools.count()
         self._open_acquisitions: list[Acquisition] = []  # The oldest acquisition is first.
+        self._deferred: list[Sequence] = []  # These have an acquisition, and segments that await `repeats.py`.
         self._history = AcquisitionHistory(timeout, silence_timeout)
         self._now = 0.0
         self._is_flushing = False
@@ -88,7 +90,8 @@ class SequenceMatcher:
 
     def remove_reader(self, endpoint: str) -> None:
         """The images of the reader are lost, but its sequences still show which frames existed."""
-        for sequence in self._ports[endpoint].pending:
+        port = self._ports[endpoint]
+        for sequence in (*port.pending, *(each for each in self._deferred if each.port is port)):
             sequence.unassigned_indexes.clear()
 
     def close_acquisition(self, acquisition: Acquisition) -> None:
@@ -102,7 +105,8 @@ class SequenceMatcher:
         for port in self._ports.values():
             if member := acquisition.members.get(port):
                 head = port.pending[0] if port.pending else None
-                sequences = [member] if head and head.unexplained_break and head.predecessor is member else []
+                has_break = head is not None and head.unexplained_break and head.predecessor is member
+                sequences = [member] if has_break or member.unassigned_indexes else []
             else:
                 members = acquisition.members.values()
                 sequences = [each for each in port.pending if any(self._may_join(each, other) for other in members)]
@@ -116,6 +120,7 @@ class SequenceMatcher:
 
     def match_sequences(self, now: float) -> None:
         self._now = now
+        self._assign_deferred_segments()
         while any(map(self._resolve_break, self._list_heads())) or any(map(self._match_sequence, self._list_heads())):
             pass
 
@@ -149,10 +154,10 @@ class SequenceMatcher:
         sequence = Sequence(port, start, port.sequence_count, now, *files, unexplained_break)
         if latest:
             sequence.set_predecessor(latest)
-            _record_restart(sequence)
         port.latest = sequence
         port.pending.append(sequence)
         self._extend_sequence(sequence, start, now)
+        _record_restart(sequence)
 
     def _get_attachment_reads(self, port: Port, start: SegmentStarted) -> AttachmentReads:
         """The ports of one acquisition share the reads of the first one, so that each file is read once."""
@@ -197,11 +202,23 @@ class SequenceMatcher:
         sequence.last_frame_number, sequence.activity_time = start.first_frame_number, now
         sequence.last_timestamp, sequence.last_bunch_id = start.timestamp, start.bunch_id
         sequence.last_parameters, sequence.port.current = start.parameters, sequence
+        sequence.segment_time = now
         sequence.frame_indexes.add(start.first_frame_number - start.origin)
         sequence.unassigned_indexes.append(start.index)
         self._assign_segments(sequence)
 
+    def _assign_deferred_segments(self) -> None:
+        sequences, self._deferred = self._deferred, []
+        for sequence in sequences:
+            self._assign_segments(sequence)
+
     def _assign_segments(self, sequence: Sequence) -> None:
+        if sequence.unassigned_indexes and (acquisition := sequence.acquisition):
+            self._history.mark_if_repeated(acquisition)
+            is_latest = sequence.port.acquisition is acquisition  # A reader gets its acquisitions in their order.
+            if is_latest and not self._is_flushing and self._history.awaits_restart(sequence, self._now):
+                self._deferred += [] if sequence in self._deferred else [sequence]
+                return
         while sequence.unassigned_indexes and (sequence.acquisition or sequence.side_reason):
             self._on_assign(sequence, sequence.unassigned_indexes.pop(0))
 
@@ -245,6 +262,7 @@ class SequenceMatcher:
         predecessor.last_timestamp, predecessor.last_bunch_id = sequence.last_timestamp, sequence.last_bunch_id
         predecessor.last_parameters, predecessor.is_interrupted = sequence.last_parameters, sequence.is_interrupted
         predecessor.has_ended, predecessor.is_tail_known = sequence.has_ended, sequence.is_tail_known
+        predecessor.segment_time = sequence.segment_time
         if sequence.port.current is sequence:
             sequence.port.current = predecessor
         _unlink_sequence(sequence)
@@ -430,6 +448,7 @@ class SequenceMatcher:
                 acquisition.doubts.record_conflict()
                 if previous_acquisition and previous_acquisition.has_unexplained_parameters:
                     previous_acquisition.doubts.record_conflict()
+        self._assign_deferred_segments()
         self._assign_segments(sequence)
 
     def _find_skipped_numbers(self, acquisition: Acquisition) -> range:
@@ -490,6 +509,8 @@ def _has_later_bunch_id(sequence: Sequence, start: SegmentStarted) -> bool:
 def _record_restart(sequence: Sequence) -> None:
     if sequence.predecessor and sequence.has_restarted and not sequence.unexplained_break:
         sequence.predecessor.precedes_restart, sequence.port.restart_time = True, sequence.arrival_time
+        is_near = abs(sequence.start.origin - sequence.predecessor.start.origin) <= LEAD_FRAME_COUNT
+        sequence.predecessor.precedes_repeat = is_near and not sequence.conflicts_with(sequence.predecessor)
 
 
 def _unlink_sequence(sequence: Sequence) -> None:
@@ -498,7 +519,7 @@ def _unlink_sequence(sequence: Sequence) -> None:
     port.pending.remove(sequence)
     sequence.predecessor = None
     if predecessor:
-        predecessor.precedes_restart = False
+        predecessor.precedes_restart = predecessor.precedes_repeat = False
     if port.latest is sequence:
         port.latest = predecessor
     for later in port.pending:

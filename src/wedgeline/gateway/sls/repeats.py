@@ -9,6 +9,9 @@ Rules:
   by a reboot, affects no acquisition after the next one.
 - Both are marked, unless the earlier one is no longer recent. So is an acquisition whose ports were joined despite
   conflicting names before the first restart.
+- A port's first image, and one after a skip, may already be of the next acquisition. So before such an image joins a
+  frame, its acquisition is marked if any port has begun to repeat it. If another port had ended the acquisition when the
+  image arrived, and the numbers can repeat, the image first waits up to `MAX_RESTART_WAIT` for that port's next one.
 - Marked acquisitions without a long pause between them are a *scan*. If one of them closes without a port that another
   has, the ports' counts of acquisitions differ. That marks the later ones, and the earlier ones since the last time
   when every port was idle.
@@ -21,6 +24,7 @@ from wedgeline.gateway.sls.sequences import LEAD_FRAME_COUNT, Acquisition, Port,
 
 MAX_HISTORY_COUNT = 256  # Each new acquisition is compared with at most this many.
 MAX_UNCONFIRMED_COUNT = 4096  # A difference in the counts marks at most this many earlier acquisitions.
+MAX_RESTART_WAIT = 0.5  # Seconds. A `timeout` of less than twice this shortens the wait.
 
 
 @dataclass(slots=True)
@@ -68,6 +72,25 @@ class AcquisitionHistory:
             elif new.restart_count > self.restart_count:
                 self._mark_acquisitions([each for each in previous_ones if self._has_conflict(each, new.open_time)])
         self._acquisitions.append(new)
+
+    def mark_if_repeated(self, acquisition: Acquisition) -> None:
+        """Mark `acquisition` if a port has begun to repeat it, which can be long before the next one is opened."""
+        members = acquisition.members.values()
+        if len(members) > 1 and any(member.precedes_repeat for member in members):
+            self._mark_acquisitions([acquisition])
+
+    def awaits_restart(self, sequence: Sequence, now: float) -> bool:
+        """Return whether the latest segment of `sequence` must wait, because another port may be about to repeat it."""
+        if (acquisition := sequence.acquisition) is None or acquisition.doubts.is_repeated:
+            return False
+        others = [member for member in acquisition.members.values() if member is not sequence]
+        return (
+            now - sequence.segment_time < min(MAX_RESTART_WAIT, self._timeout / 2)
+            and any(other.may_repeat_numbers for other in others)
+            and any(other.has_ended and other.activity_time <= sequence.segment_time for other in others)
+            and not any(other.precedes_restart for other in others)
+            and not all(member.start.bunch_id for member in (sequence, *others))
+        )
 
     def record_close(self, acquisition: Acquisition) -> None:
         if acquisition.doubts.is_repeated:

@@ -67,6 +67,7 @@ class Sequence:
     last_timestamp: int = 0
     last_bunch_id: int = 0
     last_parameters: dict[str, Any] = field(default_factory=dict)
+    segment_time: float = 0.0  # The latest segment has started at this time.
     frame_indexes: BitMap = field(default_factory=BitMap)  # The port has delivered these, counted from the origin.
     unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
     acquisition: "Acquisition | None" = None
@@ -75,6 +76,7 @@ class Sequence:
     is_tail_known: bool = False  # The end message has directly followed the last image.
     is_interrupted: bool = False
     precedes_restart: bool = False  # The next sequence of the port has restarted the numbering.
+    precedes_repeat: bool = False  # That next sequence also has the same name.
     next_origin: int | None = None  # The next sequence of the port has this origin, and is of another acquisition.
 
     @property

@@ -415,6 +415,8 @@ class AcquisitionTracker:
         carriers = [member for member in members if not member.is_over]
         if not tracked.is_assembled or any(map(self._has_undecided_image, carriers)):
             return None
+        if any(member.unassigned_indexes for member in members):
+            return None
         if not carriers:
             return self._create_declaration(tracked)
         timeout = self._settings.silence_timeout
