@@ -17,6 +17,7 @@ from tests.support.sls import ScriptedPorts
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.service import SPARE_WRITER_THREAD_COUNT
 from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
+from wedgeline.registry.frame_sets.pauses import MARKER_REASON
 
 LARGE_IMAGES = {"shape": (512, 512), "compression": None}  # 524 kB each, which stay in their readers.
 
@@ -204,6 +205,26 @@ def test_jungfrau_acquisition_that_is_split_between_two_runs_is_reported(cluster
         assert event["run"] == first.name
         assert f"the series is split, and continues in run {second.name}" in first.get_status().finish_reason
         assert (list_gaps(first), list_gaps(second)) == ([(4, 11)], [(0, 6)])
+
+
+def test_jungfrau_run_that_is_doubted_during_an_outage_is_paused_although_its_gateway_is_killed(cluster, tmp_path):
+    with ScriptedPorts((1, 2), 512) as ports, manage_gateways(tmp_path) as start_gateway:
+        arguments = "--protocol", "sls", *ports.endpoints, "--reorder-timeout", "60s"
+        gateway = start_gateway(cluster, *arguments, "--metrics-port", port := allocate_port())
+        ports.wait_for_subscriptions(ports.endpoints)
+        for number in range(11, 19):
+            if number == 15:  # The second module misses this trigger.
+                gateway.wait_for_events("run_created")
+                kill_registry(cluster, gateway)
+            for index in range(2):
+                ports.send_image(index, number, origin=11, timestamp=1000 * (number + (index == 1 and number >= 15)))
+            wait_for_saved_images(port, number - 10 + (number >= 15))  # One piece goes to a side run.
+        gateway.kill()
+    cluster.start_registry_nodes()
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.list_runs()[0]
+        wait_until(lambda: run.get_status().saved_frame_count == 8, timeout=120)
+        assert run.get_status().pause_reason == MARKER_REASON
 
 
 def wait_for_saved_images(metrics_port, image_count):

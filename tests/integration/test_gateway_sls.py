@@ -22,6 +22,7 @@ from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
+from wedgeline.gateway.overlap import DUPLICATE_REASON
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.gateway.sls.doubts import REPEAT_REASON
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
@@ -36,6 +37,14 @@ from wedgeline.__main__ import main
 from wedgeline.gateway.sls import service
 
 service.LOOKUP_TIMEOUT = float("inf")
+main()
+"""
+UNLIMITED_OVERLAP_PROGRAM = """
+from datetime import timedelta
+from wedgeline.__main__ import main
+from wedgeline.gateway import overlap
+
+overlap.PREDECESSOR_TIMEOUT = overlap.MAX_ARRIVAL_DIFFERENCE = timedelta(hours=1)
 main()
 """
 LARGE_CALIBRATION_PROGRAM = """
@@ -736,12 +745,48 @@ def test_large_calibration_is_stored_when_it_is_loaded_and_no_run_uploads_it(
             write_calibration(path, 324 + count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two gateways do not know of each other's new runs.")
-def test_acquisition_that_begins_while_two_gateways_run_gets_one_run(start_gateway, client):
-    with ScriptedPorts((1, 1), 512) as ports:
-        gateway = start_gateway(ports, *LONG_TIMEOUT)
-        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
-        ports.send_acquisition([500, 501])
+@pytest.fixture
+def start_two_gateways(start_gateway, monkeypatch):
+    """The successor waits for its predecessor without a timeout, and takes any two arrival times for equal."""
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", UNLIMITED_OVERLAP_PROGRAM])
+
+    def start_both(ports, *successor_arguments):
+        (gateway := start_gateway(ports, *LONG_TIMEOUT)).wait_for_events("granted")
+        ports.send_acquisition([499])
         gateway.wait_for_events("run_finished")
+        return gateway, start_gateway(ports, *LONG_TIMEOUT, *successor_arguments, prefix=gateway.prefix)
+
+    return start_both
+
+
+def test_acquisition_that_begins_while_two_gateways_run_gets_one_run(start_two_gateways, client):
+    """The predecessor saves all of one acquisition, part of the next one, and nothing of the last one."""
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway, successor = start_two_gateways(ports)
+        ports.send_acquisition([500, 501])
+        ports.send_frames([502, 503], origin=502)
+        successor.wait_for_events("run_shared", 2)
+        wait_until(lambda: client.get_run(f"{gateway.prefix}-502").get_status().saved_frame_count == 2)
+        gateway.stop()
+        ports.send_frames([504, 505], origin=502)
+        ports.send_ends()
+        ports.send_acquisition([506])
+        wait_until(lambda: len(gateway.list_runs(client)) >= 4)
+        successor.stop()
+    statuses = [run.get_status() for run in gateway.list_runs(client)]
+    assert [(each.saved_frame_count, each.frame_count, each.is_paused) for each in statuses] == [
+        (count, count, False) for count in (1, 2, 4, 1)
+    ]
+
+
+@pytest.mark.parametrize(("first_number", "arguments"), [(1, []), (500, ["--metadata", "photon_energy_kev=10"])])
+def test_successor_pauses_its_run_if_numbers_repeat_or_it_describes_the_acquisition_differently(
+    start_two_gateways, client, first_number, arguments
+):
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway, successor = start_two_gateways(ports, *arguments)
+        ports.send_acquisition([first_number, first_number + 1])
         successor.wait_for_events("run_finished")
-    assert len(gateway.list_runs(client)) == 1
+    first, second = (client.get_run(f"{gateway.prefix}-{first_number}{suffix}") for suffix in ("", ".2"))
+    assert (first.get_status().pause_reason, second.get_status().saved_frame_count) == (None, 2)
+    assert second.get_status().pause_reason == DUPLICATE_REASON.format(first.name)

@@ -157,7 +157,6 @@ def test_last_frames_that_were_excluded_as_missing_are_late_and_not_inherited(cl
     assert commit_wedges(client, source.reprocess(f"{name}-b"), []) == [[0, 1, 2, 3]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The reason for a pause belongs to one run")
 def test_new_run_keeps_the_doubt_of_a_paused_source(client):
     source = create_run(client)
     client.registry.call(control.SetPaused(source.info.run_id, True, "it may hold two series"), control.Done)

@@ -129,7 +129,7 @@ def _fill_run(
     """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read.
 
     The process can be killed at any step, so the registry has the pause with its reason, and the exclusions of rejected
-    frames, before it has a frame. The pause also holds the stages, which await the results of their parent.
+    frames, before it has a frame. The pause applies to every run over the frames.
     """
 
     def exclude_frames(arrived_frames: BitMap) -> None:
@@ -145,7 +145,8 @@ def _fill_run(
                     stage_run.exclude_frames(frames, reason)
 
     def set_pause_reason(reason: str | None) -> None:
-        client.registry.call(control.SetPaused(run.info.run_id, reason is not None, reason), control.Done)
+        request = control.SetPaused(run.info.run_id, reason is not None, reason or INCOMPLETE_REASON)
+        client.registry.call(request, control.Done)
 
     omissions: list[str] = []
     set_pause_reason(INCOMPLETE_REASON)

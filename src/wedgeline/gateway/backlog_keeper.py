@@ -103,7 +103,8 @@ class BacklogKeeper(threading.Thread):
 
     def _update_record(self, client: Client) -> None:
         backlog, is_loaded = self._describe_backlog(), self._index.is_backlog_loaded.is_set()
-        if is_loaded and self._recorded == (client, backlog) and not self._adopted_ids and not self._awaits_predecessor:
+        is_polling = self._awaits_predecessor or self._index.predecessor_runs.needs_updates
+        if is_loaded and self._recorded == (client, backlog) and not self._adopted_ids and not is_polling:
             return
         if self._recorded and self._recorded[0] is not client:  # The run ids of another registry mean nothing here.
             self._earlier_run_id = self._ledger.highest_run_id = 0
@@ -111,6 +112,7 @@ class BacklogKeeper(threading.Thread):
         entries = client.registry.call(request, control.EarlierBacklogs, NO_TIMEOUT).backlogs
         self._recorded, self._adopted_ids = (client, backlog), []
         self._awaits_predecessor = any(entry.is_connected for entry in entries)
+        self._index.predecessor_runs.update_runs(client, entries)
         if not is_loaded or not all(entry.is_connected for entry in entries):
             runs = self._index.load_runs(client)
             if not is_loaded:

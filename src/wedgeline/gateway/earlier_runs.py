@@ -15,6 +15,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
 from wedgeline.gateway.grant_pool import GrantPool
 from wedgeline.gateway.ledger import SeriesLedger
+from wedgeline.gateway.overlap import PredecessorRuns
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.records import compute_checksum
@@ -81,7 +82,7 @@ class RunIndex:
         self.client, self._settings = client, settings
         self._own_clients: list[Client] = []  # These clients have replaced the caller's client after a reset.
         self.grants = GrantPool(client, settings)
-        self.ledger = SeriesLedger()
+        self.ledger, self.predecessor_runs = SeriesLedger(), PredecessorRuns(settings)
         self.is_backlog_loaded = threading.Event()  # It is clear while a `BacklogKeeper` has yet to load the ledger.
         self.is_backlog_loaded.set()
         self._lock = threading.Lock()  # No call to the registry holds this lock.

@@ -152,7 +152,7 @@ class RunCreator:
             paths = ", ".join(map(ascii, map(str, missing_paths)))
             metadata["attachment_error"] = f"the gateway could not read {paths:.1000}"
         processor = None if geometry_error else self._select_processor(metadata)
-        if pause_reason := series.pause.reason:
+        if pause_reason := series.pause.get_full_reason():
             metadata[PAUSE_REASON_KEY] = pause_reason
         expected_count = series.armed_count if start and "refused_by" not in extra else None
         request = build_run_request(
@@ -168,7 +168,7 @@ class RunCreator:
         stages = build_stage_requests(request, attachments, settings.stages if processor else ())
         problems = list_geometry_problems(start.message) if start else []
         run = self._index.grants.start_run(client, request, attachments, stages, is_unordered, series.creation_turn)
-        series.pause.add_run(run, pause_reason)
+        series.pause.add_run(run, client.records, pause_reason)
         self._index.ledger.record_run(run.info.run_id)
         fields = {"processor": processor, "number_of_images": expected_count, **series.key._asdict()}
 

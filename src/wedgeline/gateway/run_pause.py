@@ -1,59 +1,80 @@
 """Keeps the runs of a series paused while its tracker doubts their frames.
 
 A reason that is known when a run is created goes into its metadata, and the registry creates the run paused, also if it
-binds the grant by itself. A later reason is sent at once, even if the series is already saved. The writer awaits the
-answer before it sends a further image, so no wedge with a doubtful frame is granted first. But frames must be saved
-during an outage too, so it waits only once for each call. The client sends the call again as soon as it has a registry.
+binds the grant by itself. A later reason is sent at once, even if the series is already saved. If the registry does not
+answer, a doubt marker is stored on the receivers, for which `registry/frame_sets/pauses.py` has the rules. The writer
+awaits one of the two before it sends a further image, so the doubt is durable no later than the frames it concerns.
 """
 
+import contextlib
 import logging
 import threading
 from concurrent import futures
 
 from wedgeline.client.run import Run
+from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-from wedgeline.rpc.registry_waits import record_registry_wait
+from wedgeline.protocol.limits import MAX_TEXT_LENGTH
+from wedgeline.rpc.record_client import RecordClient
 
 logger = logging.getLogger(__name__)
 
 PAUSE_REASON_KEY = "initial_pause_reason"  # In the metadata of a run. `AcquisitionFacts` has the same name.
+ANSWER_TIMEOUT = 1.0  # The marker is stored after this wait for the registry.
+MARKER_PAYLOAD = b'{"is_doubted":true}'  # Every gateway stores the same bytes, because an address has one content.
 
 
 class RunPause:
-    """Thread-safe. Only `wait_for_registry` blocks: the client repeats each call, in order, until it is answered."""
+    """Thread-safe. Only `wait_until_durable` blocks: the client repeats each call, in order, until it is answered."""
 
     def __init__(self) -> None:
-        self.reason: str | None = None
-        self._runs: list[Run] = []
-        self._calls: list[futures.Future[control.Reply]] = []  # These calls pause a run, and nobody has awaited them.
+        self.reason: str | None = None  # The tracker can change and withdraw this reason.
+        self.fixed_reason: str | None = None  # Nothing that the series shows ends this one. Set it before `add_run`.
+        self._runs: list[tuple[Run, RecordClient]] = []
+        self._threads: list[threading.Thread] = []  # Each ends once one pause is durable.
         self._lock = threading.Lock()
+
+    def get_full_reason(self) -> str | None:
+        reasons = filter(None, dict.fromkeys((self.fixed_reason, self.reason)))
+        return "; also, ".join(reasons)[:MAX_TEXT_LENGTH] or None
 
     def set_reason(self, reason: str | None) -> None:
         """None resumes the runs that are still paused for the previous reason."""
         with self._lock:
-            previous_reason, self.reason = self.reason, reason
-            for run in self._runs:
-                self._update_run(run, previous_reason)
+            previous_reason, self.reason = self.get_full_reason(), reason
+            for run, records in self._runs:
+                self._update_run(run, records, previous_reason)
 
-    def add_run(self, run: Run, initial_reason: str | None) -> None:
-        """`initial_reason` is the `reason` with which the caller has created `run`."""
+    def add_run(self, run: Run, records: RecordClient, present_reason: str | None) -> None:
+        """`present_reason` is that with which the caller has created or found `run`."""
         with self._lock:
-            self._runs.append(run)
-            self._update_run(run, initial_reason)
+            self._runs.append((run, records))
+            self._update_run(run, records, present_reason)
 
-    def wait_for_registry(self, timeout: float) -> bool:
-        """Return whether the registry has answered the new calls that pause a run, after at most `timeout` seconds."""
+    def wait_until_durable(self) -> None:
+        """Return once the registry or two receivers have each pause that was requested before the call."""
         with self._lock:
-            calls, self._calls = self._calls, []
-        if not calls:
-            return True
-        with record_registry_wait():
-            return not futures.wait(calls, timeout).not_done
+            self._threads = [thread for thread in self._threads if thread.is_alive()]
+            threads = list(self._threads)
+        for thread in threads:
+            thread.join()
 
-    def _update_run(self, run: Run, previous_reason: str | None) -> None:
-        if self.reason != previous_reason:
-            request = control.SetPaused(run.info.run_id, self.reason is not None, self.reason or previous_reason)
-            call = run.registry.start_call(request)
-            if request.is_paused:
-                self._calls.append(call)
-                logger.error(self.reason, extra={"event": "ambiguous_series", "run": run.name})
+    def _update_run(self, run: Run, records: RecordClient, previous_reason: str | None) -> None:
+        if (reason := self.get_full_reason()) == previous_reason:
+            return
+        request = control.SetPaused(run.info.run_id, bool(reason), reason or previous_reason, run.info.frame_set_id)
+        call = run.registry.start_call(request)
+        if self.reason:
+            logger.error(self.reason, extra={"event": "ambiguous_series", "run": run.name})
+            arguments = call, records, run.info
+            self._threads.append(thread := threading.Thread(target=_store_marker, args=arguments, daemon=True))
+            thread.start()
+
+
+def _store_marker(call: "futures.Future[control.Reply]", records: RecordClient, info: control.RunInfo) -> None:
+    """Return once `call` is answered, or the marker of the run `info` is synced on two receivers."""
+    while futures.wait([call], ANSWER_TIMEOUT).not_done:
+        with contextlib.suppress(UnavailableError):
+            records.write_object(info.run_id, info.frame_set_id, MARKER_PAYLOAD, info.primaries)
+            logger.warning("the receivers have the pause of a run", extra={"event": "pause_stored", "run": info.name})
+            return

@@ -34,7 +34,7 @@ from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.client.run import Run
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, UnavailableError, WedgelineError
@@ -43,6 +43,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import (
+    FIRST_RECEIVED_ID_KEY,
     JOINED_ENDPOINTS_KEY,
     RunIndex,
     find_armed_count,
@@ -54,6 +55,7 @@ from wedgeline.gateway.earlier_runs import (
 )
 from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.gateway.granted_run import GrantedRun
+from wedgeline.gateway.overlap import DUPLICATE_REASON, is_same_acquisition
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
@@ -67,7 +69,6 @@ from wedgeline.sender.remote import RemotePayload
 logger = logging.getLogger(__name__)
 
 MARK_TIMEOUT = 1.0  # Each attempt takes at most this many seconds. The occupancy of the buffer is then checked again.
-PAUSE_TIMEOUT = 10.0  # Images wait this long for the registry to pause their run.
 AMBIGUITY_REASON = (
     "the detector has used the ids of this series for another series too, so the run may hold images of both; "
     "compare the series_date of its images, and give each series its own series_unique_id"
@@ -201,16 +202,7 @@ class SeriesRuns:
             stored_dates = find_series_dates(latest, status, saved_ids)
             stored_date = _get_constant_date(stored_dates)
             if stored_date is None or not series.dates.values or stored_date in series.dates.values:
-                self._main = _Destination(
-                    latest,
-                    is_flagged=status.pause_reason is not None,
-                    start_fingerprint=stored_fingerprint,
-                    stored_dates=stored_dates,
-                    stored_incomplete_count=status.incomplete_frame_count,
-                    is_resumed=True,
-                )
-                series.stored_ids = saved_ids
-                series.pause.add_run(latest, None)
+                self._resume_run(latest, status, saved_ids, stored_fingerprint, stored_dates)
                 if hand_over := series.hand_over:
                     series.hand_over = None
                     hand_over.record.discard_settings(f"their series continues run {latest.name}")
@@ -223,6 +215,38 @@ class SeriesRuns:
                 if status.has_unordered_frames and status.pause_reason is None:
                     self._flag_run(run)
         self._are_ids_repeated = True
+
+    def join_predecessor(self) -> None:
+        """Apply `overlap.py` to a JUNGFRAU's acquisition that this gateway has received from its beginning."""
+        series, start = self._series, self._series.start
+        if start is None or not series.port_indexes or FIRST_RECEIVED_ID_KEY in start.metadata:
+            return
+        run = self._index.predecessor_runs.wait_for_run(
+            start, series.arrival_time, lambda: self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY
+        )
+        if run and is_same_acquisition(run, start) and not series.hand_over:
+            with contextlib.suppress(RunNotFoundError):
+                status = run.get_status(None, NO_TIMEOUT)
+                self._resume_run(run, status, get_saved_ids(status), start.fingerprint, [])
+                series.creation_turn.close()
+                fields = {"event": "run_shared", "run": run.name}
+                logger.info("the previous gateway has created the run of this acquisition", extra=fields)
+        elif run:
+            series.pause.fixed_reason = DUPLICATE_REASON.format(run.name)
+
+    def _resume_run(
+        self, run: Run, status: RunStatus, saved_ids: BitMap, fingerprint: str | None, stored_dates: list[str] | None
+    ) -> None:
+        self._main = _Destination(
+            run,
+            is_flagged=status.pause_reason is not None,
+            start_fingerprint=fingerprint,
+            stored_dates=stored_dates,
+            stored_incomplete_count=status.incomplete_frame_count,
+            is_resumed=True,
+        )
+        self._series.stored_ids, self._series.pause.fixed_reason = saved_ids, status.pause_reason
+        self._series.pause.add_run(run, self.client.records, status.pause_reason)
 
     def get_duplicate_ids(self) -> AbstractBitMap | None:
         """Return the ids that need not be sent, or None unless the series has `own_start` and is resumed."""
@@ -243,7 +267,7 @@ class SeriesRuns:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
         if (main := self._main) is None:
             return
-        self._series.pause.wait_for_registry(PAUSE_TIMEOUT if self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY else 0)
+        self._series.pause.wait_until_durable()
         # The resumed run has another start message.
         if self._has_late_start(main) and main.start_fingerprint is not None:
             self.leave_conflicting_run(keeps_start=True)
@@ -468,12 +492,10 @@ class SeriesRuns:
         return {name: value for name, value in flags.items() if value}
 
     def _flag_run(self, run: Run, reason: str = AMBIGUITY_REASON) -> None:
-        """Pause `run`, and the runs that reprocess it. A stage gets no further hits from a paused parent."""
-        client = self.client
-        for other in client.list_runs(NO_TIMEOUT):
-            if other.info.frame_set_id == run.info.frame_set_id and other.info.parent_run_id is None:
-                with contextlib.suppress(RunNotFoundError):
-                    client.registry.call(control.SetPaused(other.info.run_id, True, reason), control.Done, NO_TIMEOUT)
+        """Pause `run`, and every other run over its frames."""
+        request = control.SetPaused(run.info.run_id, True, reason, run.info.frame_set_id)
+        with contextlib.suppress(RunNotFoundError):
+            self.client.registry.call(request, control.Done, NO_TIMEOUT)
         self.flagged_run_count += 1
         logger.error(reason, extra={"event": "ambiguous_series", "run": run.name})
 

@@ -276,6 +276,7 @@ class SeriesWriter:
 
     def _resume_earlier_run(self) -> None:
         self._runs.resume_earlier_run(len(set(self._endpoints)) > 1, len(self._endpoints) > 1)
+        self._runs.join_predecessor()
         self._needs_lookup = False
         if self.series.received_ids and self.series.start is None:
             if self._runs.list_runs():
@@ -386,6 +387,8 @@ class SeriesWriter:
         self._reported_drops.clear()
         self._reported_skips.clear()
         if isinstance(error, PartitionHeldError):
+            with contextlib.suppress(WedgelineError):  # The holder may be saving the same images.
+                self._runs.refresh_duplicate_ids()
             # The session of a gateway whose host has failed stays open until the registry notices its silence.
             self._partition_wait_start = self._partition_wait_start or time.monotonic()
             has_timed_out = time.monotonic() - self._partition_wait_start > self._settings.silence_timeout

@@ -377,6 +377,7 @@ class EarlierBacklog(msgspec.Struct, frozen=True, array_like=True):
     record_id: int
     backlog: GatewayBacklog
     is_connected: bool  # Its gateway may still save its series.
+    client_id: str = ""  # A gateway keeps this id, also if its record is adopted while it reconnects.
 
 
 class EarlierBacklogs(Message, frozen=True):
@@ -479,8 +480,9 @@ class SetPaused(Message, frozen=True):
     run_id: Identifier
     is_paused: bool
     # The reason says why the run needs an operator. Status shows it until the run is resumed.
-    # A resume with a reason applies only to a run that is paused for that reason.
+    # A call with a reason applies to every run over the frames, and a resume only to those that have that reason.
     reason: Text | None = None
+    frame_set_id: Identifier | None = None  # This id lets a gateway pause the other runs after the deletion of its run.
 
 
 class RecordSeriesFacts(Message, frozen=True):

@@ -213,6 +213,8 @@ class FrameSetRecord(Record):
     finish_id: int | None = None
     # The registry has bound the run by itself, and its gateway has not stated `has_unordered_frames` since.
     is_order_unknown: bool = False
+    # The registry has applied a gateway's doubt marker, or the gateway has withdrawn a doubt. See `pauses.py`.
+    is_doubt_marker_settled: bool = False
 
     @property
     def awaited_finish_id(self) -> int | None:

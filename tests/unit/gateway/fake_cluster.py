@@ -134,7 +134,8 @@ class FakeClient:
                 run.frame_set.series_dates, request.series_dates, key=lambda dates: (len(dates), len(set(dates)))
             )
         else:
-            run.pause_reason = request.reason
+            for other in (each for each in self.runs if each.frame_set is run.frame_set):
+                other.pause_reason = request.reason
         return control.Done()
 
     start_call = call

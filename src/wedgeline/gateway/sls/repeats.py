@@ -10,8 +10,8 @@ Rules:
 - Both are marked, unless the earlier one is no longer recent. So is an acquisition whose ports were joined despite
   conflicting names before the first restart.
 - A port's first image, and one after a skip, may already be of the next acquisition. So before such an image joins a
-  frame, its acquisition is marked if any port has begun to repeat it. If another port had ended the acquisition when the
-  image arrived, and the numbers can repeat, the image first waits up to `MAX_RESTART_WAIT` for that port's next one.
+  frame, its acquisition is marked if any port has begun to repeat it. If another port had ended the acquisition when
+  the image arrived, and the numbers can repeat, it first waits up to `MAX_RESTART_WAIT` for that port's next one.
 - Marked acquisitions without a long pause between them are a *scan*. If one of them closes without a port that another
   has, the ports' counts of acquisitions differ. That marks the later ones, and the earlier ones since the last time
   when every port was idle.

@@ -26,6 +26,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import RecordSet, RecordTable, Series, count_overlaps, format_numbers
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.pauses import apply_doubt_marker
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
 from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
@@ -313,13 +314,24 @@ class Sealer:
             series = description.series
             rows = sort_unique_rows(parse_rows(description.table))[:MAX_REPORT_ROW_COUNT]
             adoptable_frames = self._find_candidates(series)[1]
-            if frames := bitmaps.convert_to_bitmap(rows["number"]) & adoptable_frames:
+            frames = bitmaps.convert_to_bitmap(rows["number"]) & adoptable_frames
+            if frames and self._check_doubt_marker(series):
                 frame_set = self._state.frame_sets[series.collection_id]
                 self._state.save_frames(frame_set, series.origin, select_rows(rows, frames), [])
                 self._state.batches.end_group()
                 bitmaps.remove_numbers(self._adoptable_frames, series, frames)
             if series in self._restorable_frames:
                 self._restore_frames(series, rows)
+
+    def _check_doubt_marker(self, series: Series) -> bool:
+        """Apply a gateway's doubt marker. Return False while `series` may have one that no inventory lists yet."""
+        frame_set, session = self._state.frame_sets[series.collection_id], self._sessions.active.get(series.origin)
+        apply_doubt_marker(self._state, frame_set, is_adopting=True)
+        if session is None or session.record.is_abandoned or session.unreported_frames is not None:
+            return True  # In the last case, the sender has called the registry since.
+        run = self._state.runs[min(frame_set.run_ids)]
+        may_be_doubted = run.acquisition_facts.source == "sls" and run.record.pause_reason is None
+        return not may_be_doubted or self._sessions.get_evidence(session).is_sufficient()
 
     def _restore_frames(self, series: Series, rows: Rows) -> None:
         numbers = bitmaps.convert_to_bitmap(rows["number"]) & self._find_restorable_frames().get(series, BitMap())

@@ -18,6 +18,7 @@ from pyroaring import BitMap
 from wedgeline.protocol import control
 from wedgeline.protocol.records import ID_COUNTER_BITS, Series, decode_bitmap
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.pauses import is_doubt_marker_needed
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.scheduler import Scheduler
@@ -88,6 +89,8 @@ class OrphanCollector:
     def _is_in_use(self, collection_id: int, object_id: int) -> bool:
         if (run := self._state.runs.get(collection_id)) and object_id == run.frame_set.record.awaited_finish_id:
             return True
+        if run and object_id == run.frame_set.frame_set_id:
+            return is_doubt_marker_needed(run.frame_set)
         return object_id in self._scheduler.leases or self._packer.has_job(collection_id)
 
     def _forget_dropped_orphans(self) -> None:

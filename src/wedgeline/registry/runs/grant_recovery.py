@@ -42,6 +42,7 @@ from wedgeline.protocol.records import (
     unpack_rows,
 )
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.pauses import apply_doubt_marker
 from wedgeline.registry.model.inventory import Receiver
 from wedgeline.registry.model.packed_parts import PartMissError
 from wedgeline.registry.model.replica_policy import Inventory
@@ -106,6 +107,7 @@ class GrantRecovery:
         unclaimed_ids = {series.collection_id for series in self._locations.unclaimed}
         self._pointers = {key: pointer for key, pointer in self._pointers.items() if key[0] in unclaimed_ids}
         for run_id in sorted(unclaimed_ids & state.runs.keys()):
+            apply_doubt_marker(state, state.runs[run_id].frame_set)
             with contextlib.suppress(PartMissError, WedgelineError):  # The next scan tries again.
                 self._apply_late_finish(state.runs[run_id])
         for record in list(grants.records.values()):

@@ -27,6 +27,7 @@ from wedgeline.formats.series_finish import SeriesFinish
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.placement import Partition
+from wedgeline.registry.frame_sets.pauses import store_pause
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.requests import RunRequests
@@ -98,7 +99,9 @@ class GrantIssuer:
         for record_id in request.adopted_ids:
             gateways.delete_record(record_id)
         backlogs = [
-            control.EarlierBacklog(each.record_id, each.backlog, bool(state.connection_counts[each.client_id]))
+            control.EarlierBacklog(
+                each.record_id, each.backlog, bool(state.connection_counts[each.client_id]), each.client_id
+            )
             for each in gateways.records.values()
             if each.gateway_key == request.gateway_key and each.client_id != call.client_id
         ]
@@ -154,14 +157,14 @@ class GrantIssuer:
         state, name = self._state, self._find_unused_name(creation)
         info = self._run_requests.add_runs(replace(creation, name=name), primaries)
         frame_set = state.frame_sets[record.frame_set_id]
+        pause_reason = state.runs[info.run_id].acquisition_facts.initial_pause_reason
         for run in state.list_runs(frame_set):
+            if pause_reason:
+                store_pause(state, run, True, pause_reason[:MAX_TEXT_LENGTH])
             if name != creation.name or run.record.descriptor is None:
                 run.record.needs_descriptor = True
                 state.undescribed_run_ids.add(run.run_id)
                 state.batches.put_record(run.record)
-        if reason := (run := state.runs[info.run_id]).acquisition_facts.initial_pause_reason:
-            run.record.is_paused, run.record.pause_reason = True, reason[:MAX_TEXT_LENGTH]
-            state.batches.put_record(run.record)
         frame_set.record.has_unordered_frames = bool(has_unordered_frames)
         frame_set.record.is_order_unknown = has_unordered_frames is None
         frame_set.record.finish_id = record.grant.finish_id

@@ -11,8 +11,8 @@ from wedgeline.protocol.groups import validate_group_key
 from wedgeline.protocol.labels import validate_labels
 from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import bitmaps, schema
+from wedgeline.registry.frame_sets import pauses
 from wedgeline.registry.model.exclusions import BLOCK_SIZE
-from wedgeline.registry.model.run import Run
 from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.exclusion import Excluder, plan_inherited_exclusions
@@ -21,7 +21,6 @@ from wedgeline.registry.state import State
 
 RUN_PAGE_SIZE = 200
 EXCLUSION_REASON = "excluded by number"
-INCOMPLETE_REASON = "its creation was interrupted before its non-hits were excluded, so delete it and create it again"
 MAX_INITIAL_BITMAP_SIZE = 2 << 20  # This many bytes hold 16 million frames. The bitmap is stored in one transaction.
 MAX_INHERITED_SIZE = 1 << 20
 MAX_INHERITED_RECORD_COUNT = 512
@@ -69,7 +68,7 @@ class RunRequests:
                 state.runs[run_id].exclusions.add_frames(state.batches, frames, BitMap(), reason, is_atomic=True)
         if request.excluded_frames is not None and request.non_hit_frames is not None:
             # Both may exceed one transaction, so the run is stored as paused until the second is stored.
-            self._store_pause(state.runs[info.run_id], True, INCOMPLETE_REASON)
+            pauses.store_pause(state, state.runs[info.run_id], True, pauses.INCOMPLETE_REASON)
         self._exclude_initial_frames(request)
         return info
 
@@ -117,10 +116,8 @@ class RunRequests:
             )
             if info.parent_run_id is not None:
                 run.attach_parent(state.runs[info.parent_run_id])
-            elif source and (source_run := state.runs[source.run_id]).acquisition_facts.source == "sls":
-                reason = source_run.record.pause_reason  # It is a doubt about the frames, which the new run shares.
-                if reason not in (None, INCOMPLETE_REASON):
-                    run.record.is_paused, run.record.pause_reason = True, reason
+            if reason := pauses.get_doubt(state.runs[source.run_id]) if source else None:
+                run.record.is_paused, run.record.pause_reason = True, reason
             state.batches.put_record(run.record)
         return infos[0]
 
@@ -134,8 +131,9 @@ class RunRequests:
             if source:  # No result has classified a late frame, although one past a provisional count is not listed.
                 non_hits -= source.exclusions.gaps
             self._excluder.add_exclusion(run, non_hits, control.NON_HIT_REASON)
-        if run.record.pause_reason == INCOMPLETE_REASON:
-            self._store_pause(run, False, None)
+        if run.record.pause_reason == pauses.INCOMPLETE_REASON:
+            reason = pauses.get_doubt(source) if source else None
+            pauses.store_pause(self._state, run, reason is not None, reason)
 
     def _validate_new_run(self, request: control.CreateRun) -> None:
         state = self._state
@@ -193,21 +191,9 @@ class RunRequests:
         return control.RunList(take_page(run.info for run in runs))
 
     def set_paused(self, _: PendingCall, request: control.SetPaused) -> control.Reply:
-        run = self._state.get_run(request.run_id)
-        if request.is_paused or request.reason in (None, run.record.pause_reason):
-            self._store_pause(run, request.is_paused, request.reason)
+        run = self._state.get_sender_run(request.run_id, request.frame_set_id)
+        pauses.set_paused(self._state, run, request.is_paused, request.reason)
         return control.Done()
-
-    def _store_pause(self, run: Run, is_paused: bool, reason: str | None) -> None:
-        """A resume with a reason ends only the pause for that reason, and not that of an operator."""
-        record = run.record
-        is_by_operator = record.is_paused_by_operator or (record.is_paused and record.pause_reason is None)
-        record.is_paused_by_operator = is_paused if reason is None else is_by_operator
-        record.is_paused = is_paused or record.is_paused_by_operator
-        run.record.pause_reason = (reason or run.record.pause_reason) if is_paused else None
-        run.idle_start_time = self._state.clock.service
-        self._state.batches.put_record(run.record)
-        self._state.notify_run_waiters(run)
 
     def record_series_facts(self, _: PendingCall, request: control.RecordSeriesFacts) -> control.Reply:
         frame_set = self._state.get_run(request.run_id).frame_set

@@ -1,0 +1,129 @@
+"""Keeps a JUNGFRAU's acquisition from being processed twice while a gateway and its predecessor both run.
+
+Every subscriber gets every image, and no header names an acquisition. So the two gateways would each create a run.
+
+Rules:
+- A gateway's *predecessors* are those with the same endpoints that were connected to the registry when it started. They
+  create their runs as if they were alone.
+- While one of them is connected, a new acquisition waits in the buffer for their run with its first `frameNumber` and
+  its `rx_jsonpara` values. It waits for at most `PREDECESSOR_TIMEOUT`, and until the buffer is half full.
+- It resumes that run if their descriptions are equal, the numbers do not repeat, and both have begun at the same time.
+  Only the frames that the run lacks are then saved.
+- Otherwise nothing proves that the run has the frames, or it has another format or other settings. The acquisition then
+  gets its own run, which is created paused.
+"""
+
+import json
+import threading
+from collections.abc import Callable, Mapping
+from datetime import datetime, timedelta
+from typing import Any
+
+from wedgeline.client.client import Client
+from wedgeline.client.run import Run
+from wedgeline.formats.continuation import IMPORTED_KEY
+from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
+from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
+from wedgeline.gateway.user_data import describe_user_data
+from wedgeline.protocol import control
+from wedgeline.rpc.registry_waits import record_registry_wait
+
+PREDECESSOR_TIMEOUT = timedelta(seconds=10)  # It counts from the first image of the acquisition.
+MAX_ARRIVAL_DIFFERENCE = timedelta(seconds=2)  # The first image has reached both gateways within this time.
+POLL_INTERVAL = 0.1
+DUPLICATE_REASON = (
+    "the previous gateway was still running when this acquisition began, and its run {} has the same first frameNumber "
+    "and rx_jsonpara values; if that is the same acquisition, delete one of the two runs"
+)
+
+
+def is_same_acquisition(run: Run, start: SeriesStart) -> bool:
+    """Return whether `start` may resume `run`, which `PredecessorRuns.wait_for_run` has returned for it."""
+    entries = run.metadata, start.metadata
+    first_time, second_time = (datetime.fromisoformat(each["acquisition_time"]) for each in entries)
+    return (
+        run.metadata.get("start_fingerprint") == start.fingerprint
+        and not any(each.get("may_repeat_frame_numbers", True) for each in entries)
+        and abs(first_time - second_time) <= MAX_ARRIVAL_DIFFERENCE
+    )
+
+
+class PredecessorRuns:
+    """One thread calls `update_runs`. `wait_for_run` is thread-safe."""
+
+    def __init__(self, settings: GatewaySettings) -> None:
+        self._settings = settings
+        self._changed = threading.Condition()
+        self._client_ids: set[str] | None = None  # These are of the predecessors.
+        self._is_connected = False  # One of them is connected.
+        self._after_run_id = 0  # Each run of a predecessor that has not been listed yet has a higher id.
+        # These runs are no candidates: they existed when this gateway started, or are its own.
+        self._ignored_unique_ids: set[str] = set()
+        self._runs: dict[str, Run] = {}  # This has the latest run of a predecessor for each key of `_format_key`.
+        self._waiter_count = 0
+        self._end_time = datetime.min  # The last predecessor had ended by this time.
+
+    @property
+    def needs_updates(self) -> bool:
+        """A predecessor that has lost its connection may only be following a change of the coordinator."""
+        return datetime.now() - PREDECESSOR_TIMEOUT < self._end_time
+
+    def update_runs(self, client: Client, entries: list[control.EarlierBacklog]) -> None:
+        """`entries` are the backlogs of the other gateways, as the registry has just returned them."""
+        entries = [entry for entry in entries if entry.is_connected and self._settings.protocol == "sls"]
+        if self._client_ids is None:
+            if entries:
+                self._after_run_id = min(entry.backlog.earlier_run_id for entry in entries)
+                self._ignored_unique_ids = {str(run.metadata["series_unique_id"]) for run in self._list_runs(client)}
+            self._client_ids = {entry.client_id for entry in entries}
+        run_ids = [entry.backlog.earlier_run_id for entry in entries if entry.client_id in self._client_ids]
+        if bool(run_ids) == self._is_connected and not (run_ids and self._waiter_count):
+            return
+        end_time = datetime.max if run_ids else datetime.now()
+        if not run_ids:  # A predecessor may have ended before the registry had bound its last run.
+            client.registry.call(control.AwaitEarlierRuns(), control.Done, NO_TIMEOUT)
+        runs = self._list_runs(client)
+        with self._changed:
+            for run in runs:
+                if str(run.metadata["series_unique_id"]) not in self._ignored_unique_ids:
+                    self._runs[_format_key(run.metadata.get("series_id"), run.metadata)] = run
+            self._after_run_id = min(run_ids, default=self._after_run_id)
+            self._is_connected, self._end_time = bool(run_ids), end_time
+            self._changed.notify_all()
+
+    def wait_for_run(self, start: SeriesStart, arrival_time: datetime, may_wait: Callable[[], bool]) -> Run | None:
+        """Return the run of a predecessor that may have the acquisition of `start`, or None if it has created none."""
+        if self.needs_updates:
+            self._ignored_unique_ids.add(str(start.message.series.series_unique_id))
+        if arrival_time - MAX_ARRIVAL_DIFFERENCE > self._end_time:
+            return None
+        key = _format_key(start.message.series.series_id, describe_user_data(start.message.fields.get("user_data")))
+        with self._changed, record_registry_wait():
+            self._waiter_count += 1
+            while key not in self._runs and self._is_connected and may_wait():
+                if datetime.now() - arrival_time >= PREDECESSOR_TIMEOUT:
+                    break
+                self._changed.wait(POLL_INTERVAL)
+            self._waiter_count -= 1
+            return self._runs.get(key)
+
+    def _list_runs(self, client: Client) -> list[Run]:
+        """Return the runs of whole acquisitions that gateways of these endpoints have created after `_after_run_id`."""
+        infos: list[control.RunInfo] = []
+        while page := client.registry.call(
+            control.ListRuns(infos[-1].run_id if infos else self._after_run_id), control.RunList, NO_TIMEOUT
+        ).runs:
+            infos += page
+        originals = (info for info in infos if info.source_run_id is None and info.parent_run_id is None)
+        return [
+            run
+            for run in (Run(client.registry, client.records, info) for info in originals)
+            if run.metadata.get("source") == "sls"
+            and {"acquisition_time", "series_unique_id"} <= run.metadata.keys()
+            and not {UNCONVERTED_PART_KEY, IMPORTED_KEY, "refused_by"} & run.metadata.keys()
+            and sorted(run.metadata.get("endpoints", ())) == sorted(self._settings.endpoints)
+        ]
+
+
+def _format_key(first_frame_number: object, metadata: Mapping[str, Any]) -> str:
+    return json.dumps([first_frame_number, metadata.get("user_data")], sort_keys=True)
