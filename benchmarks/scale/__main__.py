@@ -6,7 +6,7 @@ from pathlib import Path
 
 import cyclopts
 
-from benchmarks.scale import clients, commit_rate, long_run, many_runs
+from benchmarks.scale import clients, commit_rate, coordinator_load, long_run, many_runs
 from benchmarks.suite import Settings, run_measurement
 
 measure_10000_workers = partial(clients.measure_workers, worker_count=10_000, receiver_count=24, wedge_seconds=2.8)
@@ -17,6 +17,10 @@ MEASUREMENTS = {
     "10000-slower-slots": partial(commit_rate.measure_commit_rate, wedge_seconds=2.2),
     "fast-wedges": partial(commit_rate.measure_commit_rate, slot_count=200, wedge_seconds=0.004),
     "wedge-cost": commit_rate.measure_wedge_cost,
+    "main-job-messages": coordinator_load.measure_coordinator_load,
+    "main-job-messages-late": partial(
+        coordinator_load.measure_coordinator_load, start_seconds=1160, loses_domain=False
+    ),
     "200-workers": partial(clients.measure_workers, worker_count=200),
     "2000-workers": clients.measure_workers,
     "10000-workers": measure_10000_workers,
