@@ -23,8 +23,9 @@ from benchmarks.scale.long_run import FRAME_SIZE, measure_milliseconds
 from benchmarks.scale.nodes import get_leader, measure_longest_pause, measure_resources, measure_takeovers
 from wedgeline.protocol import control, data
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL
 from wedgeline.protocol.records import RecordSet, Series
-from wedgeline.receiver.registry_link import MINIMUM_SYNC_INTERVAL, SYNC_INTERVAL
+from wedgeline.receiver.registry_link import MINIMUM_SYNC_INTERVAL
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.etcd import EtcdStore
 from wedgeline.registry.store import ReadPage, Transaction
@@ -103,7 +104,7 @@ def sync_inventory(config_path, receiver, health, run_inventory, offsets):
             position = registry.seen_position
             added = [task.records for task in directive.tasks if isinstance(task, control.Copy)]
             inventory += added
-            time.sleep(MINIMUM_SYNC_INTERVAL if added else SYNC_INTERVAL)
+            time.sleep(MINIMUM_SYNC_INTERVAL if added else MIN_SYNC_INTERVAL)
 
 
 def run_receivers(argument_lists):

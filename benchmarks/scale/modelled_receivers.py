@@ -11,9 +11,10 @@ from pyroaring import BitMap
 from wedgeline.protocol import control, data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.inventory import InventoryChanges
-from wedgeline.receiver.registry_link import MINIMUM_SYNC_INTERVAL, SYNC_INTERVAL
+from wedgeline.receiver.registry_link import MINIMUM_SYNC_INTERVAL
 from wedgeline.rpc.control_driver import ControlDriver
 from wedgeline.rpc.framing import read_message
 from wedgeline.transport.listener import Listener
@@ -39,6 +40,7 @@ class ModelledReceiver:
         self._tasks = asyncio.Queue()
         self._running_task_ids, self._confirmed_task_ids = set(), []
         self._sync_requested = asyncio.Event()
+        self._sync_interval = MIN_SYNC_INTERVAL
 
     def store_numbers(self, series, numbers):
         self.inventory[series] |= numbers
@@ -75,7 +77,8 @@ class ModelledReceiver:
                 await asyncio.sleep(byte_count / VERIFY_BYTES_PER_SECOND)
                 self._confirmed_task_ids += [task.task_id] if numbers <= self.inventory[series] else []
             self._running_task_ids.discard(task.task_id)
-            self._sync_requested.set()
+            if isinstance(task, control.Copy) or self._sync_interval <= MIN_SYNC_INTERVAL:
+                self._sync_requested.set()
 
     def _start_task(self, task):
         if isinstance(task, control.Drop):
@@ -107,6 +110,7 @@ class ModelledReceiver:
         stream_key, membership_version, known_disks = secrets.token_hex(16), -1, control.KnownDisks()
         known_receivers, applied_position = control.KnownReceivers(), Position()
         for sequence in itertools.takewhile(lambda _: self.is_running, itertools.count()):
+            is_routine = not self._sync_requested.is_set()
             self._sync_requested.clear()
             confirmed_task_ids, self._confirmed_task_ids = self._confirmed_task_ids, []
             request = control.SyncReceiver(
@@ -126,9 +130,10 @@ class ModelledReceiver:
                 known_disks=known_disks,
                 known_receivers=known_receivers,
                 membership_version=membership_version,
+                is_deferrable=is_routine,
             )
             directive = await self._registry.call(request)
-            self.sync_count, self.is_serving = self.sync_count + 1, True
+            self.sync_count, self.is_serving, self._sync_interval = self.sync_count + 1, True, directive.sync_interval
             applied_position, known_disks = self._registry.channel.seen_position, directive.known_disks
             membership_version = directive.membership.version if directive.membership else membership_version
             if known := directive.known_receivers:
@@ -139,5 +144,5 @@ class ModelledReceiver:
                 return
             await asyncio.sleep(MINIMUM_SYNC_INTERVAL)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL):
+                async with asyncio.timeout(self._sync_interval - MINIMUM_SYNC_INTERVAL):
                     await self._sync_requested.wait()

@@ -31,6 +31,7 @@ from wedgeline.protocol.limits import (
     MAX_TEXT_LENGTH,
 )
 from wedgeline.protocol.messages import Failure, Message, Position
+from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL
 from wedgeline.protocol.placement import Membership, Partition, ReceiverInfo
 from wedgeline.protocol.records import Count, Identifier, ObjectPointer, RecordSet, RecordTable, Series
 from wedgeline.protocol.status import (
@@ -1396,7 +1397,7 @@ class RegistryIdentity(Message, frozen=True):
 
 
 class SyncReceiver(Message, frozen=True):
-    """Reply: `ReceiverDirective`. A receiver has one in flight, and sends about five a second.
+    """Reply: `ReceiverDirective`. A receiver has one in flight, and sends one each `sync_interval`.
 
     The inventory is a stream of changes: `added` is applied, then `removed`. `sequence` 0 starts a new stream, which
     replaces the last one when it first reaches `is_complete`. A repeated `sequence` is ignored. If the coordinator has
@@ -1444,6 +1445,7 @@ class SyncReceiver(Message, frozen=True):
     # This is the receiver's stored list. Its `receivers` are included only if it is that of an earlier registry.
     known_receivers: KnownReceivers | None = None
     membership_version: int = -1  # The receiver has the membership with this version.
+    is_deferrable: bool = False
 
 
 class Copy(Message, frozen=True):
@@ -1486,6 +1488,8 @@ class ReceiverDirective(Message, frozen=True):
     disk_refusal: str | None = None  # If it is set, this text says why the receiver must take no writes.
     known_disks: KnownDisks = KnownDisks()  # The receiver must store the known disks before it accepts a write.
     known_receivers: KnownReceivers | None = None  # The list is included only if the request has named another one.
+    # The next message is due after this many seconds, or sooner if the receiver loses a record or ends a `Copy`.
+    sync_interval: float = MIN_SYNC_INTERVAL
 
 
 WorkerRequest = (

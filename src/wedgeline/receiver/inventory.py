@@ -24,9 +24,12 @@ class InventoryChanges:
         # The stream has these records, or will have them with the changes. They are keyed by collection id.
         self._listed: dict[int, dict[Series, BitMap]] = {}
         self._withheld: list[tuple[Series, BitMap]] = []  # One entry for each pending drop.
+        self.has_unreported_loss = False  # The changes remove a record that the coordinator has not asked to remove.
 
     def record_change(self, series: Series, numbers: BitMap, is_added: bool) -> None:
         with self._lock:
+            if not is_added and numbers.intersect(self._listed.get(series.collection_id, {}).get(series, BitMap())):
+                self.has_unreported_loss = True
             self._record_change(series, numbers, is_added)
 
     def record_deletion(self, collection_id: int) -> None:
@@ -83,6 +86,7 @@ class InventoryChanges:
         removed: list[RecordSet] = []
         size = 0
         with self._lock:
+            self.has_unreported_loss = False
             for changes, record_sets in ((self._removed, removed), (self._added, added)):
                 while changes and size < MAX_MESSAGE_BYTES and len(added) + len(removed) < MAX_MESSAGE_SERIES_COUNT:
                     series, numbers = changes.popitem()

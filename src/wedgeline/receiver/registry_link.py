@@ -20,6 +20,7 @@ from wedgeline.errors import PreconditionError, RegistryMismatchError, StorageEr
 from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
@@ -31,7 +32,6 @@ from wedgeline.rpc.registry_client import RegistryClient
 
 logger = logging.getLogger(__name__)
 
-SYNC_INTERVAL = 0.2
 MINIMUM_SYNC_INTERVAL = 0.02
 CALL_TIMEOUT = 10.0
 RETRY_DELAY = 1.0
@@ -56,7 +56,9 @@ class RegistryLink:
         )
         self._sync_requested = threading.Event()
         self._tasks = TaskTracker(context.inventory)
-        self._repairer = Repairer(context, self._tasks, self._sync_requested.set)
+        self._repairer = Repairer(context, self._tasks, self._handle_task_end)
+        self._sync_interval = MIN_SYNC_INTERVAL
+        self._copy_task_ids: set[int] = set()  # No message has reported the end of these `Copy` tasks.
         # A slow disk must not delay the next message, or the receiver would count as down.
         self._disk_executor = LoggingExecutor(1, "directives")
         self._deleting_ids: set[int] = set()
@@ -120,11 +122,12 @@ class RegistryLink:
         context.inventory.restart(context.store.get_inventory)
         stream_key, sequence = secrets.token_hex(16), 0
         descriptions: list[RecordTable] = []
-        scanner = HungRecordScanner(context.store, context.cache)
+        scanner, is_routine = HungRecordScanner(context.store, context.cache), False
         while True:
             self._sync_requested.clear()
             request_time = time.monotonic()
             running_task_ids, confirmed_task_ids = self._tasks.take_report()
+            self._copy_task_ids &= set(running_task_ids)
             # This precedes `take_changes`, so that the stream has the records of every segment that has been recovered.
             unreadable_collection_ids = context.store.list_unreadable_collection_ids()
             added, removed, is_complete = context.inventory.take_changes()
@@ -153,6 +156,7 @@ class RegistryLink:
                 lists_failed_disk=context.store.lists_failed_disk,
                 known_receivers=self._binding.describe_known_receivers(),
                 membership_version=context.admission.membership.version,
+                is_deferrable=is_routine,
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
@@ -168,8 +172,27 @@ class RegistryLink:
                 table = context.store.describe(records.series, numbers, len(numbers))
                 descriptions.append(RecordTable(records.series, table))
             time.sleep(MINIMUM_SYNC_INTERVAL)
-            if is_complete and was_serving and not descriptions:
-                self._sync_requested.wait(SYNC_INTERVAL - MINIMUM_SYNC_INTERVAL)
+            is_routine = is_complete and was_serving and not descriptions and self._wait_for_routine_sync(request)
+
+    def _wait_for_routine_sync(self, previous: control.SyncReceiver) -> bool:
+        """Return True once the sync interval has passed, or False as soon as the next message is urgent."""
+        inventory, store = self._context.inventory, self._context.store
+        deadline = time.monotonic() + self._sync_interval - MINIMUM_SYNC_INTERVAL
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            if self._sync_requested.wait(min(remaining_seconds, MIN_SYNC_INTERVAL)):
+                return False
+            has_changed_disks = (store.disk_ids, store.has_hung_disk) != (
+                previous.health.disk_ids,
+                previous.has_hung_disk,
+            )
+            if has_changed_disks or inventory.has_unreported_loss:
+                return False
+        return True
+
+    def _handle_task_end(self) -> None:
+        """Repair waits for the next `Copy`. The end of a `Verify` can wait if the coordinator has slowed the syncs."""
+        if self._copy_task_ids or self._sync_interval <= MIN_SYNC_INTERVAL:
+            self._sync_requested.set()
 
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, binding = self._context, self._binding
@@ -195,6 +218,8 @@ class RegistryLink:
         for collection_id in set(directive.deleted_collection_ids) - self._deleting_ids:
             self._deleting_ids.add(collection_id)
             self._disk_executor.submit(self._delete_collection, collection_id, position)
+        self._sync_interval = directive.sync_interval
+        self._copy_task_ids |= {task.task_id for task in directive.tasks if isinstance(task, control.Copy)}
         for task in directive.tasks:
             if self._tasks.accept_task(task, position.epoch):
                 self._repairer.start_task(task, position)

@@ -175,6 +175,7 @@ class StateMachine:
             "the expiry of archivers": archive.expire_slots,
             "the sealing of silent senders": self._sender_monitor.seal_silent_sessions,
             "the expiry of receivers": self._receivers.expire_receivers,
+            "the pacing of receivers": self._receivers.update_sync_interval,
             "the reconciliation of copies": self.reconciler.advance_reconciliation,
             "the recovery of granted frame sets": grant_recovery.scan_grants,
             "the retirement of receivers": self._receivers.retire_drained_receivers,

@@ -5,11 +5,13 @@ Rules:
 - A record is reported to the registry before its receivers mention it. It is therefore *unsettled*, and is not
   assessed, until every live receiver has sent a complete inventory that was built after the record became required.
 - Copies are counted by failure domain, and only for the records whose copies may have changed.
+- A new record is assessed once, when it settles. In a large cluster, records settle together every `pacing_delay`.
 - Assessments have a budget for each tick. A request that finds it spent gets the last assessment. No loss is final
   until its own records are assessed, and status says so while a loss may be uncounted.
 """
 
 import enum
+import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -18,6 +20,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL, compute_sync_interval
 from wedgeline.protocol.placement import ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import ID_COUNTER_BITS, ObjectPointer, Series, count_overlaps
 from wedgeline.protocol.status import ReceiverHealth
@@ -33,6 +36,7 @@ MAX_UNSETTLED_POSITION_COUNT = (
     4096  # Past this, the newest records settle together, with the latest of their positions.
 )
 MIN_CONTAINER_COST = 6  # Fewer receivers than this hold more numbers each, and cost no less.
+LAST_POSITION = Position(1 << 63, 0)  # Without a live receiver, the records of every position settle.
 
 
 class Liveness(enum.Enum):
@@ -124,6 +128,12 @@ class Receiver:
     def select_stored(self, series: Series, numbers: BitMap) -> BitMap:
         """Return the `numbers` that take space on this receiver, whether it can read them or not."""
         return (numbers & self.inventory.get(series, BitMap())) | (numbers & self.quarantined.get(series, BitMap()))
+
+    def stores_any(self, series: Series, numbers: BitMap) -> bool:
+        """Return whether `select_stored` would return a number."""
+        return (series in self.inventory and numbers.intersect(self.inventory[series])) or (
+            series in self.quarantined and numbers.intersect(self.quarantined[series])
+        )
 
     def select_repeats(self, series: Series, released_frames: BitMap) -> BitMap:
         """Return the `released_frames` of which it has a readable copy that was not listed at the release."""
@@ -235,6 +245,8 @@ class Locations(ReplicaPolicy):
         self.updated_collection_ids: set[int] = set()
         self._remaining_budget = ASSESSMENT_BUDGET
         self.load_position = Position()  # The records that a takeover has loaded are required up to this position.
+        self.settled_position = Position()  # `has_inventories_since` held for this position at the last settlement.
+        self._settlement_time = -math.inf  # The timer last settled records at this service time.
         # With the present receivers, metadata has this many copies as its target.
         self.metadata_copy_count = COPY_COUNT
         # The next five inventories hold the results of `assess_series` for required records.
@@ -378,6 +390,25 @@ class Locations(ReplicaPolicy):
             self.updated_collection_ids.add(series.collection_id)
         self._dirty.add_numbers(series, numbers, may_have_lost_copy)
 
+    def record_new_copies(self, receiver: Receiver, series: Series, numbers: BitMap) -> None:
+        """Call after `receiver` has listed `numbers`. Only the settled records among them need an assessment."""
+        if not receiver.is_up:
+            self.mark_dirty(series, numbers)
+            return
+        self.updated_collection_ids.add(series.collection_id)
+        required = numbers & self.required[series] if series in self.required else BitMap()
+        if required:
+            self.mark_dirty(series, required - self.unsettled[series] if series in self.unsettled else required)
+        if len(required) < len(numbers):
+            self._classify_unrequired(series, numbers - required)
+
+    def _classify_unrequired(self, series: Series, numbers: BitMap) -> None:
+        """A receiver that is up holds each of `numbers`, and none of them is required."""
+        if droppable := numbers & self.get_droppable_records(series):
+            bitmaps.add_numbers(self.droppable, series, droppable)
+            numbers = numbers - droppable
+        bitmaps.add_numbers(self.unclaimed, series, numbers)
+
     def mark_receiver_dirty(self, receiver: Receiver) -> None:
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
         self._down_receivers = None
@@ -394,14 +425,29 @@ class Locations(ReplicaPolicy):
 
     def has_inventories_since(self, position: Position) -> bool:
         """Whether every live receiver has sent a complete inventory that was built after `position` was confirmed."""
-        return all(
-            receiver.applied_position >= position
+        return all(applied_position >= position for applied_position in self._iter_applied_positions())
+
+    def _iter_applied_positions(self) -> Iterator[Position]:
+        return (
+            receiver.applied_position
             for receiver in self.receivers.values()
             if (receiver.is_up or receiver.is_awaited) and not receiver.is_retired
         )
 
+    @property
+    def pacing_delay(self) -> float:
+        """The seconds by which routine syncs are further apart than in a small cluster, where this is 0."""
+        return compute_sync_interval(len(self.receivers)) - MIN_SYNC_INTERVAL
+
+    def settle_due_records(self, now: float) -> None:
+        """Settle at most every `pacing_delay`, because an assessment costs as much for one record as for hundreds."""
+        if now >= self._settlement_time + self.pacing_delay or self.settled_position < self.load_position:
+            self._settlement_time = now
+            self.settle_records()
+
     def settle_records(self) -> None:
-        while self._unsettled_by_position and self.has_inventories_since(self._unsettled_by_position[0][0]):
+        self.settled_position = min(self._iter_applied_positions(), default=LAST_POSITION)
+        while self._unsettled_by_position and self._unsettled_by_position[0][0] <= self.settled_position:
             position, records = self._unsettled_by_position.popleft()
             for series, numbers in records.items():
                 bitmaps.remove_numbers(self.unsettled, series, numbers)
@@ -464,9 +510,7 @@ class Locations(ReplicaPolicy):
             bitmaps.remove_numbers(self.droppable, series, unrequired)
             bitmaps.remove_numbers(self.unclaimed, series, unrequired)
         if held:
-            droppable = self.get_droppable_records(series)
-            bitmaps.add_numbers(self.droppable, series, held & droppable)
-            bitmaps.add_numbers(self.unclaimed, series, held - droppable)
+            self._classify_unrequired(series, held)
         if numbers := (numbers & required) - self.unsettled.get(series, BitMap()):
             holders = [
                 receiver
@@ -572,9 +616,10 @@ class Locations(ReplicaPolicy):
 
     def find_hung_records(self, series: Series) -> BitMap:
         """Return the required records that are not lost, but whose every copy may be on a disk with a hung read."""
-        holders = [each for each in self.receivers.values() if each.is_readable and series in each.inventory]
-        if not any(holder.has_hung_reads for holder in holders):
+        hung_receivers = [each for each in self.receivers.values() if each.has_hung_reads]
+        if not any(each.is_readable and series in each.inventory for each in hung_receivers):
             return BitMap()
+        holders = [each for each in self.receivers.values() if each.is_readable and series in each.inventory]
         required = self.required.get(series, BitMap()) - self.unsettled.get(series, BitMap())
         numbers = find_readable_copies(series, required, holders)
         for holder in holders:

@@ -21,8 +21,12 @@ class AbsentDisks:
         self._sessions = sessions
         self._locations = state.locations
         self._start_position: Position | None = None  # `_may_abandon_disks` has held since this position.
+        self._scan_time = 0.0  # Without `_start_position`, the receivers are not examined before this service time.
 
     def abandon_unneeded_disks(self) -> None:
+        if self._start_position is None and self._state.clock.service < self._scan_time:
+            return
+        self._scan_time = self._state.clock.service + self._locations.pacing_delay
         locations, receivers = self._locations, self._locations.list_absent_receivers()
         if not receivers or not self._may_abandon_disks():
             self._start_position = None

@@ -10,6 +10,7 @@ from wedgeline.errors import InvalidRequestError, PreconditionError, Unavailable
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.known_disks import UNKNOWN_DISK_ID
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL
 from wedgeline.protocol.placement import Membership, ReceiverState
 from wedgeline.protocol.records import RecordSet, Series
 from wedgeline.registry import bitmaps
@@ -34,7 +35,7 @@ from wedgeline.registry.schema import MembershipRecord, SessionState
 from wedgeline.registry.state import State
 from wedgeline.registry.timer_failures import TimerFailures
 
-RECEIVER_SILENCE_TIMEOUT = 2.0
+RECEIVER_SILENCE_TIMEOUT = 2.0  # This timeout and the next are longer by `Locations.pacing_delay`.
 RECONNECT_TIMEOUT = 3.0  # A receiver has this long to find the active coordinator after a takeover or an outage.
 # How long a quarantined copy is expected to become readable again. A sender may wait for this, with a full buffer.
 QUARANTINE_TIMEOUT = 10.0
@@ -62,6 +63,7 @@ class Receivers:
         self._reconciler = reconciler
         self._locations = state.locations
         self._known_receivers = KnownReceiverExchange(state)
+        self._are_inventories_awaited = True
 
     def restore_membership(self, record: MembershipRecord) -> None:
         state = self._state
@@ -109,6 +111,20 @@ class Receivers:
             disk_refusal=receiver.disk_refusal,
             known_disks=control.KnownDisks(receiver.known_disks, sorted(receiver.abandoned_disk_ids)),
             known_receivers=self._known_receivers.create_update(request.known_receivers),
+            sync_interval=MIN_SYNC_INTERVAL + (0.0 if self._are_inventories_awaited else self._locations.pacing_delay),
+        )
+
+    def _compute_deadline(self, timeout: float) -> float:
+        return self._state.clock.service + timeout + self._locations.pacing_delay
+
+    def update_sync_interval(self) -> None:
+        """Syncs are slowed in a large cluster, unless a takeover, a call, a seal or a drain waits for the next ones."""
+        state, locations = self._state, self._locations
+        self._are_inventories_awaited = bool(locations.pacing_delay) and (
+            locations.settled_position < locations.load_position
+            or INVENTORY_TOPIC in state.parked.by_topic
+            or any(session.record.state != SessionState.OPEN for session in self._sessions.active.values())
+            or bool(locations.list_draining_receivers())
         )
 
     def _apply_message(self, call: PendingCall, request: control.SyncReceiver) -> tuple[bool, bool]:
@@ -135,7 +151,7 @@ class Receivers:
             self._reconciler.cancel_tasks(receiver)
         receiver.connection_id, receiver.client_id = call.connection_id, call.client_id
         if receiver.is_awaited:
-            receiver.deadline = max(receiver.deadline, self._state.clock.service + RECEIVER_SILENCE_TIMEOUT)
+            receiver.deadline = max(receiver.deadline, self._compute_deadline(RECEIVER_SILENCE_TIMEOUT))
             receiver.restart_count = 0
         if request.sequence == 0 and request.stream_key != receiver.stream_key:
             if receiver.is_up:
@@ -308,7 +324,7 @@ class Receivers:
             is_dropped = numbers <= receiver.issued_drops.get(series, BitMap())
             self._locations.mark_dirty(series, numbers, may_have_lost_copy=not is_dropped)
         for series, numbers in added:
-            self._locations.mark_dirty(series, numbers)
+            self._locations.record_new_copies(receiver, series, numbers)
             self._sessions.adoption_series[series] = None
 
     def _restore_undropped_copies(self, receiver: Receiver) -> None:
@@ -371,7 +387,7 @@ class Receivers:
             receiver.quarantine_deadline = receiver.up_time + QUARANTINE_TIMEOUT
             self._locations.mark_receiver_dirty(receiver)
             self._sessions.adoption_series.update(dict.fromkeys(receiver.inventory))
-        receiver.deadline = self._state.clock.service + RECEIVER_SILENCE_TIMEOUT
+        receiver.deadline = self._compute_deadline(RECEIVER_SILENCE_TIMEOUT)
         receiver.restart_count = 0
 
     def _mark_down(self, receiver: Receiver) -> None:
@@ -395,7 +411,7 @@ class Receivers:
         for receiver in self._locations.receivers.values():
             if (receiver.is_up or receiver.is_awaited) and receiver.restart_count < MAX_RESTART_COUNT:
                 receiver.restart_count += 1
-                receiver.deadline = self._state.clock.service + RECONNECT_TIMEOUT
+                receiver.deadline = self._compute_deadline(RECONNECT_TIMEOUT)
 
     def expire_receivers(self) -> None:
         for receiver in self._locations.receivers.values():

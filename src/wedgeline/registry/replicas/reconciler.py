@@ -55,7 +55,7 @@ class Reconciler:
     def advance_reconciliation(self) -> None:
         """Take one bounded step."""
         locations = self._locations
-        locations.settle_records()
+        locations.settle_due_records(self._state.clock.service)
         locations.assess_dirty_series(self._state.clock.service)
         self._sealer.advance_sealing()
         self._unreported.scan_sessions()

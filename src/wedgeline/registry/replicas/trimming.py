@@ -107,19 +107,30 @@ class Trimmer:
     def _start_trim(self, series: Series, kept_series: Series, numbers: BitMap) -> bool:
         state, locations = self._state, self._locations
         numbers = numbers - self._assigned.get(series, BitMap())
-        receivers = locations.list_writable_receivers()
         is_for_drain = series == kept_series and numbers <= self._unverified.get(series, BitMap())
-        for receiver in receivers:  # One that has only just returned may fail again.
-            if state.clock.service - receiver.up_time < state.settings.repair_delay and not is_for_drain:
+        record_size = (
+            max(locations.get_mean_size(kept_series), 1) if kept_series in locations.required else UNKNOWN_RECORD_SIZE
+        )
+        record_limit = max(TRIM_SIZE // record_size, 1)
+        # An active session keeps adding surplus copies. They collect until its last trim has ended, or they fill one.
+        is_collecting = series in self._assigned and series.origin in self._sessions.active and not is_for_drain
+        if not numbers or (is_collecting and len(numbers) < record_limit):
+            return False
+        for receiver in () if is_for_drain else locations.receivers.values():
+            # A receiver that has only just returned may fail again.
+            if state.clock.service - receiver.up_time < state.settings.repair_delay and receiver.is_writable:
                 numbers -= receiver.inventory.get(kept_series, BitMap())
         if not numbers:
             return False
         metadata = numbers & locations.metadata.get(series, BitMap())
         copy_count = locations.metadata_copy_count if metadata and not is_for_drain else COPY_COUNT
-        record_size = (
-            max(locations.get_mean_size(kept_series), 1) if kept_series in locations.required else UNKNOWN_RECORD_SIZE
-        )
-        numbers = bitmaps.take_lowest(metadata or numbers, max(TRIM_SIZE // record_size, 1))
+        numbers = bitmaps.take_lowest(metadata or numbers, record_limit)
+        receivers = [
+            receiver
+            for receiver in locations.receivers.values()
+            if (receiver.stores_any(series, numbers) or (kept_series != series and kept_series in receiver.inventory))
+            and receiver.is_writable
+        ]
         trim = Trim(series, kept_series, state.clock.service + TRIM_TIMEOUT)
         holders = {receiver.info.name: receiver for receiver in receivers if kept_series in receiver.inventory}
         # A drain drops no copy, so any two will do. Its records need not belong to a run yet.
@@ -162,6 +173,8 @@ class Trimmer:
         by_domain: dict[str, BitMap] = {}
         remaining = numbers
         for holder in sorted(holders, key=lambda holder: holder.has_failed_disk):
+            if not remaining.intersect(holder.inventory[trim.kept_series]):
+                continue
             domain = holder.info.failure_domain
             kept[holder] = (remaining & holder.inventory[trim.kept_series]) - by_domain.get(domain, BitMap())
             if kept[holder]:
