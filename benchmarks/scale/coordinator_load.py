@@ -28,11 +28,12 @@ from wedgeline.client.client import DEFAULT_LEASE_DURATION
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.pacing import compute_report_interval
 from wedgeline.protocol.placement import Partition, Placement, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, Series, count_overlaps, pack_rows
 from wedgeline.registry import bitmaps
 from wedgeline.rpc.control_driver import ControlDriver
-from wedgeline.sender.core import KEEPALIVE_INTERVAL
+from wedgeline.sender.core import KEEPALIVE_INTERVAL, SenderSettings
 
 DOMAIN_COUNT = 6
 FRAME_RATE = 1100
@@ -64,11 +65,16 @@ class ModelledSender:
         self._registry, self._partition = registry, partition
         self._unreported_numbers, self._receipt_position = [], Position()
         self._is_urgent, self._frame_extent = False, 0
+        self._saved_frames = BitMap()
+        self._report_interval = compute_report_interval(SenderSettings.report_interval, partition.count)
         self._changed = asyncio.Event()
 
     def acknowledge_frame(self, number):
         self._unreported_numbers.append(number)
         self._frame_extent = max(self._frame_extent, number + 1)
+        self._saved_frames.add(number)
+        bounds = number // WEDGE_SIZE * WEDGE_SIZE, (number // WEDGE_SIZE + 1) * WEDGE_SIZE
+        self._is_urgent |= self._saved_frames.range_cardinality(*bounds) == self._partition.count_frames(*bounds)
         self._changed.set()
 
     async def send_report(self):
@@ -84,7 +90,7 @@ class ModelledSender:
             report_time = time.monotonic()
             await self.send_report()
             while not self._is_urgent:
-                interval = 0.02 if self._unreported_numbers else KEEPALIVE_INTERVAL
+                interval = self._report_interval if self._unreported_numbers else KEEPALIVE_INTERVAL
                 if (delay := report_time + interval - time.monotonic()) <= 0:
                     break
                 self._changed.clear()

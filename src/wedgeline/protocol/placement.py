@@ -56,6 +56,14 @@ class Partition(msgspec.Struct, frozen=True):
     def __contains__(self, frame_number: int) -> bool:
         return frame_number // self.block_size % self.count == self.index
 
+    def count_frames(self, start: int, stop: int) -> int:
+        """Return how many numbers from `start` up to `stop` are in this partition."""
+        return self._count_frames_below(stop) - self._count_frames_below(start)
+
+    def _count_frames_below(self, stop: int) -> int:
+        period_count, offset = divmod(stop, self.count * self.block_size)
+        return period_count * self.block_size + min(max(offset - self.index * self.block_size, 0), self.block_size)
+
     def overlaps(self, other: "Partition") -> bool:
         # Each partition is one interval modulo its period. They meet if the intervals meet modulo the periods' gcd.
         modulus = math.gcd(self.count * self.block_size, other.count * other.block_size)

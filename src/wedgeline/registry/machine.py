@@ -81,6 +81,8 @@ GRANT_COST = 2
 CLAIM_COST_LIMIT = 5000
 RESULTS_PER_COST_UNIT = 100
 RESTORE_STEP_SIZE = 250  # One step of `iter_restore_steps` handles this many short runs, in at most about 30 ms.
+# These requests are frequent, and do not read the copies of unreported frames, so they need not wait for their count.
+STREAMING_REQUEST_TYPES = (control.SyncReceiver, control.ReportFrames, control.ClaimWedge, control.UpdateLeases)
 
 _Item = TypeVar("_Item")
 Handler = Callable[[PendingCall, Any], control.Reply | Topic]
@@ -590,6 +592,9 @@ class StateMachine:
         That is linearizable: a change that the reply misses is in the same batch, so nobody has been told of it yet.
         """
         request, handler = call.request, self._handlers[type(call.request)]
+        if self.state.locations.may_have_lost_copies and not isinstance(request, STREAMING_REQUEST_TYPES):
+            task = self.reconciler.count_unreported_losses
+            self._timer_failures.run_task("the counting of unreported frames", task, self.state.clock.monotonic)
         if self._quota.is_full:
             if isinstance(request, control.OpenSession | control.ReportFrames):
                 self._report_handler.record_frame_extent(request)

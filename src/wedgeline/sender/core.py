@@ -36,6 +36,7 @@ from wedgeline.flow.sender_load import DelayTracker
 from wedgeline.protocol import control, data
 from wedgeline.protocol.limits import MAX_CHECKSUM_FAILURE_COUNT
 from wedgeline.protocol.messages import Failure
+from wedgeline.protocol.pacing import compute_report_interval
 from wedgeline.protocol.placement import Membership, Partition, Placement, ReceiverState, choose_stripe_size
 from wedgeline.protocol.records import Series, decode_bitmap, unpack_rows
 from wedgeline.sender import events
@@ -92,7 +93,8 @@ class SenderSettings:
     frame_timeout: float
     is_shedding: bool  # Whether a full buffer refuses frames.
     first_batch_id: int = 0
-    report_interval: float = 0.02  # Reports have this interval, unless one completes a wedge or a flush waits for it.
+    # The only sender of a run reports at this interval, unless a report completes a wedge or a flush waits for it.
+    report_interval: float = 0.02
     failover: FailoverSettings = FailoverSettings()  # noqa: RUF009 - immutable
 
 
@@ -144,6 +146,7 @@ class SenderCore:
         self._is_reopened = False
         self._is_close_unreported = False  # The last session was sealed or ended when idle, so a close needs a request.
         self._idle_request_time = math.inf  # At this time, the core requests a session without having a frame for it.
+        self._has_recent_failures = False  # The last receipt has listed failed frames of any partition.
         self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
         # Senders of other partitions may propose another stripe size. The registry keeps the first.
         self._needs_stripe_size = opened.stripe_size is None and settings.partition.count > 1
@@ -435,13 +438,15 @@ class SenderCore:
     def _acknowledge_batch(self, batch: FrameBatch) -> None:
         self.ledger.record_acknowledgment(batch.number_set, batch.get_table())
         self._resolve_batch(batch, None)
-        size, saved_frames = self._run.wedge_size, self.ledger.saved_frames
+        size = self._run.wedge_size
         first, last = batch.numbers[0] // size * size, batch.numbers[-1] // size * size
-        self._is_report_urgent |= (
-            len(batch.numbers) >= size
-            or saved_frames.contains_range(first, first + size)
-            or saved_frames.contains_range(last, last + size)
-        )
+        self._is_report_urgent |= len(batch.numbers) >= size or any(map(self._has_saved_share, {first, last}))
+
+    def _has_saved_share(self, first_frame: int) -> bool:
+        """Return whether each frame that this sender's partition has in the wedge from `first_frame` on is saved."""
+        partition, saved_frames = self._settings.partition, self.ledger.saved_frames
+        stop = first_frame + self._run.wedge_size
+        return saved_frames.range_cardinality(first_frame, stop) >= partition.count_frames(first_frame, stop)
 
     def _fail_sent_batch(self, batch_id: int, error: errors.WedgelineError) -> None:
         self.failover.cancel_batch(batch_id)
@@ -587,7 +592,11 @@ class SenderCore:
         is_after_finish = self._is_reopened and ledger.frame_count is not None
         is_unused = is_after_finish and idle_seconds >= KEEPALIVE_INTERVAL
         is_final = not self.has_work and (self._is_closing or is_unused)
-        is_urgent = self._is_report_urgent or self._report_waiters or idle_seconds >= self._settings.report_interval
+        interval = self._settings.report_interval
+        # Overloaded senders learn from their receipts which wedges the others have given up, so they do not slow down.
+        if not (ledger.has_unreported_gaps or self._has_recent_failures):
+            interval = compute_report_interval(interval, self._settings.partition.count)
+        is_urgent = self._is_report_urgent or self._report_waiters or idle_seconds >= interval
         is_due = (
             is_final
             or self._is_report_awaited
@@ -659,6 +668,7 @@ class SenderCore:
             self._registry_progress_time = self._now
             self._enqueue_announced_batches()
             self._is_report_awaited = reply.is_report_awaited
+            self._has_recent_failures = reply.failed_frames is not None
             if reply.failed_frames and self._settings.is_shedding:
                 frames = decode_bitmap(reply.failed_frames) - self._pending_numbers - self.ledger.saved_frames
                 self.queue.record_missing_frames(frames)

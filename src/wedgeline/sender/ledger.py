@@ -62,6 +62,10 @@ class FrameLedger:
     def has_unreported_changes(self) -> bool:
         return self.reported_change_count < self.change_count
 
+    @property
+    def has_unreported_gaps(self) -> bool:
+        return bool(self._unreported_gaps)
+
     def get_unreported_frames(self) -> BitMap:
         return BitMap(row[0] for row in ROW.iter_unpack(self._unreported_table))
 

@@ -64,10 +64,12 @@ class Reconciler:
         self.trimmer.plan_trim()
         self._draining_records = list(map(self.drainer.find_unclaimed_records, locations.list_draining_receivers()))
 
+    def count_unreported_losses(self) -> None:
+        """Call before a request that may show or rely on the counts of copies, if `may_have_lost_copies` is set."""
+        self._unreported.scan_sessions()
+
     def plan_tasks(self, receiver: Receiver, request: SyncReceiver) -> list[ReplicaTask]:
         """`request` is a complete message that has just been applied, and is not a repeat."""
-        if self._locations.may_have_lost_copies:  # No status may show this message without its effect.
-            self._unreported.scan_sessions()
         self.copier.collect_ended_tasks(receiver, request.running_task_ids)
         self.trimmer.collect_confirmations(receiver, request.running_task_ids, request.confirmed_task_ids)
         unclaimed_records = [

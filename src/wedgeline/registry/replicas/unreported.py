@@ -42,9 +42,9 @@ class UnreportedFrames:
             locations.may_have_lost_copies, self._loss_time = False, now
             sessions = self._sessions.active.values()
             self._suspect_frames = {session.series: self._find_single_copies(session) for session in sessions}
-        self._suspect_frames = {
-            series: frames for series in self._suspect_frames if (frames := self._select_suspect_frames(series))
-        }
+        else:
+            self._suspect_frames = {series: self._select_suspect_frames(series) for series in self._suspect_frames}
+        self._suspect_frames = {series: frames for series, frames in self._suspect_frames.items() if frames}
         locations.unreported_single_copies = self._confirmed_frames | {
             series: frames | self._confirmed_frames.get(series, BitMap())
             for series, frames in self._suspect_frames.items()
