@@ -10,9 +10,9 @@ Rules:
 import contextlib
 import logging
 import secrets
-import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from wedgeline.config import ClusterConfig
@@ -20,13 +20,13 @@ from wedgeline.errors import PreconditionError, RegistryMismatchError, StorageEr
 from wedgeline.observability import LoggingExecutor
 from wedgeline.protocol import control
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.pacing import MIN_SYNC_INTERVAL
 from wedgeline.protocol.placement import Membership, ReceiverInfo, ReceiverState
 from wedgeline.protocol.records import RecordTable
 from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.receiver.context import ReceiverContext
 from wedgeline.receiver.hung_records import HungRecordScanner
 from wedgeline.receiver.repair import Repairer
+from wedgeline.receiver.sync_timer import SyncTimer
 from wedgeline.receiver.tasks import TaskTracker
 from wedgeline.rpc.registry_client import RegistryClient
 
@@ -54,11 +54,9 @@ class RegistryLink:
         self._registry = RegistryClient(
             cluster.registry_nodes, context.credential, binding.registry_id, binding.seen_position, cluster.get_path()
         )
-        self._sync_requested = threading.Event()
+        self._timer = SyncTimer()
         self._tasks = TaskTracker(context.inventory)
-        self._repairer = Repairer(context, self._tasks, self._handle_task_end)
-        self._sync_interval = MIN_SYNC_INTERVAL
-        self._copy_task_ids: set[int] = set()  # No message has reported the end of these `Copy` tasks.
+        self._repairer = Repairer(context, self._tasks, self._timer.record_task_end)
         # A slow disk must not delay the next message, or the receiver would count as down.
         self._disk_executor = LoggingExecutor(1, "directives")
         self._deleting_ids: set[int] = set()
@@ -124,10 +122,9 @@ class RegistryLink:
         descriptions: list[RecordTable] = []
         scanner, is_routine = HungRecordScanner(context.store, context.cache), False
         while True:
-            self._sync_requested.clear()
+            self._timer.start_message()
             request_time = time.monotonic()
             running_task_ids, confirmed_task_ids = self._tasks.take_report()
-            self._copy_task_ids &= set(running_task_ids)
             # This precedes `take_changes`, so that the stream has the records of every segment that has been recovered.
             unreadable_collection_ids = context.store.list_unreadable_collection_ids()
             added, removed, is_complete = context.inventory.take_changes()
@@ -160,6 +157,7 @@ class RegistryLink:
             )
             directive = self._registry.call(request, control.ReceiverDirective, CALL_TIMEOUT)
             was_serving = context.admission.is_serving
+            self._timer.apply_directive(directive, running_task_ids)
             self._apply_directive(directive)
             if directive.needs_full_inventory:
                 return
@@ -172,27 +170,18 @@ class RegistryLink:
                 table = context.store.describe(records.series, numbers, len(numbers))
                 descriptions.append(RecordTable(records.series, table))
             time.sleep(MINIMUM_SYNC_INTERVAL)
-            is_routine = is_complete and was_serving and not descriptions and self._wait_for_routine_sync(request)
-
-    def _wait_for_routine_sync(self, previous: control.SyncReceiver) -> bool:
-        """Return True once the sync interval has passed, or False as soon as the next message is urgent."""
-        inventory, store = self._context.inventory, self._context.store
-        deadline = time.monotonic() + self._sync_interval - MINIMUM_SYNC_INTERVAL
-        while (remaining_seconds := deadline - time.monotonic()) > 0:
-            if self._sync_requested.wait(min(remaining_seconds, MIN_SYNC_INTERVAL)):
-                return False
-            has_changed_disks = (store.disk_ids, store.has_hung_disk) != (
-                previous.health.disk_ids,
-                previous.has_hung_disk,
+            is_routine = (
+                is_complete
+                and was_serving
+                and not descriptions
+                and self._timer.wait_for_interval(MINIMUM_SYNC_INTERVAL, partial(self._has_lost_copies, request))
             )
-            if has_changed_disks or inventory.has_unreported_loss:
-                return False
-        return True
 
-    def _handle_task_end(self) -> None:
-        """Repair waits for the next `Copy`. The end of a `Verify` can wait if the coordinator has slowed the syncs."""
-        if self._copy_task_ids or self._sync_interval <= MIN_SYNC_INTERVAL:
-            self._sync_requested.set()
+    def _has_lost_copies(self, previous: control.SyncReceiver) -> bool:
+        """Return whether a record or a disk has become unavailable since the message `previous`."""
+        store = self._context.store
+        has_changed_disks = store.disk_ids != previous.health.disk_ids or store.has_hung_disk != previous.has_hung_disk
+        return has_changed_disks or self._context.inventory.has_unreported_loss
 
     def _apply_directive(self, directive: control.ReceiverDirective) -> None:
         context, binding = self._context, self._binding
@@ -218,8 +207,6 @@ class RegistryLink:
         for collection_id in set(directive.deleted_collection_ids) - self._deleting_ids:
             self._deleting_ids.add(collection_id)
             self._disk_executor.submit(self._delete_collection, collection_id, position)
-        self._sync_interval = directive.sync_interval
-        self._copy_task_ids |= {task.task_id for task in directive.tasks if isinstance(task, control.Copy)}
         for task in directive.tasks:
             if self._tasks.accept_task(task, position.epoch):
                 self._repairer.start_task(task, position)

@@ -345,7 +345,9 @@ class Packer:
     def _replace_lost_parts(self) -> None:
         """Recover the rows of each lost frame part. It is given up only once all are stored again, as it may return."""
         state = self._state
-        if state.clock.service < self._loss_scan_time or not state.locations.may_abandon_parts:
+        if state.clock.service < self._loss_scan_time or (
+            state.locations.lost and not state.locations.may_abandon_parts
+        ):
             return
         self._loss_scan_time = state.clock.service + LOSS_SCAN_INTERVAL
         damaged_ids = {series.collection_id for series in state.locations.lost if not series.holds_frames}

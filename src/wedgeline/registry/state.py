@@ -3,6 +3,7 @@
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from pyroaring import BitMap, BitMap64
@@ -22,6 +23,7 @@ from wedgeline.registry.model.copies import FileCopies
 from wedgeline.registry.model.frame_set import (
     FrameSet,
     Rows,
+    count_bytes,
     parse_rows,
     select_rows,
     sort_unique_rows,
@@ -77,6 +79,13 @@ class StoreStatus:
     relayed_client_count: int = 0  # This counts the clients that reach this coordinator only through a standby.
     quota: QuotaUsage = field(default_factory=QuotaUsage)
     timer_failures: TimerFailures = field(default_factory=TimerFailures)
+
+
+class AppliedRows(NamedTuple):
+    numbers: BitMap
+    repeats: BitMap  # These `numbers` were saved before.
+    byte_count: int
+    new_bytes: int  # This part of `byte_count` belongs to the frames that are no `repeats`.
 
 
 class State:
@@ -218,17 +227,17 @@ class State:
         for run_id in frame_set.run_ids:
             self.notify_run_waiters(self.runs[run_id])
 
-    def _apply_rows(self, frame_set: FrameSet, session_id: int, rows: Rows) -> tuple[BitMap, int]:
-        """Add sorted, unique rows in memory, and return their numbers and the bytes of the new frames.
+    def _apply_rows(self, frame_set: FrameSet, session_id: int, rows: Rows) -> AppliedRows:
+        """Add sorted, unique rows in memory.
 
         A frame that was saved before moves to the address in this session.
         """
         numbers = bitmaps.convert_to_bitmap(rows["number"])
-        if numbers.intersect(frame_set.saved):
+        if repeats := numbers & frame_set.saved:
             self.locations.stop_requiring_frames(frame_set.frame_set_id, numbers)
-        series = Series(frame_set.frame_set_id, session_id)
-        self.locations.require_records(series, numbers, int(rows["size"].sum(dtype=int)), self.batches.position)
-        return numbers, frame_set.add_rows(rows, numbers)
+        series, byte_count = Series(frame_set.frame_set_id, session_id), count_bytes(rows)
+        self.locations.require_records(series, numbers, byte_count, self.batches.position)
+        return AppliedRows(numbers, repeats, byte_count, frame_set.add_rows(rows, numbers, byte_count))
 
     def restore_frames(self, record: FrameLogRecord) -> None:
         frame_set = self.frame_sets[record.frame_set_id]
@@ -237,8 +246,8 @@ class State:
             self._apply_rows(frame_set, session_id, sort_unique_rows(parse_rows(table)))
             for session_id, table in record.tables.items()
         ]
-        numbers = bitmaps.compute_union(numbers for numbers, _ in changes)
-        frame_set.log.restore_record(record, numbers, sum(new_bytes for _, new_bytes in changes))
+        numbers = bitmaps.compute_union(each.numbers for each in changes)
+        frame_set.log.restore_record(record, numbers, sum(each.new_bytes for each in changes))
         self.record_unpacked_change(record.frame_set_id)
 
     def save_recovered_rows(self, descriptions: list[RecordTable]) -> None:
@@ -258,14 +267,13 @@ class State:
         frame_set.add_failures(failures)
         if failures:
             frame_set.failure_time = self.clock.service
-        repeats = bitmaps.convert_to_bitmap(rows["number"]) & frame_set.saved
-        numbers, new_bytes = self._apply_rows(frame_set, session_id, rows)
+        numbers, repeats, byte_count, new_bytes = self._apply_rows(frame_set, session_id, rows)
         frame_set.log.append_report(self.batches, {session_id: rows.tobytes()}, failures, numbers, new_bytes)
         self.record_unpacked_change(frame_set.frame_set_id)
         if len(rows):
             frame_set.last_frame_time = self.clock.service
             frame_set.frame_rate.add_amount(self.clock.monotonic, len(rows))
-            frame_set.byte_rate.add_amount(self.clock.monotonic, int(rows["size"].sum(dtype=int)))
+            frame_set.byte_rate.add_amount(self.clock.monotonic, byte_count)
         if changed_frames := bitmaps.compute_union([numbers, *(decode_bitmap(each.frames) for each in failures)]):
             # Earlier numbers become gaps when the extent rises, and an ancestor's exclusion may make them optional.
             first_frame, last_frame = min(changed_frames.min(), previous_extent), changed_frames.max()
@@ -274,7 +282,8 @@ class State:
             if frame_set.is_finished:  # The frames can raise a provisional count, or outdate the close of a sender.
                 self.changed_frame_set_ids.add(frame_set.frame_set_id)
         # The repeats are retained last, so that the stored state requires what is not released.
-        self.retain_frames(frame_set, repeats)
+        if repeats:
+            self.retain_frames(frame_set, repeats)
 
     def retain_frames(self, frame_set: FrameSet, numbers: BitMap) -> None:
         """Cancel the release and the discard of frames that were stored again, and prevent any later discard."""

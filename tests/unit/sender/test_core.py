@@ -21,10 +21,10 @@ SEALED = Failure.create(errors.SessionSealedError("sealed"))
 
 
 class Harness:
-    def __init__(self, buffer_bytes=1 << 30, saved_frames=(), wedge_size=10, credit=1 << 30):
+    def __init__(self, buffer_bytes=1 << 30, saved_frames=(), wedge_size=10, credit=1 << 30, partition=None):
         self.now, self.sends, self.requests, self.heartbeats = 0.0, [], [], []
         run = control.RunInfo(1, 1, "run", "processor", wedge_size, list("abc"), b"{}", {})
-        settings = SenderSettings(run, Partition(), "key", frame_timeout=600, is_shedding=True)
+        settings = SenderSettings(run, partition or Partition(), "key", frame_timeout=600, is_shedding=True)
         membership = Membership(1, [ReceiverInfo(name, "host", 1, name) for name in "abc"])
         self.core = SenderCore(settings, describe_session(1 << 32, saved_frames), membership, self.now)
         self.intake = Intake(buffer_bytes, False, wedge_size, lambda: None)

@@ -161,7 +161,9 @@ class ReportHandler:
         rows = sort_unique_rows(reported_rows)
         frame_limit = limits.MAX_FRAME_COUNT if frame_set.record.frame_count is None else frame_set.record.frame_count
         limits.validate_range("frame number", int(rows["number"][-1]), 0, frame_limit - 1)
-        if partition.count > 1 and np.any(rows["number"] // partition.block_size % partition.count != partition.index):
+        if partition.count > 1 and np.count_nonzero(
+            rows["number"] // partition.block_size % partition.count != partition.index
+        ):
             raise InvalidRequestError(f"the report has frames outside partition {partition.index}/{partition.count}")
         if len(rows) < len(reported_rows) and len(np.unique(reported_rows)) != len(rows):
             raise FrameConflictError(

@@ -163,7 +163,7 @@ class Sealer:
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         frames = numbers & copies.discarded.numbers & copies.released.numbers
         late_sessions = request_frame_reports(call, frame_set, frames)
-        for record in late_sessions if self._sessions.has_two_absent_domains() else ():
+        for record in late_sessions if late_sessions and self._sessions.has_two_absent_domains() else ():
             elapsed = self._state.clock.service - self._sessions.active[record.session_id].contact_time
             if record.state == SessionState.SEALING and elapsed >= BLOCKED_SEAL_TIMEOUT:
                 names = ", ".join(receiver.info.name for receiver in self._state.locations.list_absent_receivers())

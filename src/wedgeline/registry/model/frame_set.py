@@ -52,6 +52,10 @@ def sort_unique_rows(rows: Rows) -> Rows:
     return rows if bitmaps.is_ascending(rows["number"]) else rows[np.unique(rows["number"], return_index=True)[1]]
 
 
+def count_bytes(rows: Rows) -> int:
+    return int(rows["size"].sum(dtype=np.int64))
+
+
 def select_rows(rows: Rows, numbers: BitMap) -> Rows:
     """`rows` is sorted, and has a row for each of `numbers`."""
     if len(numbers) == len(rows):
@@ -258,9 +262,10 @@ class FrameSet:
             return 0
         return max(frame_count - self.compute_accepted_extent(), 0)
 
-    def add_rows(self, rows: Rows, numbers: BitMap) -> int:
-        """`rows` is sorted and unique, and `numbers` holds its frame numbers. Return the bytes of the new frames."""
-        new_bytes = int(select_rows(rows, numbers - self.saved)["size"].sum(dtype=np.int64))
+    def add_rows(self, rows: Rows, numbers: BitMap, byte_count: int) -> int:
+        """`rows` is sorted and unique, and has these `numbers` and `byte_count`. Return the bytes of the new frames."""
+        has_repeats = numbers.intersect(self.saved)
+        new_bytes = count_bytes(select_rows(rows, numbers - self.saved)) if has_repeats else byte_count
         self.rows.put_rows(rows, numbers)
         self.saved |= numbers
         self.saved_bytes += new_bytes

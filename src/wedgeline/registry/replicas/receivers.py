@@ -314,6 +314,12 @@ class Receivers:
         inventory = receiver.inventory if receiver.staged_inventory is None else receiver.staged_inventory
         for series, numbers in added:
             bitmaps.add_numbers(inventory, series, numbers)
+        # `withdraw_copies` has removed and marked the copies of a `Drop` already.
+        withdrawn_series = {
+            series
+            for series, numbers in removed
+            if numbers <= receiver.dropping.get(series, BitMap()) and not receiver.stores_any(series, numbers)
+        }
         for series, numbers in removed:
             bitmaps.remove_numbers(inventory, series, numbers)
             bitmaps.remove_numbers(receiver.dropping, series, numbers)
@@ -321,6 +327,9 @@ class Receivers:
             return
         self._detect_lost_frames(receiver, dict(removed))
         for series, numbers in removed:
+            if series in withdrawn_series:
+                self._locations.updated_collection_ids.add(series.collection_id)
+                continue
             is_dropped = numbers <= receiver.issued_drops.get(series, BitMap())
             self._locations.mark_dirty(series, numbers, may_have_lost_copy=not is_dropped)
         for series, numbers in added:

@@ -1,0 +1,113 @@
+"""With 192 receivers, the coordinator's work follows the changes, and not the number of messages."""
+
+import itertools
+from unittest import mock
+
+import pytest
+
+from tests.unit.registry.harness import REPAIR_DELAY, Harness
+from wedgeline.protocol import control
+from wedgeline.protocol.records import Series
+from wedgeline.registry.model.inventory import Locations
+from wedgeline.registry.replicas.trimming import Trimmer
+from wedgeline.registry.replicas.unreported import UnreportedFrames
+
+RECEIVER_COUNT = 192
+
+
+@pytest.fixture
+def harness():
+    harness = Harness("abcdef" * (RECEIVER_COUNT // 6))
+    harness.advance_time(1)
+    return harness
+
+
+def record_calls(cls, name):
+    return mock.patch.object(cls, name, autospec=True, side_effect=getattr(cls, name))
+
+
+def get_sync_intervals(harness):
+    return {round(receiver.directive.sync_interval, 3) for receiver in harness.receivers if receiver.is_running}
+
+
+def test_small_cluster_keeps_the_short_sync_interval():
+    harness = Harness()
+    harness.advance_time(1)
+    assert get_sync_intervals(harness) == {0.2}
+
+
+def test_syncs_are_slow_unless_a_takeover_or_a_seal_waits_for_them(harness, admin, run):
+    sender = harness.create_client()
+    sender.open_session(run)
+    assert get_sync_intervals(harness) == {0.8}
+    sender.disconnect()
+    harness.wait_until(lambda: get_sync_intervals(harness) == {0.2})
+    harness.wait_until(lambda: get_sync_intervals(harness) == {0.8})
+    assert not harness.active_node.core.machine.sessions.active
+    harness.restart_coordinator()
+    harness.advance_time(0.2)
+    assert get_sync_intervals(harness) == {0.2}
+    harness.wait_until(lambda: get_sync_intervals(harness) == {0.8})
+
+
+def test_drain_restores_the_short_sync_interval(harness, admin, run):
+    admin.save_frames(run, range(10))
+    admin.wait_for_reply(control.DrainReceiver("receiver-0", False))
+    harness.wait_until(lambda: get_sync_intervals(harness) == {0.2})
+
+
+def test_silence_timeout_is_longer_by_the_added_interval(harness):
+    harness.receivers[0].is_running = False
+    receiver = harness.active_node.core.machine.state.locations.receivers["receiver-0"]
+    assert 2.35 < harness.wait_until(lambda: not receiver.is_up) < 2.7
+
+
+def stream_frames(harness, admin, run, session_id, step_count, copy_count):
+    """Store and report one frame in each step of 0.05 s."""
+    for number in range(step_count):
+        harness.store_frames(run, session_id, [number], range(number, number + copy_count))
+        admin.report_frames(session_id, [number])
+        harness.advance_time(0.05)
+
+
+def test_new_frames_are_assessed_together_and_once(harness, admin, run):
+    session_id = admin.open_session(run)
+    with record_calls(Locations, "_assess_slice") as assess_slice:
+        stream_frames(harness, admin, run, session_id, 60, 2)
+    assert assess_slice.call_count <= 6
+    harness.advance_time(1.5)
+    status = admin.get_status(run)
+    assert (status.uncounted_record_count, status.under_replicated_frame_count, status.lost_frame_count) == (0, 0, 0)
+
+
+def test_new_frame_with_one_copy_is_counted_and_repaired(harness, admin, run):
+    session_id = admin.open_session(run)
+    stream_frames(harness, admin, run, session_id, 1, 1)
+    harness.wait_until(lambda: admin.get_status(run).under_replicated_frame_count == 1, timeout=1.5)
+    harness.wait_until(lambda: len(harness.list_holders(Series(run.frame_set_id, session_id), 0)) == 2)
+
+
+def test_surplus_copies_of_an_open_session_are_trimmed_together(harness, admin, run):
+    harness.advance_time(REPAIR_DELAY)
+    session_id = admin.open_session(run)
+    with record_calls(Trimmer, "_end_trim") as end_trim:
+        stream_frames(harness, admin, run, session_id, 80, 3)
+    assert end_trim.call_count <= 2
+    series = Series(run.frame_set_id, session_id)
+    harness.wait_until(lambda: all(len(harness.list_holders(series, number)) == 2 for number in range(80)))
+
+
+def test_return_of_many_receivers_counts_the_unreported_frames_once(harness, admin, run):
+    session_id = admin.open_session(run)
+    harness.store_frames(run, session_id, range(10), [0, 1])
+    harness.advance_time(0.4)
+    stopped_receivers = harness.receivers[::6]
+    for receiver in stopped_receivers:
+        receiver.stop()
+    assert admin.get_cluster_status().under_replicated_record_count == 10
+    with record_calls(UnreportedFrames, "_find_single_copies") as find_single_copies:
+        for receiver in itertools.chain(stopped_receivers, stopped_receivers):
+            receiver.is_running = True
+            receiver.sync()
+        assert admin.get_cluster_status().under_replicated_record_count == 0
+    assert find_single_copies.call_count == 1
