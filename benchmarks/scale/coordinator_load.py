@@ -64,7 +64,7 @@ class ModelledSender:
         self.session_id, self.report_count = session_id, 0
         self._registry, self._partition = registry, partition
         self._unreported_numbers, self._receipt_position = [], Position()
-        self._is_urgent, self._frame_extent = False, 0
+        self._is_urgent, self._has_backlog, self._frame_extent = False, False, 0
         self._saved_frames = BitMap()
         self._report_interval = compute_report_interval(SenderSettings.report_interval, partition.count)
         self._changed = asyncio.Event()
@@ -74,7 +74,8 @@ class ModelledSender:
         self._frame_extent = max(self._frame_extent, number + 1)
         self._saved_frames.add(number)
         bounds = number // WEDGE_SIZE * WEDGE_SIZE, (number // WEDGE_SIZE + 1) * WEDGE_SIZE
-        self._is_urgent |= self._saved_frames.range_cardinality(*bounds) == self._partition.count_frames(*bounds)
+        if not self._has_backlog:
+            self._is_urgent |= self._saved_frames.range_cardinality(*bounds) == self._partition.count_frames(*bounds)
         self._changed.set()
 
     async def send_report(self):
@@ -83,7 +84,7 @@ class ModelledSender:
         fields = {"receipt_position": self._receipt_position, "frame_extent": self._frame_extent, "stripe_size": 1}
         receipt = await self._registry.call(control.ReportFrames(self.session_id, table, is_deferrable=True, **fields))
         self._receipt_position, self._is_urgent = receipt.position, self._is_urgent or receipt.is_report_awaited
-        self.report_count += 1
+        self.report_count, self._has_backlog = self.report_count + 1, receipt.has_backlog
 
     async def run_forever(self):
         while True:
@@ -224,7 +225,6 @@ class MainJobLoad:
         registry, run_id, cursor = self._connect_client(), self._run.run_id, self._commit_count
         while True:
             status = (await self._measure_call("status", registry, control.GetRunStatus(run_id, 100))).status
-            assert not status.lost_frame_count
             await registry.call(control.GetResult(run_id, status.watermark))
             cursor += len((await registry.call(control.ListResults(run_id, cursor, 0))).results)
             await registry.call(control.GetFrameTable(run_id, status.saved_frame_count - 2 * FRAME_RATE, 1))
@@ -282,7 +282,9 @@ class MainJobLoad:
         if self._shape.loses_domain:
             figures |= await self._measure_phase("repair", self._lose_domain())
         assert not self._count_single_copies(self._frame_count - FRAME_RATE)
-        figures["takeovers"] = (await self._admin.call(control.GetClusterStatus())).status.epoch - 1
+        status = (await self._admin.call(control.GetClusterStatus())).status
+        assert not status.lost_record_count
+        figures["takeovers"] = status.epoch - 1
         for task in self._tasks:
             task.cancel()
         return figures

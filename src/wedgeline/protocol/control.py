@@ -999,6 +999,7 @@ class ReportReceipt(Message, frozen=True):
     is_report_awaited: bool = False  # A call waits for the next report, so the sender should not delay it.
     # If the run has several partitions, this roaring bitmap holds the recent gaps of all of them.
     failed_frames: bytes | None = None
+    has_backlog: bool = False  # Wedges are waiting for workers, so no worker is waiting for the next report.
 
 
 class GetFrameTable(Message, frozen=True):

@@ -146,6 +146,7 @@ class SenderCore:
         self._is_reopened = False
         self._is_close_unreported = False  # The last session was sealed or ended when idle, so a close needs a request.
         self._idle_request_time = math.inf  # At this time, the core requests a session without having a frame for it.
+        self._has_backlog = False  # This is the flag of the last receipt.
         self._has_recent_failures = False  # The last receipt has listed failed frames of any partition.
         self._is_report_urgent = self._was_report_last = self._is_report_awaited = False
         # Senders of other partitions may propose another stripe size. The registry keeps the first.
@@ -440,7 +441,8 @@ class SenderCore:
         self._resolve_batch(batch, None)
         size = self._run.wedge_size
         first, last = batch.numbers[0] // size * size, batch.numbers[-1] // size * size
-        self._is_report_urgent |= len(batch.numbers) >= size or any(map(self._has_saved_share, {first, last}))
+        if not (self._has_backlog and self._settings.partition.count > 1):
+            self._is_report_urgent |= len(batch.numbers) >= size or any(map(self._has_saved_share, {first, last}))
 
     def _has_saved_share(self, first_frame: int) -> bool:
         """Return whether each frame that this sender's partition has in the wedge from `first_frame` on is saved."""
@@ -668,7 +670,7 @@ class SenderCore:
             self._registry_progress_time = self._now
             self._enqueue_announced_batches()
             self._is_report_awaited = reply.is_report_awaited
-            self._has_recent_failures = reply.failed_frames is not None
+            self._has_backlog, self._has_recent_failures = reply.has_backlog, reply.failed_frames is not None
             if reply.failed_frames and self._settings.is_shedding:
                 frames = decode_bitmap(reply.failed_frames) - self._pending_numbers - self.ledger.saved_frames
                 self.queue.record_missing_frames(frames)

@@ -4,10 +4,12 @@ import itertools
 from unittest import mock
 
 import pytest
+from pyroaring import BitMap
 
 from tests.unit.registry.harness import REPAIR_DELAY, Harness
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
+from wedgeline.registry.model import inventory
 from wedgeline.registry.model.inventory import Locations
 from wedgeline.registry.replicas.trimming import Trimmer
 from wedgeline.registry.replicas.unreported import UnreportedFrames
@@ -111,3 +113,22 @@ def test_return_of_many_receivers_counts_the_unreported_frames_once(harness, adm
             receiver.sync()
         assert admin.get_cluster_status().under_replicated_record_count == 0
     assert find_single_copies.call_count == 1
+
+
+def test_repeated_removal_of_a_dropped_copy_is_no_loss(harness, admin, run, monkeypatch):
+    """A receiver reports a copy as removed when it accepts the `Drop`, and again when it has executed that."""
+    series, receiver = Series(run.frame_set_id, admin.save_frames(run, range(10))), harness.receivers[2]
+    harness.advance_time(2)
+    monkeypatch.setattr(inventory, "ASSESSMENT_BUDGET", 0)
+    harness.advance_time(0.2)
+    receiver._reported[series] = BitMap([0])
+    receiver.sync()
+    assert admin.get_cluster_status().are_copies_counted
+
+
+def test_receipt_says_whether_wedges_are_waiting(harness, admin, run):
+    session_id = admin.open_session(run)
+    assert not admin.report_frames(session_id, range(9)).has_backlog
+    assert admin.report_frames(session_id, [9]).has_backlog
+    admin.claim_wedge()
+    assert not admin.report_frames(session_id).has_backlog

@@ -54,3 +54,12 @@ def test_failures_of_any_partition_restore_the_short_interval():
 def test_partition_counts_its_frames(partition):
     for start in range(0, 500, 37):
         assert partition.count_frames(start, start + 100) == sum(n in partition for n in range(start, start + 100))
+
+
+@pytest.mark.parametrize(("partition", "is_urgent"), [(Partition(), True), (Partition(0, 2), False)])
+def test_backlog_delays_only_the_reports_of_a_partitioned_run(partition, is_urgent):
+    harness = Harness(wedge_size=1, partition=partition)
+    harness.advance_time(0.5)
+    harness.answer_call(control.ReportReceipt(RECEIPT.position, has_backlog=True))
+    save_frame(harness, 0)
+    assert bool(harness.requests) == is_urgent

@@ -46,7 +46,8 @@ def record_report(
     state.parked.notify_topic(TopicKind.REPORT, frame_set.frame_set_id)
     is_report_awaited = progress.position < frame_set.awaited_report_position
     failed_frames = _encode_recent_failures(frame_set, record.frame_extent)
-    return control.ReportReceipt(state.batches.position, is_report_awaited, failed_frames)
+    has_backlog = all(run.ready for run in state.list_runs(frame_set) if run.parent is None)
+    return control.ReportReceipt(state.batches.position, is_report_awaited, failed_frames, has_backlog)
 
 
 def _encode_recent_failures(frame_set: FrameSet, frame_extent: int) -> bytes | None:

@@ -314,24 +314,18 @@ class Receivers:
         inventory = receiver.inventory if receiver.staged_inventory is None else receiver.staged_inventory
         for series, numbers in added:
             bitmaps.add_numbers(inventory, series, numbers)
-        # `withdraw_copies` has removed and marked the copies of a `Drop` already.
-        withdrawn_series = {
-            series
-            for series, numbers in removed
-            if numbers <= receiver.dropping.get(series, BitMap()) and not receiver.stores_any(series, numbers)
-        }
+        # The copies of a `Drop` have left the inventory at `withdraw_copies`. Their removal is no loss, however often
+        # the receiver reports it.
+        lost = [(series, numbers & inventory.get(series, BitMap())) for series, numbers in removed]
         for series, numbers in removed:
             bitmaps.remove_numbers(inventory, series, numbers)
             bitmaps.remove_numbers(receiver.dropping, series, numbers)
         if inventory is not receiver.inventory:
             return
         self._detect_lost_frames(receiver, dict(removed))
-        for series, numbers in removed:
-            if series in withdrawn_series:
-                self._locations.updated_collection_ids.add(series.collection_id)
-                continue
-            is_dropped = numbers <= receiver.issued_drops.get(series, BitMap())
-            self._locations.mark_dirty(series, numbers, may_have_lost_copy=not is_dropped)
+        for series, numbers in lost:
+            self._locations.updated_collection_ids.add(series.collection_id)
+            self._locations.mark_dirty(series, numbers, may_have_lost_copy=True)
         for series, numbers in added:
             self._locations.record_new_copies(receiver, series, numbers)
             self._sessions.adoption_series[series] = None
