@@ -28,6 +28,8 @@ from tests.support.registry_loss import (
     start_empty_registry,
     wait_for_earlier_records,
 )
+from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.archive.run_files import fetch_descriptor
 from wedgeline.audit.verification import verify_run
 from wedgeline.cluster_export import export
 from wedgeline.formats.added_metadata_files import read_added_metadata
@@ -286,3 +288,28 @@ def test_frames_that_were_sent_again_after_the_loss_of_their_file_survive_a_rese
     assert "frames 0-3 of run run" in purge_cluster(cluster, tmp_path, expected_status=1)
     assert export_cluster(cluster, tmp_path)["runs"]["run"]["gaps"] == []
     assert (purge_cluster(cluster, tmp_path), read_frames(tmp_path / "run")) == ({}, create_frames("run", range(4)))
+
+
+@pytest.mark.parametrize("has_dump", [True, False])
+def test_run_that_was_reprocessed_after_the_dump_keeps_its_first_exclusions(create_cluster, tmp_path, has_dump):
+    cluster = create_cluster(receiver_count=2)
+    with wedgeline.connect(cluster.config_path) as client:
+        source = create_run(client, "source", range(8), stages=[wedgeline.Stage("index", "index")])
+        source.exclude_frames([1], "ice")
+        run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
+        source.list_stages()[0].exclude_frames([2], "salt")
+        client.claim_wedge(source.processor).commit(b"result", hit_frames=[0, 2], is_complete=True)
+        with pytest.warns(UserWarning, match="only 1 wedges"):
+            again = source.reprocess("again", excluded_frames=[5], hits_only=True)
+        plain = source.reprocess("plain", keeps_exclusions=False)
+        source.exclude_frames([6], "later")
+        runs = [again, *again.list_stages(), plain, *plain.list_stages()]
+        expected_exclusions = {run.name: run.get_status().excluded_frames for run in runs}
+        assert [gap.first_frame for gap in expected_exclusions["again.index"]] == [1, 2, 3, 5]
+        descriptor = fetch_descriptor(client, again)
+    (root := tmp_path / "export").mkdir()
+    RunDirectory(root / "again", descriptor).claim()  # An archiver has got no further.
+    destroy_registry(cluster)
+    export_cluster(cluster, root, *["--dump", tmp_path / "old.dump"] * has_dump)
+    manifests = {name: open_directory(root / name).read_manifest() for name in expected_exclusions}
+    assert {name: manifest.excluded_frames for name, manifest in manifests.items()} == expected_exclusions

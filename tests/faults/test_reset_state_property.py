@@ -4,6 +4,7 @@ The seed chooses the workload, and the moments of dumps, of exports with and wit
 such source is recorded with the true state of its runs. Some directories are then lost, and come back from the backups.
 """
 
+import copy
 import itertools
 import random
 import shutil
@@ -36,10 +37,29 @@ REJECTION_REASON = "ice"
 
 class RunState(NamedTuple):
     step_index: int
-    labels: dict
     pause_reason: str | None
     rejected_frames: BitMap
     declared_count: int | None
+
+
+class Source(NamedTuple):
+    """What a dump or a set of directories has, by run id."""
+
+    states: dict
+    label_steps: dict  # Each value maps the run and its ancestors to the step before which it has their label changes.
+
+    def select_runs(self, run_ids):
+        return Source(*({key: each[key] for key in run_ids if key in each} for each in self))
+
+    def merge_label_steps(self):
+        steps = sorted(item for each in self.label_steps.values() for item in each.items())
+        return dict(steps)
+
+
+def list_ancestor_ids(infos, run_id):
+    """Return `run_id` and the ids of the runs from which it inherits labels, nearest first."""
+    source_id = infos[run_id].parent_run_id or infos[run_id].source_run_id
+    return [run_id, *(list_ancestor_ids(infos, source_id) if source_id else [])]
 
 
 def find_rejected_frames(exclusions):
@@ -47,27 +67,32 @@ def find_rejected_frames(exclusions):
 
 
 class Workload:
-    """A *source* maps run ids to the states that it has."""
-
     def __init__(self, cluster, client, generator, directory):
         self.cluster, self.client, self.generator, self.directory = cluster, client, generator, directory
         self.root, self.step_indexes = directory / "export", itertools.count()
         self.frames, self.values = {}, {}  # These are keyed by frame set id, and then by frame number.
         self.examined_frames = {}  # This maps a run id to the frames that its workers have seen, which are all hits.
-        self.exported, self.dumps, self.backups = {}, [], []  # The last two have pairs of a path and a source.
+        self.label_changes = []  # Each has its step index, the run's id and the value of "sample".
+        self.initial_rejections = {}  # This maps the id of a reprocessed run to the frames that it began without.
+        self.exported = Source({}, {})
+        self.dumps, self.backups = [], []  # They have pairs of a path and a source.
 
     def choose_run(self, is_original=False):
         runs = self.client.list_runs()
         return self.generator.choice([run for run in runs if not (is_original and run.info.original_run)])
 
+    def get_infos(self):
+        return {run.info.run_id: run.info for run in self.client.list_runs()}
+
     def record_source(self, runs):
-        source = {}
+        source, infos = Source({}, {}), self.get_infos()
         for run in runs:
             status = run.get_status()
             is_declared = status.is_finished and not status.is_frame_count_uncertain
-            source[run.info.run_id] = RunState(
-                next(self.step_indexes),
-                status.labels,
+            step_index = next(self.step_indexes)
+            source.label_steps[run.info.run_id] = dict.fromkeys(list_ancestor_ids(infos, run.info.run_id), step_index)
+            source.states[run.info.run_id] = RunState(
+                step_index,
                 status.pause_reason,
                 find_rejected_frames(status.excluded_frames),
                 status.frame_count if is_declared else None,
@@ -114,7 +139,8 @@ class Workload:
         run.exclude_frames([self.generator.choice(sorted(frames))], REJECTION_REASON)
 
     def set_labels(self):
-        self.choose_run().set_labels({"sample": f"{self.generator.getrandbits(32):x}"})
+        (run := self.choose_run()).set_labels({"sample": (value := f"{self.generator.getrandbits(32):x}")})
+        self.label_changes.append((next(self.step_indexes), run.info.run_id, value))
 
     def set_pause(self):
         reason = self.generator.choice([None, "check"])
@@ -126,7 +152,9 @@ class Workload:
         run.add_frame_metadata(number, {"delay": [value]})
 
     def reprocess_run(self):
-        self.choose_run(is_original=True).reprocess(f"again-{next(self.step_indexes)}")
+        run = self.choose_run(is_original=True).reprocess(f"again-{next(self.step_indexes)}")
+        for run_id, state in self.record_source([run, *run.list_stages()]).states.items():
+            self.initial_rejections[run_id] = state.rejected_frames
 
     def delete_run(self):
         """The next run can have the name again."""
@@ -145,15 +173,19 @@ class Workload:
         path = find_directories(self.root).get(run.info.run_id, self.root / f"{run.name}@{run.info.run_id}")
         list(create_slot(self.client, run, path, allows_incomplete=True).iter_outcomes())
         next(create_slot(self.client, run, path, is_final=True, allows_incomplete=True).iter_outcomes())
-        self.exported |= self.record_source([run])
+        for old, new in zip(self.exported, self.record_source([run]), strict=True):
+            old.update(new)
 
     def export_without_registry(self):
         export_cluster(self.cluster.config, self.root, self.client.registry.registry_id, job_count=1)
+        steps, infos = self.exported.merge_label_steps(), self.get_infos()
+        for run_id in infos:
+            self.exported.label_steps[run_id] = {key: steps.get(key, -1) for key in list_ancestor_ids(infos, run_id)}
 
     def take_backup(self):
         if self.root.exists():
             subprocess.run(["cp", "-a", self.root, path := self.directory / f"backup-{len(self.backups)}"], check=True)
-            self.backups.append((path, self.exported.copy()))
+            self.backups.append((path, copy.deepcopy(self.exported)))
 
     def take_step(self):
         changes = [self.create_run, self.finish_run, self.exclude_frame, self.set_labels, self.set_pause]
@@ -175,10 +207,22 @@ def find_directories(root):
     return {open_directory(path).descriptor.run_id: path for path in root.glob("[!.]*/")}
 
 
-def assert_run_states(workload, runs, sources):
+def find_known_sample(workload, runs, sources, run_id):
+    """Return the label that follows from the changes that `sources` have, in any of their runs."""
+    infos, steps = {run.info.run_id: run.info for run in runs}, [source.merge_label_steps() for source in sources]
+    for ancestor_id in list_ancestor_ids(infos, run_id):
+        last_step = max(each.get(ancestor_id, -1) for each in steps)
+        if values := [value for step, key, value in workload.label_changes if key == ancestor_id and step < last_step]:
+            return values[-1]
+    return infos[ancestor_id].name
+
+
+def assert_run_states(workload, runs, export_sources, backups=()):
+    """A backup that is copied after the last export adds to each directory only what it has of that directory."""
     paths = find_directories(workload.root)
     for run in runs:
         run_id, frame_set_id = run.info.run_id, run.info.frame_set_id
+        sources = [*export_sources, *(backup.select_runs([run_id]) for backup in backups)]
         directory = open_directory(paths[run_id])
         manifest, values = directory.read_manifest(), workload.values.get(frame_set_id, {})
         assert read_frames(directory.path) == workload.frames[frame_set_id]
@@ -188,12 +232,13 @@ def assert_run_states(workload, runs, sources):
         table = wedgeline.open_archive(directory.path).list_runs()[0].get_frame_table()
         assert False not in table["is_hit"].tolist()
         assert set(table["frame_number"][table["is_hit"].filled(False)]) <= workload.examined_frames.get(run_id, set())
-        if states := [source[run_id] for source in sources if run_id in source]:
+        assert manifest.labels == {"sample": find_known_sample(workload, runs, sources, run_id)}
+        rejected_frames = find_rejected_frames(manifest.excluded_frames) - manifest.find_gap_exclusions()
+        assert workload.initial_rejections.get(run_id, BitMap()) <= rejected_frames
+        if states := [source.states[run_id] for source in sources if run_id in source.states]:
             state = max(states)
-            assert (manifest.labels, manifest.pause_reason) == (state.labels, state.pause_reason)
-            assert (
-                state.rejected_frames <= find_rejected_frames(manifest.excluded_frames) - manifest.find_gap_exclusions()
-            )
+            assert manifest.pause_reason == state.pause_reason
+            assert state.rejected_frames <= rejected_frames
             if state.declared_count is not None:
                 assert (manifest.frame_count, manifest.is_frame_count_uncertain) == (state.declared_count, False)
 
@@ -213,10 +258,11 @@ def test_each_run_has_the_newest_state_of_any_source(create_cluster, tmp_path, s
     paths = find_directories(workload.root)
     for run_id in generator.sample(sorted(paths), len(paths) // 2):
         shutil.rmtree(paths[run_id])
-        workload.exported.pop(run_id, None)
 
-    sources = [workload.exported]
-    for dump_path, source in generator.sample([*workload.dumps, (None, {})], min(len(workload.dumps) + 1, 3)):
+    sources, backups = [workload.exported.select_runs(find_directories(workload.root))], []
+    for dump_path, source in generator.sample(
+        [*workload.dumps, (None, Source({}, {}))], min(len(workload.dumps) + 1, 3)
+    ):
         assert export_cluster(cluster.config, workload.root, None, dump_path, 1).problems == []
         assert_run_states(workload, runs, sources := [*sources, source])
     purge = purge_cluster(cluster.config, workload.root, job_count=1)
@@ -226,4 +272,4 @@ def test_each_run_has_the_newest_state_of_any_source(create_cluster, tmp_path, s
         for run_id, path in find_directories(backup_path).items():
             if run_id in paths:
                 subprocess.run(["cp", "-af", f"{path}/.", paths[run_id]], check=True)
-        assert_run_states(workload, runs, sources := [*sources, source])
+        assert_run_states(workload, runs, sources, backups := [*backups, source])

@@ -34,6 +34,7 @@ from wedgeline.jungfrau.calibration_run import get_calibration_run_name
 from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import MAX_CALL_CHUNK_COUNT
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
+from wedgeline.protocol.labels import find_label_changes
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, format_numbers
 from wedgeline.protocol.status import DISCARDED_REASON
@@ -168,12 +169,13 @@ def _fill_run(
 
 
 def _set_stage_labels(client: Client, run: Run, manifest: Manifest, stages: list[tuple[Stage, Manifest]]) -> None:
-    """Give each stage the labels in which it differed from its parent, unless its manifest lacks a later change."""
+    """Give each stage its own labels, and those in which it differs from its parent unless it lacks a later change."""
     for stage, stage_manifest in stages:
+        changes = dict(stage_manifest.label_records[0].changes) if stage_manifest.label_records else {}
         if stage_manifest.labels is not None and stage_manifest.label_version >= manifest.label_version:
-            labels, inherited = stage_manifest.labels, manifest.get_labels()
-            if changes := {key: labels.get(key) for key, _ in labels.items() ^ inherited.items()}:
-                client.get_run(control.format_stage_run_name(run.name, stage.name)).set_labels(changes)
+            changes |= find_label_changes(manifest.get_labels(), stage_manifest.labels)
+        if changes:
+            client.get_run(control.format_stage_run_name(run.name, stage.name)).set_labels(changes)
 
 
 def _add_frame_metadata(client: Client, run: Run, directory: RunDirectory, manifest: Manifest) -> list[str]:

@@ -231,6 +231,7 @@ class RunFiles:
             metadata_chunk_count=max(self._metadata_chunk_count, old.metadata_chunk_count),
             labels=status.labels,
             label_version=status.label_version,
+            label_records=exports.label_records,
             status_positions=(first_position, self._client.registry.seen_position),
         )
         # An archive has had each released frame, unless an earlier archive has it. An export has yet to copy those.

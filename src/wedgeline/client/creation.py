@@ -160,6 +160,7 @@ def _store_objects(
     timeout: float | None,
     source: control.RunInfo | None,
     on_stored: Callable[[], None] = lambda: None,
+    plan_exclusions: Callable[[control.CreateRun], Mapping[int, dict[str, bytes]]] = lambda _: {},
 ) -> control.CreateRun:
     """Store the attachments and the descriptors, and return `request` with their pointers and with `ids`."""
 
@@ -181,8 +182,10 @@ def _store_objects(
         return control.NewStage(ids.run_id, stage.name, stage.request.processor, stage.request.metadata_json, pointers)
 
     def store_descriptor(info: control.RunInfo) -> ObjectPointer:
-        payload = encode_descriptor(RunDescriptor.create(ids.registry_id, info, ids.creation_time))
-        return store_object(info.run_id, 0, payload, info.primaries)
+        descriptor = RunDescriptor.create(ids.registry_id, info, ids.creation_time)
+        if initial_exclusions := exclusions.get(info.run_id):
+            descriptor = msgspec.structs.replace(descriptor, initial_exclusions=initial_exclusions)
+        return store_object(info.run_id, 0, encode_descriptor(descriptor), info.primaries)
 
     creation = msgspec.structs.replace(
         request,
@@ -195,6 +198,7 @@ def _store_objects(
     frame_set_id = source.frame_set_id if source else ids.frame_set_id
     assert frame_set_id is not None
     infos = _convert_fields(creation).describe_runs(frame_set_id, ids.primaries, source)
+    exclusions = plan_exclusions(creation) if source else {}
     return msgspec.structs.replace(creation, descriptors=list(map(store_descriptor, reversed(infos))))
 
 
@@ -244,6 +248,9 @@ def register_run(
     def reserve_stage(stage: StageRequest) -> control.RunReservation:
         return reserve_run(stage.request.name, stage.attachments, stores_frames=False)
 
+    def plan_exclusions(creation: control.CreateRun) -> dict[int, dict[str, bytes]]:
+        return registry.call(control.PlanExclusions(creation), control.ExclusionPlan, timeout).frames
+
     views = _validate_attachments(attachments)
     if source:
         request = msgspec.structs.replace(request, source_run_id=source.run_id)
@@ -252,7 +259,16 @@ def register_run(
         reservation = reserve_run(request.name, views, stores_frames=source is None)
         try:
             creation = _store_objects(
-                records, reservation, reserve_stage, request, views, stages, timeout, source, renew_reservations
+                records,
+                reservation,
+                reserve_stage,
+                request,
+                views,
+                stages,
+                timeout,
+                source,
+                renew_reservations,
+                plan_exclusions,
             )
             return registry.call(creation, control.RunInfo, timeout)
         except RunNotFoundError:

@@ -14,6 +14,8 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.client.client import DEFAULT_WEDGE_SIZE
 from wedgeline.cluster_export.directories import is_version_directory
@@ -143,11 +145,16 @@ def read_catalog(
     known_runs = [*dumped_runs, *(each.descriptor for each in directories if not is_version_directory(each))]
     runs = {descriptor.run_id: descriptor for descriptor in known_runs if not is_unnamed(descriptor)}
     frame_set_ids = {descriptor.frame_set_id for descriptor in known_runs}
+    directory_ids = runs.keys() - {descriptor.run_id for descriptor in dumped_runs}
     for collection_id in collection_ids:  # A run precedes its frame set, whose long listing is then not needed here.
         is_known = collection_id in runs or collection_id in frame_set_ids
         if not is_known and (descriptor := _read_descriptor(source, collection_id)):
             runs[collection_id] = descriptor
             frame_set_ids.add(descriptor.frame_set_id)
+    for run_id in sorted(directory_ids.intersection(collection_ids)):
+        # A directory that an archiver has only claimed lacks the exclusions, and so does its descriptor.
+        if runs[run_id].source_run_id and (stored := _read_descriptor(source, run_id)) and stored.initial_exclusions:
+            runs[run_id] = replace(runs[run_id], initial_exclusions=stored.initial_exclusions)
     other_ids = []
     for collection_id in sorted(set(collection_ids) - runs.keys() - frame_set_ids):
         if any(len(select_frame_copies(copies)) for copies in source.iter_copies(collection_id)):

@@ -15,7 +15,7 @@ from wedgeline.protocol.records import ObjectPointer, Row
 from wedgeline.registry.dump import load_dump
 from wedgeline.registry.model.packed_parts import PartMissError, ReadPart
 from wedgeline.registry.runs.code_identity import describe_code_difference
-from wedgeline.registry.runs.labels import get_label_version, get_labels
+from wedgeline.registry.runs.labels import get_label_version, get_labels, list_label_records
 from wedgeline.registry.status.queries import describe_results
 
 PartReader = Callable[[ObjectPointer], bytes | None]
@@ -63,6 +63,7 @@ class DumpReader:
             pause_reason=run.record.pause_reason,
             labels=get_labels(self._state, run),
             label_version=get_label_version(self._state, run),
+            label_records=list_label_records(self._state, run),
             code_difference=describe_code_difference(run.record),
             status_positions=(position, position),
             lost_frames={LOST_REASON: copies.find_lost_frames()},

@@ -262,8 +262,9 @@ class _RegistryExporter:
         knowledge: dict[int, list[RunKnowledge]] = {}  # The lists are keyed by run id.
         for descriptor in entry.descriptors:
             with self._record_error(descriptor):
-                directory, inferred = self._claim_directory(entry, descriptor), infer_knowledge(descriptor, knowledge)
-                knowledge[descriptor.run_id] = [*self._collect_knowledge(directory), inferred]
+                directory = self._claim_directory(entry, descriptor)
+                knowledge[descriptor.run_id] = self._collect_knowledge(directory)
+                knowledge[descriptor.run_id].append(infer_knowledge(descriptor, knowledge))
                 directories.append(directory)
                 self._export_objects(directory)
         shared = list(itertools.chain(*knowledge.values()))

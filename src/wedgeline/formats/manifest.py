@@ -21,6 +21,7 @@ from wedgeline.formats.json_checksum import verify_json_checksum
 from wedgeline.formats.read_errors import read_unless_damaged
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
+from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.limits import validate_name
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import Gap
@@ -73,6 +74,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     # An operator has excluded these `gaps` for their content, so they stay excluded if they are found.
     rejected_gaps: list[tuple[int, int]] | msgspec.UnsetType = msgspec.UNSET
     migration_warnings: list[str] | msgspec.UnsetType = msgspec.UNSET  # Each says what a migration could not verify.
+    # `labels` follows from these records of the run and its ancestors, nearest first. They are unset before 0.4.3.
+    label_records: list[LabelRecord] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_recovered(self) -> bool:

@@ -56,6 +56,9 @@ class RunDescriptor(msgspec.Struct, frozen=True, kw_only=True):
     has_granted_ids: bool = False
     initial_labels: dict[str, str] = {}  # The run was created with these labels. A manifest has the current ones.
     import_origin: str | msgspec.UnsetType = msgspec.UNSET  # See `RunInfo`. It is unset before 0.4.2.
+    # A reprocessed run began with these exclusions, as roaring bitmaps by reason. Only its creator's descriptor on the
+    # receivers has them, since 0.4.3, because the registry does not keep them apart from later ones.
+    initial_exclusions: dict[str, bytes] | msgspec.UnsetType = msgspec.UNSET
 
     @classmethod
     def create(cls, registry_id: str, info: RunInfo, creation_time: float) -> Self:

@@ -5,8 +5,9 @@ source erases a fact by merely lacking it:
 - Exclusions, results and losses only ever add. A loss ends when the record is found intact.
 - A count is final only if a source has a declared count, no source is known to be newer, and no frame lies beyond it.
   Any other count is the highest known extent, and is marked as uncertain.
-- Labels have a version. A pause for a check holds, unless a source of a later registry position has none.
+- A pause for a check holds, unless a source of a later registry position has none.
 - A result covers the frames that were saved at its commit. Any other frame of its wedge is late, whenever it is found.
+- label_knowledge.py has the rules for labels.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -17,11 +18,14 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from wedgeline.formats.label_knowledge import LabelKnowledge, infer_labels, merge_labels
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
+from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.messages import Position
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.protocol.status import UNREPORTED_REASON, Gap
 
 FINISH_REASON = "its registry was lost"
@@ -88,6 +92,7 @@ class RunKnowledge:
     lost_frames: Reasons = field(default_factory=dict)
     migration_warnings: Sequence[str] = ()
     code_difference: str | None = None
+    label_records: Sequence[LabelRecord] = ()
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> Self:
@@ -116,6 +121,7 @@ class RunKnowledge:
             group_gaps(manifest.lost_frames),
             manifest.migration_warnings or (),
             manifest.code_difference or None,
+            manifest.label_records or (),
         )
 
     def find_uncovered_frames(self, wedge_size: int) -> BitMap:
@@ -159,10 +165,8 @@ def find_declared_count(knowledge: Sequence[RunKnowledge]) -> int | None:
     return count if count is not None and all(get_extent(each.saved_frames) <= count for each in knowledge) else None
 
 
-def select_newest_labels(knowledge: Sequence[RunKnowledge]) -> RunKnowledge:
-    """Return the first part of `knowledge` with the newest labels, or an empty one if none has labels."""
-    candidates = [each for each in knowledge if each.labels is not None]
-    return max(candidates, key=lambda each: each.label_version, default=RunKnowledge())
+def _list_labels(knowledge: Iterable[RunKnowledge]) -> list[LabelKnowledge]:
+    return [LabelKnowledge(each.labels, each.label_version, each.label_records) for each in knowledge]
 
 
 def _select_pause_source(knowledge: Sequence[RunKnowledge]) -> RunKnowledge:
@@ -172,13 +176,16 @@ def _select_pause_source(knowledge: Sequence[RunKnowledge]) -> RunKnowledge:
 
 
 def infer_knowledge(descriptor: RunDescriptor, known: Mapping[int, Sequence[RunKnowledge]]) -> RunKnowledge:
-    """Return what a run inherits if it has changed nothing. `known` is about the older runs, by run id."""
-    source = select_newest_labels(known.get(descriptor.parent_run_id or descriptor.source_run_id or 0, ()))
-    exclusions: Reasons = {}
+    """Return what a run has by its creation and by inheritance. `known` is about it and the older runs, by run id."""
+    source_id = descriptor.parent_run_id or descriptor.source_run_id or 0
+    labels = infer_labels(descriptor, *(_list_labels(known.get(key, ())) for key in (descriptor.run_id, source_id)))
+    exclusions = {reason: decode_bitmap(data) for reason, data in (descriptor.initial_exclusions or {}).items()}
     for parent in known.get(descriptor.parent_run_id or 0, ()):
         for reason, frames in parent.exclusions.items():
             exclusions[reason] = exclusions.get(reason, BitMap()) | frames
-    return RunKnowledge(exclusions=exclusions, labels=(source.labels or {}) | descriptor.initial_labels)
+    return RunKnowledge(
+        exclusions=exclusions, labels=labels.labels, label_version=labels.version, label_records=labels.records
+    )
 
 
 def create_manifest(
@@ -217,6 +224,7 @@ def create_manifest(
     exclusions += [select_reasons(each.gap_exclusions, unsaved_frames | late_frames) for each in own]
     gaps = assign_reasons(absent_frames - saved_frames, [*gap_reasons, {ABSENT_REASON: absent_frames}])
     pause_source = _select_pause_source(own)
+    labels = merge_labels(descriptor.run_id, _list_labels(own), _list_labels(shared))
     return Manifest(
         descriptor=descriptor,
         frame_count=frame_count,
@@ -238,8 +246,9 @@ def create_manifest(
         pause_reason=pause_source.pause_reason,
         status_positions=pause_source.status_positions or UNSET,
         migration_warnings=list(dict.fromkeys(text for each in own for text in each.migration_warnings)) or UNSET,
-        labels=select_newest_labels(own).labels,
-        label_version=select_newest_labels(own).label_version,
+        labels=labels.labels,
+        label_version=labels.version,
+        label_records=list(labels.records) or UNSET,
         conflicting_frames=list_intervals(undecided_frames),
         confirmed_frames=list_intervals(found.confirmed_frames),
     )

@@ -9,7 +9,7 @@ import msgspec
 from pyroaring import BitMap
 
 from wedgeline.archive.losses import LostRecords, iter_readable
-from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.client.archive_reader import ArchiveReadError, NoResultsError
 from wedgeline.client.client import Client
 from wedgeline.client.readable_run import ReadableRun, Result
 from wedgeline.client.result_groups import Groups, ResultGrouper
@@ -92,11 +92,15 @@ class _RunCursor:
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
             self._update_gaps(status)
             self._list_moved_entries()
-            if not self._is_drained:
+            if self._may_have_unread_results():
                 self._list_new_entries(status.completed_wedge_count)
         except RunNotFoundError:
             if not self._is_drained:  # A drained run can be deleted during the merge.
                 raise
+
+    def _may_have_unread_results(self) -> bool:
+        """A lost result can return, from a backup or because its file reaches a copy after the manifest."""
+        return not self._is_drained or bool(self._lost_wedges)
 
     def _update_gaps(self, status: "RunStatus | ArchivedRunStatus") -> None:
         """`status` lists no gap. A drained run gets no new gap, so its gaps are read only if their size has changed."""
@@ -115,7 +119,7 @@ class _RunCursor:
     def iter_new_results(self) -> Iterator[tuple[Result, Groups | None]]:
         """Yield each result with the groups that it had when it was last yielded, or with None the first time."""
         status, self._status = self._status, None  # Each call needs its own `poll_run`.
-        if self._is_drained or status is None:
+        if status is None or not self._may_have_unread_results():
             return
         unreachable_wedges = BitMap()  # A receiver that is down may hold their results.
 
@@ -278,15 +282,19 @@ class _Merge:
             raise
 
     def iter_reports(self) -> Iterator[MergeStatistics]:
-        follows = self._follows
+        follows, is_cluster = self._follows, isinstance(self._source, Client)
+        # The files of a run reach a copy of an archive one at a time, and a selection can meet a new run at any poll.
+        may_lack_files = not is_cluster and bool(self._selection.where)
+        passing_errors = (UnavailableError, StorageError, NoResultsError) if may_lack_files else (UnavailableError,)
+        awaited_source = "the cluster" if is_cluster else "files"
         while True:
             outage_warnings: list[str] = []
             try:
                 self._update_runs()
-            except UnavailableError as error:
+            except passing_errors as error:
                 if not follows:
                     raise
-                outage_warnings.append(f"the selection of runs waits for the cluster: {error}")
+                outage_warnings.append(f"the selection of runs waits for {awaited_source}: {error}")
             previous_progress, report_time = self._get_progress(), time.monotonic() + BACKLOG_REPORT_INTERVAL
             for cursor, complete_poll in self._iter_polls(outage_warnings):
                 try:
@@ -294,10 +302,10 @@ class _Merge:
                         if follows and time.monotonic() >= report_time:
                             yield self._create_report(False, outage_warnings)
                             report_time = time.monotonic() + BACKLOG_REPORT_INTERVAL
-                except UnavailableError as error:
+                except passing_errors as error:
                     if not follows:
                         raise
-                    outage_warnings.append(f"the merge of run {cursor.run.name} waits for the cluster: {error}")
+                    outage_warnings.append(f"the merge of run {cursor.run.name} waits for {awaited_source}: {error}")
             progress = self._get_progress()
             is_drained = not outage_warnings and all(each.is_drained for each in progress.values())
             is_final = not follows or (is_drained and not self._selection.where)

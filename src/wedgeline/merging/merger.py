@@ -83,7 +83,8 @@ class _IndexedResult(NamedTuple):
 
 def get_half_set(run_name: str, wedge_index: int, crystal_index: int) -> int:
     """Return 0 or 1. `crystal_index` counts the crystals of the wedge's result from 0."""
-    return hashlib.blake2b(f"{run_name}/{wedge_index}/{crystal_index}".encode(), digest_size=8).digest()[0] & 1
+    plain_name = run_name.partition("@")[0]  # An archive adds "@ID" to a name that several runs have had.
+    return hashlib.blake2b(f"{plain_name}/{wedge_index}/{crystal_index}".encode(), digest_size=8).digest()[0] & 1
 
 
 class Merger:

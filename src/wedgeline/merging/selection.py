@@ -77,7 +77,11 @@ def _select_by_name(runs: Sequence[ReadableRun], pattern: str) -> set[ReadableRu
             return run.name
         return names.get((run.registry_id, run.info.parent_run_id)) or run.info.name.rpartition(".")[0]
 
-    return {run for run in runs if fnmatchcase(run.name, pattern) or fnmatchcase(get_parent_name(run), pattern)}
+    def is_match(name: str) -> bool:
+        """An archive adds "@ID" to a name that several runs have had. The plain name matches each of them."""
+        return fnmatchcase(name, pattern) or fnmatchcase(name.partition("@")[0], pattern)
+
+    return {run for run in runs if is_match(run.name) or is_match(get_parent_name(run))}
 
 
 def _can_have_crystals(run: ReadableRun) -> bool:

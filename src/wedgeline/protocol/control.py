@@ -21,6 +21,7 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.demand import GetWorkerDemand, WorkerDemand
 from wedgeline.protocol.groups import FrameGroup, GroupBy
+from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.limits import (
     ARCHIVE_LEASE_DURATION,
     MAX_ATTACHMENT_COUNT,
@@ -274,6 +275,18 @@ class CreateRun(Message, frozen=True):
             for stage in self.stages
         ]
         return [info, *stages]
+
+
+class PlanExclusions(Message, frozen=True):
+    """Reply: `ExclusionPlan`. The creator of a reprocessed run stores the reply in the descriptors."""
+
+    creation: CreateRun
+
+
+class ExclusionPlan(Message, frozen=True):
+    """The frames that the new runs will exclude at their creation, as roaring bitmaps by run id and reason."""
+
+    frames: dict[int, dict[str, bytes]]
 
 
 class FrameSetGrant(msgspec.Struct, frozen=True, array_like=True):
@@ -699,6 +712,7 @@ class ExportList(Message, frozen=True):
     own_frames: bytes = EMPTY_BITMAP  # The run's own directory in that archive must have these frames.
     own_generation: int = 0  # Its manifest had this generation. It is 0 until the directory has had a master file.
     linked_frames: bytes = EMPTY_BITMAP  # This bitmap has a frame of each wedge that may ever have had a link file.
+    label_records: list[LabelRecord] = []  # These are of the run and of the nearest runs from which it inherits.
 
 
 class GetLostRecords(Message, frozen=True):
@@ -1534,6 +1548,7 @@ WorkerRequest = (
 AdminRequest = (
     ReserveRun
     | RenewReservations
+    | PlanExclusions
     | CreateRun
     | RenewGrants
     | BindGrant
@@ -1593,6 +1608,7 @@ Reply = (
     | MembershipReply
     | RunInfo
     | RunReservation
+    | ExclusionPlan
     | GrantList
     | FinishReservation
     | EarlierBacklogs

@@ -10,6 +10,8 @@ import re
 import shlex
 from collections.abc import Iterable, Mapping
 
+import msgspec
+
 from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol.limits import MAX_NAME_LENGTH, validate_type
 
@@ -72,9 +74,23 @@ def validate_label_changes(changes: Mapping[str, str | None], parameter: str = "
     return {**dict.fromkeys(removed_keys), **labels}
 
 
+class LabelRecord(msgspec.Struct, frozen=True):
+    """The labels that one run has set or hidden itself, and the run from which it inherits the others."""
+
+    run_id: int
+    version: int  # It rises with each change that is made on this run.
+    source_run_id: int | None
+    changes: dict[str, str | None]
+
+
 def apply_label_changes(labels: Mapping[str, str], changes: Mapping[str, str | None]) -> dict[str, str]:
     """Return `labels` with `changes` merged in, sorted by key. The value None removes its key."""
     return {key: value for key, value in sorted({**labels, **changes}.items()) if value is not None}
+
+
+def find_label_changes(old_labels: Mapping[str, str], new_labels: Mapping[str, str]) -> dict[str, str | None]:
+    """Return the changes with which `apply_label_changes` turns `old_labels` into `new_labels`."""
+    return {key: new_labels.get(key) for key, _ in sorted(old_labels.items() ^ new_labels.items())}
 
 
 def match_labels(labels: Mapping[str, str], where: Mapping[str, str]) -> bool:

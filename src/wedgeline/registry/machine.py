@@ -200,6 +200,7 @@ class StateMachine:
             control.GetMembership: lambda _call, _request: control.MembershipReply(state.membership),
             control.ReserveRun: run_requests.reserve_run,
             control.RenewReservations: self.reconciler.orphans.renew_reservations,
+            control.PlanExclusions: run_requests.describe_exclusions,
             control.CreateRun: retention.create_run,
             control.RenewGrants: grant_issuer.renew_grants,
             control.BindGrant: grant_issuer.bind_grant,

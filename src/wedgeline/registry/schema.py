@@ -262,6 +262,7 @@ class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     has_pause_reason: bool = False
     metadata_chunk_count: int = 0
     label_version: int = 0
+    pause_checksum: int = 0  # This is the CRC-32 of the reason for the pause, or 0 without one.
 
 
 class DirectoryRecord(Record):

@@ -10,6 +10,7 @@ from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.run_knowledge import FoundFrames, RunKnowledge, create_manifest
 from wedgeline.protocol.control import RunInfo
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import Gap
 
@@ -149,6 +150,7 @@ def test_merge_keeps_every_field_of_a_manifest():
         "status_positions": (Position(1, 2), Position(1, 3)),
         "rejected_gaps": [(8, 8)],
         "migration_warnings": ["no checksum"],
+        "label_records": [LabelRecord(1, 3, None, {"sample": "lysozyme"})],
     }
     assert fields.keys() == set(Manifest.__struct_fields__)
     merged = knowledge.merge_manifests([Manifest(**fields), Manifest(descriptor=DESCRIPTOR)])
@@ -170,7 +172,6 @@ def test_newer_source_says_whether_the_count_is_final(declared_batch, is_uncerta
     assert (manifest.frame_count, manifest.is_frame_count_uncertain) == (6, is_uncertain)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A manifest does not say which labels are inherited")
 def test_stage_gets_a_label_correction_that_only_its_parent_has():
     old, new = (
         RunKnowledge(labels={"sample": text}, label_version=version) for version, text in enumerate(["old", "new"], 1)
@@ -178,3 +179,15 @@ def test_stage_gets_a_label_correction_that_only_its_parent_has():
     stage = msgspec.structs.replace(DESCRIPTOR, run_id=3, parent_run_id=1)
     known = [old, knowledge.infer_knowledge(stage, {1: [old, new]})]
     assert create_manifest(stage, known, known, FoundFrames()).labels == {"sample": "new"}
+
+
+@pytest.mark.parametrize("own_labels", [{}, {"note": "own"}, {"sample": "own"}])
+def test_stage_of_a_manifest_without_label_records_keeps_what_differs_from_its_parent(own_labels):
+    stage = msgspec.structs.replace(DESCRIPTOR, run_id=3, parent_run_id=1)
+    known = {
+        1: [RunKnowledge(labels={"sample": text}, label_version=version) for version, text in ((1, "old"), (3, "new"))],
+        3: [RunKnowledge(labels={"sample": "old"} | own_labels, label_version=2)],
+    }
+    for descriptor in (DESCRIPTOR, stage):
+        known[descriptor.run_id].append(knowledge.infer_knowledge(descriptor, known))
+    assert create_manifest(stage, known[3], known[1] + known[3], FoundFrames()).labels == {"sample": "new"} | own_labels

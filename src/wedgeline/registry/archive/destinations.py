@@ -23,6 +23,7 @@ from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.model.copies import NO_FRAMES, FrameCopies
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.runs.labels import list_label_records
 from wedgeline.registry.state import State
 
 MAX_LOCATION_COUNT = 32  # One frame set or run has at most this many exports. The oldest is forgotten.
@@ -259,6 +260,7 @@ class Destinations:
             bitmaps.serialize_bitmap(own_frames),
             own.generation if own else 0,
             bitmaps.serialize_bitmap(copies.links.numbers),
+            list_label_records(self._state, run),
         )
 
     def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:

@@ -5,6 +5,8 @@ grant, and a checksum of the frames that the master file lists. The files are cu
 frames of the directory give the same version, whichever events led there.
 """
 
+import zlib
+
 from msgspec.structs import replace
 
 from wedgeline.registry import bitmaps, schema
@@ -29,6 +31,7 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
         result_count=0 if is_export else len(run.completed),
         is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
         has_pause_reason=run.record.pause_reason is not None,
+        pause_checksum=zlib.crc32((run.record.pause_reason or "").encode()),
         label_version=get_label_version(state, run),
         metadata_chunk_count=len(frame_set.chunks.entries),
     )

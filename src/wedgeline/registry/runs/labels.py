@@ -8,16 +8,24 @@ Rules:
 - The limits of `protocol/labels.py` hold for each run together with what it inherits.
 """
 
+import itertools
 from collections.abc import Iterator, Mapping
 
 from wedgeline.protocol import control
-from wedgeline.protocol.labels import apply_label_changes, match_labels, validate_label_changes, validate_labels
+from wedgeline.protocol.labels import (
+    LabelRecord,
+    apply_label_changes,
+    match_labels,
+    validate_label_changes,
+    validate_labels,
+)
 from wedgeline.protocol.limits import validate_range
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.state import State
 
 MAX_OWN_KEY_COUNT = 1024  # A key stays hidden after its source has removed it, so hidden keys can accumulate.
+MAX_LISTED_RECORD_COUNT = 8  # This bounds a reply. The records of further ancestors are in their own directories.
 
 
 def _get_label_source(state: State, run: Run) -> Run | None:
@@ -42,6 +50,15 @@ def get_labels(state: State, run: Run | None) -> dict[str, str]:
 def get_label_version(state: State, run: Run) -> int:
     """Return a number that rises with each change to the labels of `run`, also one that restores earlier labels."""
     return max(member.record.label_version for member in _iter_label_chain(state, run))
+
+
+def list_label_records(state: State, run: Run) -> list[LabelRecord]:
+    """Return the records from which `get_labels` follows, nearest first, up to `MAX_LISTED_RECORD_COUNT`."""
+    return [
+        LabelRecord(each.run_id, each.record.label_version, source.run_id if source else None, dict(each.record.labels))
+        for each in itertools.islice(_iter_label_chain(state, run), MAX_LISTED_RECORD_COUNT)
+        for source in [_get_label_source(state, each)]
+    ]
 
 
 def has_labels(state: State, run: Run, where: Mapping[str, str]) -> bool:

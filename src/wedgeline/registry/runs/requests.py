@@ -13,6 +13,8 @@ from wedgeline.protocol.records import ID_COUNTER_BITS, decode_bitmap
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.frame_sets import pauses
 from wedgeline.registry.model.exclusions import BLOCK_SIZE
+from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.model.run import Run
 from wedgeline.registry.paging import take_page
 from wedgeline.registry.parking import PendingCall
 from wedgeline.registry.runs.exclusion import Excluder, plan_inherited_exclusions
@@ -24,6 +26,29 @@ EXCLUSION_REASON = "excluded by number"
 MAX_INITIAL_BITMAP_SIZE = 2 << 20  # This many bytes hold 16 million frames. The bitmap is stored in one transaction.
 MAX_INHERITED_SIZE = 1 << 20
 MAX_INHERITED_RECORD_COUNT = 512
+
+
+def _validate_initial_frames(request: control.CreateRun) -> None:
+    for name, data in (("non_hit_frames", request.non_hit_frames), ("excluded_frames", request.excluded_frames)):
+        if data is not None:
+            limits.validate_range(f"the size of {name}", len(data), 0, MAX_INITIAL_BITMAP_SIZE)
+            if frames := decode_bitmap(data):
+                limits.validate_range("frame number", frames.max(), 0, limits.MAX_FRAME_COUNT - 1)
+
+
+def _list_initial_exclusions(
+    request: control.CreateRun, frame_set: FrameSet, source: Run | None
+) -> list[tuple[str, BitMap]]:
+    """Return the frames that `request` itself excludes, with their reasons. The first reason of a frame counts."""
+    exclusions = []
+    if request.excluded_frames is not None:
+        exclusions.append((EXCLUSION_REASON, frame_set.select_possible_frames(decode_bitmap(request.excluded_frames))))
+    if request.non_hit_frames is not None:
+        non_hits = decode_bitmap(request.non_hit_frames) & frame_set.saved
+        if source:  # No result has classified a late frame, although one past a provisional count is not listed.
+            non_hits -= source.exclusions.gaps
+        exclusions.append((control.NON_HIT_REASON, non_hits))
+    return exclusions
 
 
 class RunRequests:
@@ -48,6 +73,20 @@ class RunRequests:
         frame_set_id = state.allocate_id() if request.reserves_frame_set_id else None
         return control.RunReservation(
             run_id, object_ids, state.list_active_receivers(), frame_set_id, state.head.registry_id, state.clock.wall
+        )
+
+    def describe_exclusions(self, _: PendingCall, request: control.PlanExclusions) -> control.Reply:
+        creation = request.creation
+        _validate_initial_frames(creation)
+        source, plan = self._state.get_run(creation.source_run_id or 0), self._plan_exclusions(creation)
+        for reason, frames in _list_initial_exclusions(creation, source.frame_set, source):
+            own = plan.setdefault(creation.run_id, {})
+            bitmaps.add_numbers(own, reason, frames - bitmaps.compute_union(own.values()))
+        return control.ExclusionPlan(
+            {
+                run_id: {reason: bitmaps.serialize_bitmap(frames) for reason, frames in exclusions.items() if frames}
+                for run_id, exclusions in plan.items()
+            }
         )
 
     def create_run(self, _: PendingCall, request: control.CreateRun) -> control.Reply:
@@ -123,17 +162,11 @@ class RunRequests:
 
     def _exclude_initial_frames(self, request: control.CreateRun) -> None:
         run, source = self._state.runs[request.run_id], self._state.runs.get(request.source_run_id or 0)
-        if request.excluded_frames is not None:
-            frames = run.frame_set.select_possible_frames(decode_bitmap(request.excluded_frames))
-            self._excluder.add_exclusion(run, frames, EXCLUSION_REASON)
-        if request.non_hit_frames is not None:
-            non_hits = decode_bitmap(request.non_hit_frames) & run.frame_set.saved
-            if source:  # No result has classified a late frame, although one past a provisional count is not listed.
-                non_hits -= source.exclusions.gaps
-            self._excluder.add_exclusion(run, non_hits, control.NON_HIT_REASON)
+        for reason, frames in _list_initial_exclusions(request, run.frame_set, source):
+            self._excluder.add_exclusion(run, frames, reason)
         if run.record.pause_reason == pauses.INCOMPLETE_REASON:
-            reason = pauses.get_doubt(source) if source else None
-            pauses.store_pause(self._state, run, reason is not None, reason)
+            doubt = pauses.get_doubt(source) if source else None
+            pauses.store_pause(self._state, run, doubt is not None, doubt)
 
     def _validate_new_run(self, request: control.CreateRun) -> None:
         state = self._state
@@ -148,11 +181,7 @@ class RunRequests:
             raise InvalidRequestError(f"run {request.name} inherits its labels; set others after its creation")
         limits.validate_range("metadata size", len(request.metadata_json), 0, limits.MAX_METADATA_SIZE)
         limits.validate_range("attachment count", len(request.attachments), 0, limits.MAX_ATTACHMENT_COUNT)
-        for name, data in (("non_hit_frames", request.non_hit_frames), ("excluded_frames", request.excluded_frames)):
-            if data is not None:  # An error must precede the creation of the run.
-                limits.validate_range(f"the size of {name}", len(data), 0, MAX_INITIAL_BITMAP_SIZE)
-                if frames := decode_bitmap(data):
-                    limits.validate_range("frame number", frames.max(), 0, limits.MAX_FRAME_COUNT - 1)
+        _validate_initial_frames(request)  # An error must precede the creation of the run.
         for name, pointer in request.attachments.items():
             limits.validate_name("attachment name", name)
             limits.validate_range(f"the size of attachment {name}", pointer.size, 0, limits.MAX_OBJECT_SIZE)
