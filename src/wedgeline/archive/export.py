@@ -155,7 +155,7 @@ def _export_once(
     frame_counts: dict[int, int] = {}
     written_sizes: dict[int, int] = {}
     with SlotPool(partial(_iter_outcomes, client.config, client.registry.registry_id, settings, destination)) as pool:
-        pool.start_slots(job_count if follow else min(job_count, status.wedge_count))
+        pool.start_slot_group(job_count if follow else min(job_count, status.wedge_count))
         for event in pool.iter_events():
             if isinstance(event, SlotExit) and event.exit_status:
                 raise WedgelineError(
