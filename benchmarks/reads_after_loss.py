@@ -2,7 +2,7 @@
 
 The cluster has real processes, and a model of the main job's traffic: frames of 10 kB are placed and read in stripes of
 ten, as images of 1.6 MB are, and several senders share each stripe. Readers wait `round_trip` seconds for each exchange
-with a receiver, and each write to a disk takes `write_seconds`. Receivers are paused at random, as on a busy
+between hosts, and each write to a disk takes `write_seconds`. Receivers are paused at random, as on a busy
 hypervisor. Every frame and result is compared.
 """
 
@@ -26,7 +26,7 @@ from wedgeline.__main__ import main as run_command
 from wedgeline.cluster.layout import format_config
 from wedgeline.cluster.local import LocalCluster
 from wedgeline.protocol import placement
-from wedgeline.rpc import read_blocks
+from wedgeline.rpc import read_blocks, registry_client
 from wedgeline.storage.segment import SegmentWriter
 from wedgeline.transport import connection
 
@@ -49,7 +49,20 @@ def add_delay(owner, name, seconds):
     setattr(owner, name, lambda *arguments: time.sleep(seconds) or function(*arguments))
 
 
-def send_frames(config_path, index, start_time, frame_rate, frame_count):
+def misplace_batches(share, generator):
+    """Make a sender start the preference list of `share` of its batches at a random receiver."""
+    get_preference_list = placement.Placement.get_preference_list
+
+    def rotate_list(*arguments):
+        receivers = get_preference_list(*arguments)
+        index = generator.randrange(len(receivers)) if generator.random() < share else 0
+        return receivers[index:] + receivers[:index]
+
+    placement.Placement.get_preference_list = rotate_list
+
+
+def send_frames(config_path, index, start_time, frame_rate, frame_count, misplaced_share):
+    misplace_batches(misplaced_share, random.Random(index))
     placement.STRIPE_SIZES = ((FRAME_SIZE + 1, STRIPE_SIZE),)
     partition = placement.Partition(index, SENDER_COUNT)
     with (
@@ -66,6 +79,7 @@ def process_wedges(config_path, is_new, round_trip, end_event, samples):
     read_blocks.BLOCK_SIZE = FRAME_SIZE
     add_delay(connection, "_connect_socket", 2 * round_trip)  # TCP's handshake, and the challenge.
     add_delay(connection.Connection, "send_part", round_trip)
+    add_delay(registry_client.RegistryClient, "call_any", 2 * round_trip)  # The second is that of etcd's quorum.
     while not end_event.is_set():
         with wedgeline.connect(config_path) as client:
             while not end_event.is_set():
@@ -135,6 +149,7 @@ def measure_reads(
     round_trip: float = 0.01,
     write_seconds: float = 0.0,
     pause_rate: float = 0.1,
+    misplaced_share: float = 0.0,
     directory: str = "/dev/shm",
 ):
     """Print the median, the 90th percentile and the maximum of each time, and the mean counts for a wedge."""
@@ -146,7 +161,9 @@ def measure_reads(
         run = client.create_run("run", "benchmark", expected_frame_count=frame_count)
         pids = [node.pid for node in cluster.get_nodes() if node.role == "receiver"]
         lost_pids, start_time = pids[::DOMAIN_COUNT], time.monotonic() + 8
-        tasks = [(send_frames, index, start_time, frame_rate, frame_count) for index in range(SENDER_COUNT)]
+        tasks = [
+            (send_frames, index, start_time, frame_rate, frame_count, misplaced_share) for index in range(SENDER_COUNT)
+        ]
         tasks += [(process_wedges, index % 2, round_trip, end_event, sample_queue) for index in range(reader_count)]
         processes = [
             context.Process(

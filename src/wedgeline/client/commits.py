@@ -70,6 +70,9 @@ def commit_results(
             requests[commit] = control.PermitResult(commit.request.wedge_index, commit.request.result)
         else:
             permits[commit] = b""
+    unpermitted = (commit for commit, request in requests.items() if isinstance(request, control.PermitResult))
+    if first_commit := next(unpermitted, None):  # A handshake takes three round trips, which the permit's can cover.
+        records.prepare_write(first_commit.request.result, run.primaries)
     if requests:
         permits |= _send_requests(registry, requests, timeout, is_deferrable)
     if not permits:

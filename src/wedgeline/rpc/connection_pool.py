@@ -4,6 +4,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import Executor, Future
 from typing import TypeVar
 
 from wedgeline.config import Credential
@@ -61,6 +62,7 @@ class ConnectionPool:
         self._lock = threading.Lock()
         self._idle: defaultdict[_Key, list[Connection]] = defaultdict(list)
         self._busy: dict[Connection, _Key] = {}
+        self._prepared: dict[_Key, Future[Connection]] = {}  # These are being opened, and no caller has taken them.
         self.is_closed = False
 
     def run_exchange(
@@ -114,6 +116,35 @@ class ConnectionPool:
                 raise UnavailableError("the client is closed")
             self._busy[connection] = receiver.name, registry_id
         return connection
+
+    def start_connection(self, receiver: Endpoint, registry_id: str, executor: Executor) -> Future[Connection]:
+        """Call `open_connection` on `executor`, unless `prepare_connection` has done that."""
+        with self._lock:
+            connecting = self._prepared.pop((receiver.name, registry_id), None)
+        return connecting or executor.submit(self.open_connection, receiver, registry_id, MAX_CONNECT_TIMEOUT)
+
+    def prepare_connection(self, receiver: Endpoint, registry_id: str, executor: Executor) -> None:
+        """Open an idle connection in the background, unless there is one."""
+        key = receiver.name, registry_id
+
+        def keep_unless_taken(connecting: Future[Connection]) -> None:
+            with self._lock:
+                if self._prepared.get(key) is not connecting:
+                    return
+                del self._prepared[key]
+            self.return_unused_connection(connecting)
+
+        with self._lock:
+            if self.is_closed or self._idle[key] or key in self._prepared:
+                return
+            connecting = executor.submit(self.open_connection, receiver, registry_id, MAX_CONNECT_TIMEOUT)
+            self._prepared[key] = connecting
+        connecting.add_done_callback(keep_unless_taken)
+
+    def return_unused_connection(self, connecting: Future[Connection]) -> None:
+        """`connecting` must be done."""
+        if not connecting.cancelled() and not connecting.exception():
+            self.return_connection(connecting.result(), is_reusable=True)
 
     def return_connection(self, connection: Connection, is_reusable: bool) -> None:
         """`is_reusable` says that the last reply has been read to its end."""

@@ -16,7 +16,7 @@ from wedgeline.protocol.codec import MessageParser
 from wedgeline.protocol.messages import unwrap_reply
 from wedgeline.protocol.placement import ReceiverInfo
 from wedgeline.protocol.records import Payload
-from wedgeline.rpc.connection_pool import MAX_CONNECT_TIMEOUT, ConnectionPool
+from wedgeline.rpc.connection_pool import ConnectionPool
 from wedgeline.transport.connection import Connection
 
 _REPLY_SIZE = 4096
@@ -65,9 +65,8 @@ class Transfer:
 
     def _connect(self) -> bool:
         if self._connecting is None:
-            arguments = self.receiver, self._registry_id, MAX_CONNECT_TIMEOUT
             try:
-                self._connecting = self._executor.submit(self._pool.open_connection, *arguments)
+                self._connecting = self._pool.start_connection(self.receiver, self._registry_id, self._executor)
             except RuntimeError:
                 if self._pool.is_closed:
                     raise UnavailableError("the client is closed") from None
@@ -124,12 +123,8 @@ class Transfer:
                 connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self._pool.return_connection(connection, is_reusable=False)
         elif self._connecting:
-            self._connecting.add_done_callback(self._return_unused_connection)
+            self._connecting.add_done_callback(self._pool.return_unused_connection)
             self._connecting.cancel()
-
-    def _return_unused_connection(self, connecting: Future[Connection]) -> None:
-        if not connecting.cancelled() and not connecting.exception():
-            self._pool.return_connection(connecting.result(), is_reusable=True)
 
 
 def wait_for_transfers(transfers: list[Transfer], timeout: float) -> set[Transfer]:

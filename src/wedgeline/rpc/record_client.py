@@ -30,7 +30,7 @@ from wedgeline.rpc.block_fetch import BlockFetch, Records
 from wedgeline.rpc.connection_pool import ConnectionPool
 from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.object_transfer import Transfer
-from wedgeline.rpc.object_upload import ObjectUpload, OutgoingObject, group_objects
+from wedgeline.rpc.object_upload import COPY_COUNT, ObjectUpload, OutgoingObject, group_objects
 from wedgeline.rpc.read_blocks import Block, split_into_blocks
 from wedgeline.rpc.receiver_health import ReceiverHealth, format_problems
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
@@ -160,6 +160,14 @@ class RecordClient:
         registry_id = self._get_membership().registry_id
         for group in group_objects(objects):
             self._write_group(registry_id, group, primaries, convert_timeout(timeout))
+
+    def prepare_write(self, pointer: ObjectPointer, primaries: Sequence[str]) -> None:
+        """Start to connect to the receivers of `pointer`, for a caller that has to wait for its permit."""
+        receivers: dict[str, ReceiverInfo] = {}  # The first candidate of each failure domain.
+        for receiver in self._list_write_candidates(pointer, primaries):
+            receivers.setdefault(receiver.failure_domain, receiver)
+        for receiver in list(receivers.values())[:COPY_COUNT]:
+            self.connections.prepare_connection(receiver, self._get_membership().registry_id, self._executor)
 
     def _write_group(
         self, registry_id: str, group: list[OutgoingObject], primaries: Sequence[str], timeout: float
