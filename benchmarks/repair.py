@@ -10,7 +10,7 @@ import cyclopts
 from benchmarks.harness import Stream, get_cpu_seconds, list_pids, start_cluster
 from wedgeline.audit.verification import verify_run
 
-RECEIVER_SETTINGS = {"buffer_pool": "512MiB", "scrub_rate": 0}
+RECEIVER_SETTINGS = {"buffer_pool": "1GiB", "scrub_rate": 0}
 
 
 def measure_repair(

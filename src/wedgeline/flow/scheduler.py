@@ -137,8 +137,6 @@ class Scheduler(Generic[_Operation]):
             if not operation.is_cancelled:
                 self._charge_operation(operation, reservation)
                 started.append(operation)
-                if operation.traffic_class is TrafficClass.REPAIR:
-                    self._repair_time = now
         return started
 
     def release_slot(self, operation: Operation) -> None:
@@ -148,6 +146,8 @@ class Scheduler(Generic[_Operation]):
 
     def finish_operation(self, operation: Operation, moved_bytes: int) -> None:
         self.release_slot(operation)
+        if moved_bytes and operation.traffic_class is TrafficClass.REPAIR:
+            self._repair_time = self._interval_end_time
         self._served_bytes[operation.key, bool(operation.reservation)] += moved_bytes - operation.size
         if operation.reservation:
             self._balances[operation.reservation] += operation.size - moved_bytes

@@ -13,7 +13,6 @@ from tests.unit.registry.large_states import BulkReceiver
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.placement import Partition, Placement
 from wedgeline.protocol.records import Series
-from wedgeline.receiver.registry_link import SYNC_INTERVAL
 from wedgeline.receiver.repair import THREAD_COUNT
 from wedgeline.registry.model.frame_set import ROW_TYPE
 
@@ -125,7 +124,7 @@ class RepairModel:
         for receiver in sorted(harness.receivers, key=lambda receiver: receiver.sync_time):
             if receiver.is_running and receiver.sync_time <= harness.now and may_sync():
                 receiver.sync()
-                receiver.sync_time = harness.now + SYNC_INTERVAL * self._random.uniform(0.8, 1)
+                receiver.sync_time = harness.now + receiver.directive.sync_interval * self._random.uniform(0.8, 1)
 
     def _move_bytes(self):
         """Share the links among the running tasks, in three rounds that each hand out what the last has left."""

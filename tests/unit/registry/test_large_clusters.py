@@ -11,6 +11,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
 from wedgeline.registry.model import inventory
 from wedgeline.registry.model.inventory import Locations
+from wedgeline.registry.replicas import unreported
 from wedgeline.registry.replicas.trimming import Trimmer
 from wedgeline.registry.replicas.unreported import UnreportedFrames
 
@@ -113,6 +114,24 @@ def test_return_of_many_receivers_counts_the_unreported_frames_once(harness, adm
             receiver.sync()
         assert admin.get_cluster_status().under_replicated_record_count == 0
     assert find_single_copies.call_count == 1
+
+
+def test_unreported_frames_of_a_silent_sender_are_not_counted_for_each_sync(harness, admin, run):
+    series = Series(run.frame_set_id, admin.open_session(run))
+    harness.store_frames(run, series.origin, range(10), [0, 1])
+    harness.advance_time(0.4)
+    for receiver in harness.receivers:
+        receiver.accepts_repair = False
+    harness.receivers[0].start(is_wiped=True)
+    harness.advance_time(1)
+    with mock.patch.object(unreported, "find_copies", side_effect=unreported.find_copies) as find_copies:
+        harness.advance_time(1)
+    assert 0 < find_copies.call_count <= 12
+    for receiver in harness.receivers:
+        receiver.accepts_repair = True
+    harness.wait_until(lambda: admin.get_cluster_status().under_replicated_record_count == 0)
+    harness.advance_time(1)
+    assert [len(harness.list_holders(series, number)) for number in range(10)] == [2] * 10
 
 
 def test_repeated_removal_of_a_dropped_copy_is_no_loss(harness, admin, run, monkeypatch):

@@ -92,8 +92,10 @@ class CopyPlanner:
         self._progress: dict[str, Progress] = {}
         self.byte_rate = RateMeter()
 
-    def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> None:
+    def collect_ended_tasks(self, target: Receiver, running_task_ids: list[int]) -> Inventory:
+        """Return the records that the ended tasks have copied to `target`."""
         clock = self._state.clock
+        copies: Inventory = {}
         self._record_progress(target, set(running_task_ids))
         if self._is_stalled(target):
             running_task_ids = []
@@ -103,6 +105,7 @@ class CopyPlanner:
                 frames = task.numbers & self._state.locations.get_released_frames(task.series.collection_id)
                 repeats = task.repeats | task.source.select_repeats(task.series, frames)
                 bitmaps.add_numbers(target.released_copies, task.series, frames - repeats)
+            bitmaps.add_numbers(copies, task.series, task.numbers & target.inventory.get(task.series, BitMap()))
             pair = (task.source.info.name, target.info.name)
             end_time, failure_count = self._backoffs.get(pair, (0.0, 0))
             if task.numbers <= target.inventory.get(task.series, BitMap()):
@@ -114,6 +117,7 @@ class CopyPlanner:
             if end_time <= clock.service:
                 backoff = compute_backoff(failure_count + 1, INITIAL_BACKOFF, MAX_BACKOFF)
                 self._backoffs[pair] = (clock.service + backoff, failure_count + 1)
+        return copies
 
     def _record_progress(self, target: Receiver, running_task_ids: set[int]) -> None:
         name, repaired_bytes = target.info.name, target.health.repaired_bytes if target.health else 0

@@ -70,12 +70,12 @@ class Reconciler:
 
     def plan_tasks(self, receiver: Receiver, request: SyncReceiver) -> list[ReplicaTask]:
         """`request` is a complete message that has just been applied, and is not a repeat."""
-        self.copier.collect_ended_tasks(receiver, request.running_task_ids)
+        self._unreported.record_copies(self.copier.collect_ended_tasks(receiver, request.running_task_ids))
         self.trimmer.collect_confirmations(receiver, request.running_task_ids, request.confirmed_task_ids)
         unclaimed_records = [
             self._sealer.single_copy_frames,
             self._sealer.single_copy_repeats,
-            self._unreported.find_repairable_frames(),
+            self._unreported.repairable_frames,
             *self._draining_records,
         ]
         return [
