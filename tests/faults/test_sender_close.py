@@ -173,7 +173,7 @@ def test_signal_handler_that_closes_the_sender_during_send_image_makes_that_call
     run = client.create_run("image-handler", None, image_format=wedgeline.ImageFormat(image.shape, "uint16"))
     sender = run.open_sender()
     sender.send_image(0, image)
-    monkeypatch.setattr(sender._image_writer, "_join_pieces", lambda *_: sender.close() or b"message")
+    monkeypatch.setattr("wedgeline.sender.images._Workspace._join_pieces", lambda *_: sender.close() or b"message")
     with pytest.raises(wedgeline.InvalidRequestError, match="the sender is closed"):
         sender.send_image(1, image)
     assert run.get_status().saved_frame_count == 1

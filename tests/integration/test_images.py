@@ -12,7 +12,7 @@ import wedgeline
 from tests.support import run_cli
 from wedgeline import ImageFormat, InvalidRequestError
 from wedgeline.formats.image_format import ImageEncoder
-from wedgeline.sender.native.thread_team import ThreadTeam
+from wedgeline.sender.native.thread_team import Job
 from wedgeline.synthetic.images import load_source
 from wedgeline.synthetic.integration import compute_result
 
@@ -110,7 +110,7 @@ def test_concurrent_callers_store_the_bytes_of_the_serial_encoder(client, dtype,
 def test_encoding_error_is_raised_by_its_call_and_leaves_the_sender_usable(client, monkeypatch):
     with (run := create_run(client)).open_sender() as sender:
         with monkeypatch.context() as patch, pytest.raises(MemoryError, match="error code -1"):
-            patch.setattr(ThreadTeam, "map_function", lambda *_, **__: [100, -1])
+            patch.setattr(Job, "get_results", lambda job: [100] * job.call_count + [-1])
             sender.send_image(0, create_image(0))
         sender.send_image(0, create_image(1))
     np.testing.assert_array_equal(next(run.iter_frames([0])).to_array(), create_image(1))

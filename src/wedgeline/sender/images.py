@@ -5,66 +5,100 @@ pool. From there on the image is a frame like any other. See journal/decisions/n
 """
 
 import ctypes
-import itertools
+from array import array
 from collections import deque
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from wedgeline.formats.compression import BLOCK_SIZE, get_max_blocks_size, load_encoder
+from wedgeline.formats.compression import BLOCK_SIZE, check_encoder_result, get_max_blocks_size, load_encoder
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
 from wedgeline.protocol.records import Payload
-from wedgeline.sender.native.primitives import libc
-from wedgeline.sender.native.thread_team import PIECE_SIZE, list_piece_sizes, load_thread_team
+from wedgeline.sender.native.thread_team import PIECE_SIZE, Job, list_piece_sizes, load_thread_team, pin_memory
 from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 from wedgeline.transport.shared_memory import get_address
 
 MAX_STRIPED_SIZE = 2 << 20  # An image message of up to this size shares a stripe with others.
-MAX_COPY_SIZE_WITH_GIL = 2 << 20  # The team copies this much in about 0.1 ms.
+MAX_BRIEF_COPY_SIZE = 2 << 20  # One core copies this much in about 0.1 ms.
 IMAGE_STRIPE_SIZE = 16  # This stripe size applies to payloads that would otherwise have a stripe each.
+
+
+class _Workspace:
+    """The jobs and the scratch buffer for one image at a time."""
+
+    def __init__(self, encoder: ImageEncoder) -> None:
+        self._piece_sizes = list_piece_sizes(encoder.image_size, PIECE_SIZE)
+        piece_count, element_size = len(self._piece_sizes), encoder.dtype.itemsize
+        self._team, self._encoder = load_thread_team(), encoder
+        self._jobs = [self._team.create_copy_job(piece_count)]
+        if encoder.is_compressed:
+            # Only the pages that are written take memory.
+            self._scratch = np.empty((piece_count, get_max_blocks_size(PIECE_SIZE)), np.uint8)
+            self._piece_addresses = array("q", [piece.ctypes.data for piece in self._scratch])
+            self._encode_piece = load_encoder(element_size, encoder.version)
+            self._jobs.append(job := Job(self._encode_piece, piece_count))
+            job.set_arguments(1, self._piece_addresses)
+            job.set_arguments(2, [size // element_size for size in self._piece_sizes])
+            job.set_arguments(3, [element_size] * piece_count)
+            job.set_arguments(4, [BLOCK_SIZE // element_size] * piece_count)
+
+    @property
+    def has_late_call(self) -> bool:
+        return not (self._jobs[0].is_finished and self._jobs[-1].is_finished)
+
+    def create_payload(self, header: bytes, image: NDArray[Any], pool: FramePool) -> Payload:
+        address, pin = image.ctypes.data, pin_memory(image)
+        source_addresses = range(address, address + image.nbytes, PIECE_SIZE)
+        if not self._encoder.is_compressed:
+            return self._join_pieces(header, source_addresses, self._piece_sizes, pin, pool)
+        job, addresses, owners = self._jobs[1], self._piece_addresses[:], [self._scratch]
+        job.set_arguments(0, source_addresses)
+        late_indexes = self._team.run_job(job, pin and (pin, self._scratch))
+        sizes = job.get_results()
+        for index in late_indexes:  # The late thread may still write to its part of the scratch buffer.
+            owners.append(piece := np.empty_like(self._scratch[0]))
+            arguments = job.get_arguments(index)
+            arguments[1] = addresses[index] = piece.ctypes.data
+            sizes[index] = self._encode_piece(*arguments)
+        check_encoder_result(min(sizes))
+        return self._join_pieces(header, addresses, sizes, owners, pool)
+
+    def _join_pieces(
+        self,
+        header: bytes,
+        addresses: Sequence[int],
+        sizes: Sequence[int],
+        owners: Sequence[object] | None,
+        pool: FramePool,
+    ) -> Payload:
+        prefix = self._encoder.create_prefix(header, size_sum := sum(sizes))
+        if (message_size := len(prefix) + size_sum) < MIN_POOLED_SIZE:
+            return b"".join([prefix, *map(ctypes.string_at, addresses, sizes)])
+        payload = pool.allocate_buffer(message_size)
+        payload[: len(prefix)] = prefix
+        target_address, is_brief = get_address(payload) + len(prefix), message_size <= MAX_BRIEF_COPY_SIZE
+        owners = owners and (owners, payload.obj)
+        self._team.copy_pieces(self._jobs[0], target_address, addresses, sizes, owners, is_brief)
+        return payload
 
 
 class ImageWriter:
     """Thread-safe."""
 
     def __init__(self, image_format: ImageFormat) -> None:
-        self.encoder = encoder = ImageEncoder(image_format)
-        self._piece_sizes = list_piece_sizes(encoder.image_size, PIECE_SIZE)
-        self._scratch_stride = get_max_blocks_size(PIECE_SIZE)
-        # There is one buffer for each concurrent caller. Only the pages that are written take memory.
-        self._idle_scratch_buffers: deque[NDArray[np.uint8]] = deque()
-        if encoder.is_compressed:
-            self._encode_piece = load_encoder(encoder.dtype.itemsize, encoder.version)
-        self._piece_lengths = [size // encoder.dtype.itemsize for size in self._piece_sizes]
+        self.encoder = ImageEncoder(image_format)
+        self._idle_workspaces: deque[_Workspace] = deque()  # There is one for each concurrent caller and late thread.
 
-    def create_payload(self, header: bytes, array: NDArray[Any], pool: FramePool) -> Payload:
-        """Return the message of a validated `array`, in memory that nobody else can change."""
+    def create_payload(self, header: bytes, image: NDArray[Any], pool: FramePool) -> Payload:
+        """Return the message of a validated `image`, in memory that nobody else can change."""
         if self.encoder.image_size <= PIECE_SIZE:
-            return self.encoder.create_message(header, array)
-        array = np.ascontiguousarray(array)
-        if not self.encoder.is_compressed:
-            piece_addresses = range(array.ctypes.data, array.ctypes.data + array.nbytes, PIECE_SIZE)
-            return self._join_pieces(header, piece_addresses, self._piece_sizes, pool)
-        try:
-            scratch = self._idle_scratch_buffers.pop()
-        except IndexError:
-            scratch = np.empty(len(self._piece_sizes) * self._scratch_stride, np.uint8)
-        scratch_address = scratch.ctypes.data
-        piece_addresses = range(scratch_address, scratch_address + len(scratch), self._scratch_stride)
-        piece_sizes = load_thread_team().map_function(
-            self._encode_piece,
-            itertools.count(array.ctypes.data, PIECE_SIZE),
-            piece_addresses,
-            self._piece_lengths,
-            itertools.repeat(array.itemsize),
-            itertools.repeat(BLOCK_SIZE // array.itemsize),
-        )
-        if min(piece_sizes) < 0:
-            raise MemoryError(f"the encoder failed with error code {min(piece_sizes)}")
-        payload = self._join_pieces(header, piece_addresses, piece_sizes, pool)
-        self._idle_scratch_buffers.append(scratch)
+            return self.encoder.create_message(header, image)
+        workspace = self._take_workspace()
+        payload = workspace.create_payload(header, np.ascontiguousarray(image), pool)
+        self._idle_workspaces.append(workspace)
         return payload
 
     def choose_stripe_size(self, message_size: int, wedge_size: int) -> int:
@@ -77,13 +111,13 @@ class ImageWriter:
             return min(IMAGE_STRIPE_SIZE, MAX_STRIPE_BYTES // message_size)
         return stripe_size
 
-    def _join_pieces(self, header: bytes, addresses: range, sizes: list[int], pool: FramePool) -> Payload:
-        prefix = self.encoder.create_prefix(header, sum(sizes))
-        if (message_size := len(prefix) + sum(sizes)) < MIN_POOLED_SIZE:
-            return b"".join([prefix, *map(ctypes.string_at, addresses, sizes)])
-        payload = pool.allocate_buffer(message_size)
-        payload[: len(prefix)] = prefix
-        target_addresses = itertools.accumulate(sizes, initial=get_address(payload) + len(prefix))
-        keeps_gil = message_size <= MAX_COPY_SIZE_WITH_GIL
-        load_thread_team().map_function(libc.memcpy, target_addresses, addresses, sizes, keeps_gil=keeps_gil)
-        return payload
+    def _take_workspace(self) -> _Workspace:
+        for _ in range(len(self._idle_workspaces)):
+            try:
+                workspace = self._idle_workspaces.pop()
+            except IndexError:  # Other callers have taken the remaining ones.
+                break
+            if not workspace.has_late_call:
+                return workspace
+            self._idle_workspaces.appendleft(workspace)
+        return _Workspace(self.encoder)

@@ -19,7 +19,7 @@ from wedgeline.sender.native.stream_writer import (
     StreamWriter,
     load_writer_kernel,
 )
-from wedgeline.sender.native.thread_team import load_team_kernels
+from wedgeline.sender.native.thread_team import load_team_kernels, release_finished_jobs
 from wedgeline.transport.poller import Poller
 
 # One stream checksums and sends 1 to 2 GB/s. See journal/measurements/tcp-tuning.md.
@@ -54,6 +54,7 @@ class _ReceiverStreams:
         self.writers[self.connected_indexes[0]].add_message(message, shared_load, frames)
 
     def release_sent_messages(self) -> None:
+        release_finished_jobs()  # A late thread of the team may have kept a caller's array alive.
         for writer in self.writers.values():
             writer.release_sent_messages()
 

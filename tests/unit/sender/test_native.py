@@ -1,8 +1,6 @@
 """The native threads of a sender, against what Python would compute and send."""
 
-import itertools
 import math
-import os
 import random
 import signal
 import socket
@@ -10,7 +8,6 @@ import subprocess
 import sys
 import weakref
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 
 import pytest
 
@@ -18,14 +15,10 @@ from tests.support import pause_process, wait_until
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
-from wedgeline.sender.native import thread_team
 from wedgeline.sender.native.frame_list import FrameList
-from wedgeline.sender.native.primitives import libc
 from wedgeline.sender.native.stream_writer import LOAD_PLACEHOLDER, TABLE_PLACEHOLDER_BYTE, SharedLoad, StreamWriter
-from wedgeline.sender.native.thread_team import ThreadTeam, copy_buffer
 from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 from wedgeline.transport.connection import Connection
-from wedgeline.transport.shared_memory import get_address
 
 SERIES = Series(2**40 - 1, 2**48 - 1)  # Its bytes resemble the placeholder of a table.
 LOAD = data.SenderLoad(0.25, math.inf, 0.1)
@@ -144,67 +137,3 @@ def test_released_view_is_an_error_and_no_crash():
     (view := memoryview(b"frame")).release()
     with pytest.raises(ValueError, match="released memoryview"):
         FrameList([0, 1], [b"frame", view], None)
-
-
-@pytest.mark.parametrize("size", [1, 2 << 20, 9_000_001])
-def test_copy_takes_a_read_only_source_of_any_size(size):
-    source, target = os.urandom(size), bytearray(size + 1)
-    copy_buffer(memoryview(target)[:size], memoryview(source))
-    assert target == source + b"\0"
-
-
-@pytest.mark.parametrize("thread_count", [1, 4])
-def test_each_call_of_concurrent_jobs_is_made_before_its_job_returns(thread_count):
-    team, piece_size = ThreadTeam(thread_count), 16 << 10
-
-    def run_jobs(seed):
-        generator = random.Random(seed)
-        for call_count in list(range(20)) * 20:
-            source = bytearray(generator.randbytes(8) * (call_count * piece_size // 8) + b"\0")
-            target = bytearray(len(source))
-            targets = range(get_address(target), get_address(target) + call_count * piece_size, piece_size)
-            sources, sizes = itertools.count(get_address(source), piece_size), itertools.repeat(piece_size)
-            assert team.map_function(libc.memcpy, targets, sources, sizes) == list(targets)
-            assert target == source
-
-    with ThreadPoolExecutor(3) as executor:
-        list(executor.map(run_jobs, range(3)))
-
-
-def test_fork_starts_a_team_of_its_own_and_both_processes_exit_cleanly():
-    program = """
-import os
-from wedgeline.sender.native.thread_team import copy_buffer
-
-def copy_frame():
-    copy_buffer(memoryview(target := bytearray(9_000_000)), memoryview(source := os.urandom(9_000_000)))
-    assert target == source
-    return len(os.listdir("/proc/self/task"))
-
-thread_count = copy_frame()
-if os.fork():
-    assert os.wait()[1] == 0
-assert copy_frame() == thread_count
-"""
-    subprocess.run([sys.executable, "-c", program], timeout=TIMEOUT, check=True)
-
-
-def test_threads_poll_long_only_while_jobs_follow_each_other_closely(monkeypatch):
-    team = ThreadTeam(1)
-    for pause, expected in [(0.0002, thread_team.LONG_SPIN_NANOSECONDS), (0.01, thread_team.SHORT_SPIN_NANOSECONDS)]:
-        monkeypatch.setattr(thread_team, "time", SimpleNamespace(monotonic=lambda pause=pause: pause))
-        assert [team._choose_spin_nanoseconds() for _ in range(50)][-1] == expected
-
-
-def test_team_shrinks_while_its_caller_waits_for_stalled_threads_and_then_recovers():
-    team = ThreadTeam(3)
-
-    def run_stalled_job():
-        """The caller usually claims the first call, and then waits for the thread that has the second."""
-        team.map_function(libc.usleep, [20_000, 40_000])
-        return round(team._wake_limit) == 0
-
-    wait_until(run_stalled_job)
-    for _ in range(2 * thread_team.RECOVERY_JOB_COUNT):
-        team._adapt_wake_limit(0)
-    assert team._wake_limit == 2

@@ -6,7 +6,7 @@ from typing import Any
 
 from llvmlite import ir
 
-from wedgeline.formats.kernels.builder import I32, I64, FunctionBuilder, Operand, Value
+from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE, I32, I64, FunctionBuilder, Operand, Value
 
 WORD_SIZE = 8
 PY_BUFFER_WORD_COUNT = 10  # `Py_buffer` is a part of the stable ABI. It starts with the address, owner and size.
@@ -81,3 +81,22 @@ def update_field(operation: str, structure: Value, field: IntEnum | int, value: 
     """Apply LLVM's atomic `operation`, such as "sub" or "xchg", and return the previous value."""
     pointer, builder = _get_field_pointer(structure, field), structure.builder
     return Value(builder, builder.atomic_rmw(operation, pointer, structure.convert_operand(value), "seq_cst"))
+
+
+def replace_field(structure: Value, field: IntEnum | int, expected: Operand, value: Operand) -> Value:
+    """Atomically store `value` if the field holds `expected`, and return whether it did."""
+    pointer, builder = _get_field_pointer(structure, field), structure.builder
+    outcome = builder.cmpxchg(pointer, structure.convert_operand(expected), structure.convert_operand(value), "seq_cst")
+    return Value(builder, builder.extract_value(outcome, 1))
+
+
+def order_loads(code: FunctionBuilder) -> None:
+    """Order every earlier load before every later access."""
+    code.arguments[0].builder.fence("acquire")
+
+
+def store_uncached(address: Value, vector: Value) -> None:
+    """Store a cache line without reading it first. An atomic update of any field publishes such stores."""
+    builder = address.builder
+    store = builder.store(vector.read(), builder.inttoptr(address.read(), vector.type.as_pointer()), CACHE_LINE_SIZE)
+    store.set_metadata("nontemporal", builder.module.add_metadata([I32(1)]))
