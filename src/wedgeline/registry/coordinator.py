@@ -65,7 +65,7 @@ class Coordinator:
         self._core = CoordinatorCore(node_name, settings, secrets.token_hex(16), member_count=len(self._peers) + 1)
         self._store = EtcdStore(config, node_name)
         self._toucher = HeadToucher(config, self._store, self._core.busy_monitor)
-        self._records = RecordClient(credential, self._get_membership)
+        self._records = RecordClient(credential, self._get_membership, get_down_names=self._get_down_names)
         self._listener = Listener(node_name, node.bind_host, node.port, credential, self._serve_connection)
         self._connections: dict[int, ClientConnection] = {}
         self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # The tasks are keyed by connection id.
@@ -320,6 +320,12 @@ class Coordinator:
     def _get_membership(self) -> Membership:
         machine = self._core.machine
         return machine.state.membership if machine else Membership(0, [])
+
+    def _get_down_names(self) -> frozenset[str]:
+        """The threads of part requests call this, so it copies the receivers in one step and changes nothing."""
+        machine = self._core.machine
+        receivers = list(machine.state.locations.receivers.values()) if machine else []
+        return frozenset(receiver.info.name for receiver in receivers if receiver.is_reported_down)
 
     async def _transfer_part(self, request: ReadPart | WritePart) -> None:
         pointer = request.pointer

@@ -1,10 +1,15 @@
 """Each answer tells its client which receivers are down."""
 
+import asyncio
+import contextlib
+
 import pytest
 
 from tests.unit.registry.harness import REPAIR_DELAY
+from wedgeline.cluster.local import LocalCluster
 from wedgeline.protocol import control
 from wedgeline.protocol.records import decode_bitmap
+from wedgeline.registry.coordinator import Coordinator
 
 
 @pytest.fixture
@@ -42,3 +47,15 @@ def test_successor_reports_the_receiver_that_was_down_and_not_those_that_it_awai
         receiver.stop()
     harness.restart_coordinator()
     assert list_down_names() == ["receiver-2"]
+
+
+def test_coordinator_tries_a_down_receiver_last_for_its_own_parts(harness, tmp_path):
+    async def sort_receivers():
+        coordinator = Coordinator(LocalCluster.create(tmp_path).config, "registry-0")
+        coordinator._core = harness.active_node.core
+        with contextlib.closing(coordinator._records) as records:
+            await coordinator._store.close()
+            return records._health.sort_receivers(receiver.info for receiver in harness.receivers)
+
+    harness.receivers[0].stop()
+    assert [receiver.name for receiver in asyncio.run(sort_receivers())] == ["receiver-1", "receiver-2", "receiver-0"]

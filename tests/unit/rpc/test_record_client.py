@@ -1,5 +1,6 @@
 """Reads against receivers that are modeled by a replacement of `run_exchange`."""
 
+import contextlib
 import io
 import random
 import threading
@@ -282,6 +283,31 @@ def test_frames_that_are_not_where_their_stripe_says_are_read_in_few_requests():
     model = ModelReceivers(payloads, lambda number: number // 1024)
     assert list(model.iter_records(1)) == list(enumerate(payloads))
     assert len(model.replies) <= 3 * 12 and max(len(rows) for _, rows in model.replies) <= 4096
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_one_pass_finds_every_copy_whatever_the_registry_reports(seed):
+    """Copies are anywhere, the down receivers are random, and other receivers than those refuse connections."""
+    generator = random.Random(seed)
+    receivers = create_receivers(generator.choice([2, 6, 50]))
+    dead_receivers = generator.sample(receivers, generator.randrange(len(receivers)))
+    down_names = frozenset(each.name for each in generator.sample(receivers, generator.randint(0, len(receivers))))
+    model = ModelReceivers([generator.randbytes(generator.randrange(40_000)) for _ in range(200)], int)
+    live_receivers = [each for each in receivers if each not in dead_receivers]
+    model.holders = [generator.choices(live_receivers, k=2) for _ in model.payloads]
+
+    def run_exchange(receiver, _, exchange, _registry_id):
+        if receiver in dead_receivers:
+            raise ConnectionRefusedError
+        return exchange(ModelConnection(model, receiver))
+
+    model.client = record_client.RecordClient(
+        Credential(Role.ADMIN, bytes(32)), lambda: Membership(1, receivers), get_down_names=lambda: down_names
+    )
+    model.client.connections.run_exchange = run_exchange
+    with contextlib.closing(model.client):
+        records = model.iter_records(generator.choice([1, 10, 1024]), timeout=600, check_missing=pytest.fail)
+        assert list(records) == list(enumerate(model.payloads))
 
 
 def test_long_stripe_of_large_frames_is_read_in_bounded_parts():

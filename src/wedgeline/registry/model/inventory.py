@@ -156,6 +156,11 @@ class Receiver:
         return self.liveness is Liveness.AWAITED
 
     @property
+    def is_reported_down(self) -> bool:
+        """Whether clients should try it last. An awaited receiver is down only if it was before the takeover."""
+        return not (self.is_up or self.is_retired) and (self.is_known_down or not self.is_awaited)
+
+    @property
     def is_retrying_reads(self) -> bool:
         return self.is_up and bool(self.quarantined) and self.quarantine_deadline is not None
 
@@ -365,13 +370,9 @@ class Locations(ReplicaPolicy):
         return [receiver for receiver in self.receivers.values() if receiver.info.state == ReceiverState.DRAINING]
 
     def encode_down_receivers(self) -> bytes:
-        """Return `Answer.down_receivers`. An awaited receiver is down only if it was before the takeover."""
+        """Return `Answer.down_receivers`."""
         if self._down_receivers is None:
-            indexes = BitMap(
-                index
-                for index, receiver in enumerate(self.receivers.values())
-                if not (receiver.is_up or receiver.is_retired) and (receiver.is_known_down or not receiver.is_awaited)
-            )
+            indexes = BitMap(index for index, each in enumerate(self.receivers.values()) if each.is_reported_down)
             self._down_receivers = bitmaps.serialize_bitmap(indexes) if indexes else b""
         return self._down_receivers
 
