@@ -209,9 +209,15 @@ class IncomingEntry:
             return InvalidRequestError(f"record {min(conflicts)[0]} is already stored with different bytes")
         return None
 
-    def store_and_wait(self, is_repair: bool) -> None:
-        """Like `start_append`, but return when the entry is durable, or raise the error."""
-        outcome: Future[EntryLocation | WedgelineError] = Future()
-        self.start_append(is_repair, outcome.set_result)
-        if isinstance(error := outcome.result(), WedgelineError):
-            raise error
+    def store_entry(self, is_repair: bool) -> Future[None]:
+        """Like `start_append`. The future ends when the entry is durable, or with the error."""
+        write: Future[None] = Future()
+
+        def finish_write(outcome: EntryLocation | WedgelineError) -> None:
+            if isinstance(outcome, WedgelineError):
+                write.set_exception(outcome)
+            else:
+                write.set_result(None)
+
+        self.start_append(is_repair, finish_write)
+        return write

@@ -1,8 +1,10 @@
 """Copies, verifies and drops records, as the coordinator directs."""
 
 import logging
+from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from concurrent.futures import Future, wait
+from contextlib import AbstractContextManager, ExitStack
 from functools import partial
 
 from pyroaring import BitMap
@@ -22,8 +24,11 @@ from wedgeline.transport.connection import CONNECTION_ERRORS, Connection, descri
 
 logger = logging.getLogger(__name__)
 
-THREAD_COUNT = 4
+THREAD_COUNT = 4  # More transfers than this take a share of a full link that delays frames.
 BATCH_BYTES = 2 << 20
+# A task fetches its next batch while at most this many bytes wait for their sync, so a slow sync does not limit it.
+MAX_UNSYNCED_BYTES = 16 << 20
+COPY_POOL_SHARE = 0.25  # Forwarded frames need the same pool, so the unsynced batches may fill only this share of it.
 SOURCE_SILENCE_TIMEOUT = 5.0
 SOURCE_QUEUE_TIMEOUT = 20.0  # This timeout is below the coordinator's timeout for progress, which blames this receiver.
 
@@ -86,6 +91,21 @@ class Repairer:
             self._on_task_ended()
 
     def _copy_records(self, task: Copy) -> None:
+        """Return, or raise, only when every write has ended: the next message then lists all that the task stored."""
+        byte_limit = min(COPY_POOL_SHARE * self._context.copy_pool.size / THREAD_COUNT, MAX_UNSYNCED_BYTES)
+        writes: deque[tuple[int, Future[None]]] = deque()
+        try:
+            for write in self._iter_writes(task):
+                writes.append(write)
+                while sum(size for size, _ in writes) > byte_limit or (writes and writes[0][1].done()):
+                    writes.popleft()[1].result()
+            while writes:
+                writes.popleft()[1].result()
+        finally:
+            wait([future for _, future in writes])
+
+    def _iter_writes(self, task: Copy) -> Iterator[tuple[int, Future[None]]]:
+        """Fetch one batch at a time, start its write, and yield its size and that write."""
         source = self._context.admission.find_receiver(task.source)
         series, numbers = task.records.series, task.records.decode_numbers()
         registry_id = self._context.store.binding.registry_id
@@ -96,11 +116,22 @@ class Repairer:
                 return
             for batch_rows in _split_rows(rows):
                 fetch = partial(self._fetch_entry, series, batch_rows)
-                with self._run_operation(Resource.INBOUND_LINK, batch_rows):
-                    if entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch, registry_id):
-                        entry.store_and_wait(is_repair=True)
-                        self._context.add_total("repaired_bytes", entry.size)
+                with ExitStack() as operation:
+                    operation.enter_context(self._run_operation(Resource.INBOUND_LINK, batch_rows))
+                    if not (
+                        entry := self._connections.run_exchange(source, SOURCE_SILENCE_TIMEOUT, fetch, registry_id)
+                    ):
+                        continue
+                    write = entry.store_entry(is_repair=True)
+                    write.add_done_callback(partial(self._finish_write, operation.pop_all(), entry.size))
+                yield entry.size, write
             numbers -= BitMap(row[0] for row in rows)
+
+    def _finish_write(self, operation: ExitStack, size: int, write: Future[None]) -> None:
+        """The operation has lasted until now, so that its window also limits what repair queues for the disk."""
+        with operation:
+            if not write.exception():
+                self._context.add_total("repaired_bytes", size)
 
     def _run_operation(self, resource: Resource, rows: list[Row]) -> AbstractContextManager[object]:
         return self._context.scheduler.run_operation(TrafficClass.REPAIR, resource, sum(row[1] for row in rows))

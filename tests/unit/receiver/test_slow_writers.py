@@ -46,7 +46,7 @@ class ModelReceiver(contextlib.ExitStack):
         peer.settimeout(TIMEOUT / 4)
         arguments = series, pack_rows(get_rows(records)), stall_timeout, None if series.holds_frames else int
         return peer, self._executor.submit(
-            lambda: IncomingEntry(self, Connection(server), self.pool, *arguments).store_and_wait(is_repair=False)
+            lambda: IncomingEntry(self, Connection(server), self.pool, *arguments).store_entry(is_repair=False).result()
         )
 
     def read_records(self, series):
