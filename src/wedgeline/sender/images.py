@@ -17,6 +17,7 @@ from wedgeline.formats.compression import BLOCK_SIZE, check_encoder_result, get_
 from wedgeline.formats.image_format import ImageEncoder, ImageFormat
 from wedgeline.protocol.placement import MAX_STRIPE_BYTES, choose_stripe_size
 from wedgeline.protocol.records import Payload
+from wedgeline.sender.native.team_kernels import JobKind
 from wedgeline.sender.native.thread_team import PIECE_SIZE, Job, list_piece_sizes, load_thread_team, pin_memory
 from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 from wedgeline.transport.shared_memory import get_address
@@ -34,6 +35,7 @@ class _Workspace:
         piece_count, element_size = len(self._piece_sizes), encoder.dtype.itemsize
         self._team, self._encoder = load_thread_team(), encoder
         self._jobs = [self._team.create_copy_job(piece_count)]
+        self._long_join_kind = JobKind.FOLLOW_UP if encoder.is_compressed else JobKind.FIRST
         if encoder.is_compressed:
             # Only the pages that are written take memory.
             self._scratch = np.empty((piece_count, get_max_blocks_size(PIECE_SIZE)), np.uint8)
@@ -79,9 +81,10 @@ class _Workspace:
             return b"".join([prefix, *map(ctypes.string_at, addresses, sizes)])
         payload = pool.allocate_buffer(message_size)
         payload[: len(prefix)] = prefix
-        target_address, is_brief = get_address(payload) + len(prefix), message_size <= MAX_BRIEF_COPY_SIZE
+        target_address = get_address(payload) + len(prefix)
+        kind = JobKind.BRIEF if message_size <= MAX_BRIEF_COPY_SIZE else self._long_join_kind
         owners = owners and (owners, payload.obj)
-        self._team.copy_pieces(self._jobs[0], target_address, addresses, sizes, owners, is_brief)
+        self._team.copy_pieces(self._jobs[0], target_address, addresses, sizes, owners, kind)
         return payload
 
 

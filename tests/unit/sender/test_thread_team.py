@@ -15,8 +15,8 @@ import pytest
 from tests.support import wait_until
 from wedgeline.formats.image_format import ImageFormat
 from wedgeline.sender import images
-from wedgeline.sender.native import team_kernels, thread_team
-from wedgeline.sender.native.team_kernels import Team
+from wedgeline.sender.native import thread_team
+from wedgeline.sender.native.team_kernels import JobKind, Team
 from wedgeline.sender.native.thread_team import Job, ThreadTeam, copy_buffer, pin_memory, release_finished_jobs
 from wedgeline.sender.pool import FramePool
 from wedgeline.transport.shared_memory import get_address
@@ -54,17 +54,14 @@ class Preemption:
         return sum(job.words[0] == address for job, _ in thread_team._retained_jobs.copy().values())
 
 
-def get_field(team, field):
-    return ctypes.c_int64.from_address(team._address + 8 * field)
-
-
 @pytest.fixture
 def team(monkeypatch):
     """A team whose one thread sleeps, so that the next job wakes it."""
     team = ThreadTeam(2)
+    team.fields[Team.MEAN_CALL_TIME] = 10**12  # Such long calls deserve every thread.
     for module in (thread_team, images):
         monkeypatch.setattr(module, "load_thread_team", lambda: team)
-    wait_until(lambda: get_field(team, Team.SLEEPING_COUNT).value == 1)
+    wait_until(lambda: team.fields[Team.SLEEPING_COUNT] == 1)
     return team
 
 
@@ -155,11 +152,11 @@ def test_caller_waits_for_a_preempted_thread_and_works_alone_until_the_loss_is_m
     assert team.run_job(job, owners) == []
     assert job.is_finished and set(job.get_results()) - {threading.get_native_id()}
 
-    get_field(team, Team.BALANCE).value = -1
-    wait_until(lambda: get_field(team, Team.SLEEPING_COUNT).value == 1)
+    team.fields[Team.BALANCE] = -1
+    wait_until(lambda: team.fields[Team.SLEEPING_COUNT] == 1)
     team.run_job(job, owners)
     assert set(job.get_results()) == {threading.get_native_id()}
-    assert get_field(team, Team.BALANCE).value >= 0
+    assert team.fields[Team.BALANCE] >= 0
 
 
 def test_only_memory_that_python_owns_is_pinned():
@@ -171,13 +168,20 @@ def test_only_memory_that_python_owns_is_pinned():
         assert pin_memory(exporter) is None
 
 
-@pytest.mark.parametrize(("pause", "expected_count"), [(0.3, 7), (2, 0)])
-def test_threads_poll_only_while_jobs_follow_each_other_closely(pause, expected_count):
-    team = ThreadTeam(1)
-    get_field(team, Team.MEAN_PAUSE).value = int(pause * team_kernels.POLL_NANOSECONDS)
-    get_field(team, Team.MEAN_WORK).value = 10 * team_kernels.POLL_NANOSECONDS
-    team.run_job(team.create_copy_job(8), ())
-    assert get_field(team, Team.POLLING_LIMIT).value == expected_count
+@pytest.mark.parametrize(
+    ("mean_pause_ms", "call_count", "expected_thread_count", "expected_polling_limit"),
+    [(0.3, 35, 17, 17), (0.3, 3, 1, 1), (2, 35, 0, 0), (2, 1000, 12, 0)],
+    ids=["close jobs", "close, small jobs", "rare jobs", "rare, large jobs"],
+)
+def test_job_gets_only_the_threads_that_speed_its_caller_up(
+    mean_pause_ms, call_count, expected_thread_count, expected_polling_limit
+):
+    team = ThreadTeam(1)  # Its first job follows the longest pause.
+    team.fields[Team.MEAN_PAUSE] = int(mean_pause_ms * 10**6)
+    team.run_job(team.create_copy_job(call_count), ())
+    team.run_job(team.create_copy_job(call_count), (), JobKind.FOLLOW_UP)
+    assert team.fields[Team.THREAD_COUNT] == expected_thread_count
+    assert team.fields[Team.POLLING_LIMIT] == expected_polling_limit
 
 
 def test_fork_starts_a_team_of_its_own_and_both_processes_exit_cleanly():

@@ -29,10 +29,13 @@ ROW_WORD_COUNT = ARGUMENT_COUNT + 1  # The row of a call has its arguments, and 
 PENDING = -(1 << 63)  # A call's result is this until the call has finished, or has been declared `LATE`.
 LATE = PENDING + 1
 CALL_COUNT_BITS = 16  # An address has at most 48 bits.
-# Waking an idle virtual CPU costs the waker 0.05 ms, and takes longer. So while jobs follow each other within this
-# time, threads poll for the next one: as many as spend `POLLING_BUDGET` times the jobs' own CPU time on that.
+# A job gets as many threads as make it shorter than the caller's pause before it, divided by this. More threads would
+# hardly speed that caller up, and each costs CPU time, which a contended host then takes from the caller.
+PAUSE_DIVISOR = 4
+MAX_PAUSE_NANOSECONDS = 16_000_000  # A longer pause counts as this, so that a large job always gets threads.
+# Waking an idle virtual CPU costs the waker 0.05 ms, and takes longer. So while the mean pause is shorter than this,
+# the threads poll for the next job for this long.
 POLL_NANOSECONDS = 1_000_000
-POLLING_BUDGET = 4
 MEAN_JOB_COUNT = 16  # The weight of the latest job in a mean is the inverse of this.
 WAKE_FAN_OUT = 2  # The caller wakes this many threads, and so does each thread that wakes.
 # A call is late if it has not finished this long, plus twice the time of one call, after the caller's last call.
@@ -53,8 +56,17 @@ class Team(IntEnum):
     IS_RUNNING = 64  # The caller that has set this owns the remaining fields, whose times are in nanoseconds.
     JOB_END_TIME = 65
     MEAN_PAUSE = 66
-    MEAN_WORK = 67  # The CPU time of all calls of a job.
+    MEAN_CALL_TIME = 67  # This is CPU time.
     BALANCE = 68  # The time that other threads have saved the callers who wait for them, less those waits.
+    THREAD_COUNT = 69  # The threads besides the caller that the latest `JobKind.FIRST` was to get.
+
+
+class JobKind(IntEnum):
+    FIRST = 0  # The first job after a pause of the caller.
+    FOLLOW_UP = 1  # It gets as many threads as the previous job.
+    BRIEF = (
+        2  # It is shorter than a wait for the GIL or for a sleeping thread, so it keeps the one, and wakes no other.
+    )
 
 
 class JobField(IntEnum):
@@ -135,15 +147,14 @@ def _update_mean(code: FunctionBuilder, team: Value, field: Team, value: Value) 
 
 
 def _plan_threads(code: FunctionBuilder, team: Value, call_count: Value) -> None:
-    """Set how many threads poll after this job, and how many are woken for it."""
-    pause = code.select_minimum(_read_clock(code) - load_field(team, Team.JOB_END_TIME), 2 * POLL_NANOSECONDS)
-    _update_mean(code, team, Team.MEAN_PAUSE, pause)
-    mean_pause = load_field(team, Team.MEAN_PAUSE)
-    affordable_count = POLLING_BUDGET * load_field(team, Team.MEAN_WORK) // (mean_pause + 1)
-    polling_limit = code.select(mean_pause < POLL_NANOSECONDS, code.select_minimum(affordable_count, call_count - 1), 0)
-    store_field(team, Team.POLLING_LIMIT, polling_limit)
-    thread_count = code.select(polling_limit > 0, polling_limit, call_count - 1)
-    store_field(team, Team.WAKE_COUNT, thread_count - load_field(team, Team.POLLING_COUNT))
+    """Set how many threads take part in this job, and whether they poll after it."""
+    pause = code.select_minimum(_read_clock(code) - load_field(team, Team.JOB_END_TIME), MAX_PAUSE_NANOSECONDS)
+    _update_mean(code, team, Team.MEAN_PAUSE, code.select_minimum(pause, 2 * POLL_NANOSECONDS))
+    is_polling = (mean_pause := load_field(team, Team.MEAN_PAUSE)) < POLL_NANOSECONDS
+    work = call_count * load_field(team, Team.MEAN_CALL_TIME)
+    thread_count = PAUSE_DIVISOR * work // (code.select(is_polling, mean_pause, pause) + 1)
+    store_field(team, Team.THREAD_COUNT, thread_count := code.select_minimum(thread_count, call_count - 1))
+    store_field(team, Team.POLLING_LIMIT, code.select(is_polling, thread_count, 0))
 
 
 def _finish_job(code: FunctionBuilder, team: Value, job: Value, grace_end_time: Value) -> Value:
@@ -164,7 +175,7 @@ def _finish_job(code: FunctionBuilder, team: Value, job: Value, grace_end_time: 
     return late_count
 
 
-def run_job(code: FunctionBuilder, team: Value, job: Value, is_brief: Value) -> Value:
+def run_job(code: FunctionBuilder, team: Value, job: Value, kind: Value) -> Value:
     """Return the number of late calls. `job` has at least one call, and its `UNFINISHED_COUNT` counts them all."""
     call_count, is_awaited = load_field(job, JobField.CALL_COUNT), load_field(job, JobField.MAY_BE_LATE) == 0
     store_field(job, JobField.HAS_RETURNED, 0)
@@ -178,8 +189,11 @@ def run_job(code: FunctionBuilder, team: Value, job: Value, is_brief: Value) -> 
             for field in Team:
                 store_field(serving_team, field, 0)
             call_function(code, libc.sem_init, get_field_address(serving_team, Team.JOB_FINISHED), 0, 0)
-        with otherwise, code.branch_if(is_brief == 0):
-            _plan_threads(code, team, call_count)
+        with otherwise, code.branch_if(kind != int(JobKind.BRIEF)):
+            with code.branch_if(kind == int(JobKind.FIRST)):
+                _plan_threads(code, team, call_count)
+            wake_count = load_field(team, Team.THREAD_COUNT) - load_field(team, Team.POLLING_COUNT)
+            store_field(team, Team.WAKE_COUNT, wake_count)
     store_field(serving_team, Team.CLAIMS, job << CALL_COUNT_BITS | call_count)
     _wake_threads(code, serving_team)
     start_cpu_time = _read_clock(code, time.CLOCK_THREAD_CPUTIME_ID)
@@ -190,9 +204,9 @@ def run_job(code: FunctionBuilder, team: Value, job: Value, is_brief: Value) -> 
     late_count = _finish_job(code, serving_team, job, wait_start_time + MIN_GRACE_NANOSECONDS + 2 * call_time)
     with code.branch_if(has_team):
         end_time = _read_clock(code)
-        with code.branch_if(is_brief == 0):
-            store_field(team, Team.JOB_END_TIME, end_time)
-            _update_mean(code, team, Team.MEAN_WORK, call_count * call_time)
+        store_field(team, Team.JOB_END_TIME, end_time)
+        with code.branch_if((kind == int(JobKind.FIRST)) & (own_call_count > 0)):
+            _update_mean(code, team, Team.MEAN_CALL_TIME, call_time)
         with code.branch_if(is_awaited):
             saved_time = (call_count - own_call_count) * call_time - (end_time - wait_start_time)
             balance = load_field(team, Team.BALANCE) + code.select(is_alone, cpu_time // RECOVERY_DIVISOR, saved_time)

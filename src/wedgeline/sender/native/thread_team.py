@@ -25,11 +25,12 @@ from typing import Any
 from wedgeline.formats.kernels.compiler import Kernel, load_kernel
 from wedgeline.sender.native import team_kernels
 from wedgeline.sender.native.primitives import WORD_SIZE, get_function_address, get_read_address, keep_gil, libc
-from wedgeline.sender.native.team_kernels import ARGUMENT_COUNT, LATE, ROW_WORD_COUNT, JobField, Team
+from wedgeline.sender.native.team_kernels import ARGUMENT_COUNT, LATE, ROW_WORD_COUNT, JobField, JobKind, Team
 from wedgeline.transport.shared_memory import get_address
 
 MAX_THREAD_COUNT = 12  # The count includes the caller. A team has at most three quarters of the cores.
 PIECE_SIZE = 256 << 10  # A call should process about this many bytes.
+INITIAL_CALL_NANOSECONDS = 50_000  # A call is assumed to take this long until some have been timed.
 MAX_RETAINED_CALL_COUNT = 1024  # Jobs that may be late have at most this many calls in all, which bounds their memory.
 MIN_PARALLEL_COPY_SIZE = 2 << 20  # One core copies less in about the time that it takes to wake another.
 
@@ -105,26 +106,27 @@ class ThreadTeam:
         self._address: int = _calloc(max(Team) + 1, WORD_SIZE)
         for field in (Team.JOB_POSTED, Team.JOB_FINISHED):
             libc.sem_init(ctypes.c_void_p(self._address + field * WORD_SIZE), 0, 0)
+        self.fields = (ctypes.c_int64 * (max(Team) + 1)).from_address(self._address)
+        self.fields[Team.MEAN_CALL_TIME] = INITIAL_CALL_NANOSECONDS
         arguments = ctypes.byref(ctypes.c_void_p()), None, serve_jobs, ctypes.c_void_p(self._address)
         for _ in range(thread_count - 1):
             libc.pthread_create(*arguments)  # At a limit on threads, the caller makes more of the calls.
 
-    def run_job(self, job: Job, owners: Sequence[object] | None, is_brief: bool = False) -> list[int]:
+    def run_job(self, job: Job, owners: Sequence[object] | None, kind: JobKind = JobKind.FIRST) -> list[int]:
         """Make the calls of `job`, and return the indexes of the late ones, which may run at any later time.
 
         `owners` keep all memory valid that the arguments point to. If that is None, no call is late.
-        A job that `is_brief` is shorter than a wait for the GIL or for a sleeping thread, and avoids both.
         """
         retained_call_count = job.call_count
         if _retained_jobs:
             release_finished_jobs()
             retained_call_count += sum(other.call_count for other, _ in _retained_jobs.copy().values())
-        key, words, run_job = object(), job.words, self._run_job_with_gil if is_brief else self._run_job
+        key, words, run_job = object(), job.words, self._run_job_with_gil if kind is JobKind.BRIEF else self._run_job
         words[_MAY_BE_LATE] = owners is not None and retained_call_count <= MAX_RETAINED_CALL_COUNT
         # Python raises `KeyboardInterrupt` only after a call, so a job runs if and only if it has been retained.
         words[_UNFINISHED_COUNT] = job.call_count
         _retained_jobs[key] = job, owners
-        late_count = run_job(self._address, job.address, is_brief)
+        late_count = run_job(self._address, job.address, kind)
         if not words[_UNFINISHED_COUNT]:
             _retained_jobs.pop(key, None)
         return [index for index, result in enumerate(job.get_results()) if result == LATE] if late_count else []
@@ -139,13 +141,13 @@ class ThreadTeam:
         source_addresses: Sequence[int],
         sizes: Sequence[int],
         owners: Sequence[object] | None,
-        is_brief: bool = False,
+        kind: JobKind = JobKind.FIRST,
     ) -> None:
         """Concatenate the pieces at `target_address`. The sources may change as soon as this has returned."""
         job.set_arguments(0, itertools.accumulate(sizes[:-1], initial=target_address))
         job.set_arguments(1, source_addresses)
         job.set_arguments(2, sizes)
-        for index in self.run_job(job, owners, is_brief):
+        for index in self.run_job(job, owners, kind):
             _memcpy_with_gil(*job.get_arguments(index)[:3])
 
 
