@@ -36,6 +36,9 @@ MAX_PAUSE_NANOSECONDS = 16_000_000  # A longer pause counts as this, so that a l
 # Waking an idle virtual CPU costs the waker 0.05 ms, and takes longer. So while the mean pause is shorter than this,
 # the threads poll for the next job for this long.
 POLL_NANOSECONDS = 1_000_000
+# A thread that has lost its CPU while it polled competes with a process that computes. Only a sleeping thread preempts
+# such a process, so it polls no more for this multiple of its absence.
+ABSENCE_FACTOR = 4
 MEAN_JOB_COUNT = 16  # The weight of the latest job in a mean is the inverse of this.
 WAKE_FAN_OUT = 2  # The caller wakes this many threads, and so does each thread that wakes.
 # A call is late if it has not finished this long, plus twice the time of one call, after the caller's last call.
@@ -126,14 +129,19 @@ def _make_unclaimed_calls(code: FunctionBuilder, team: Value) -> Value:
 
 def serve_jobs(code: FunctionBuilder, team: Value) -> Value:
     """Never returns. A thread that falls asleep just as a job is posted misses only that job."""
+    resume_time = code.create_variable(0)
     with code.loop_forever():
         _make_unclaimed_calls(code, team)
-        is_idle = code.create_variable(1)
-        with code.branch_if(update_field("add", team, Team.POLLING_COUNT, 1) < load_field(team, Team.POLLING_LIMIT)):
-            end_time = _read_clock(code) + POLL_NANOSECONDS
-            with code.loop_while(lambda: (is_idle == 1) & (_read_clock(code) < end_time)):
-                call_function(code, libc.sched_yield)  # Polling takes no time from a thread that has work.
-                is_idle.assign((_count_unclaimed_calls(load_field(team, Team.CLAIMS)) == 0).extend())
+        is_idle, now = code.create_variable(1), code.create_variable(_read_clock(code))
+        is_needed = update_field("add", team, Team.POLLING_COUNT, 1) < load_field(team, Team.POLLING_LIMIT)
+        end_time = now + POLL_NANOSECONDS
+        with code.loop_while(lambda: is_needed & (is_idle == 1) & (now >= resume_time) & (now < end_time)):
+            call_function(code, libc.sched_yield)  # Polling takes no time from a thread that has work.
+            absence = _read_clock(code) - now
+            now.increment(absence)
+            with code.branch_if(absence > POLL_NANOSECONDS):
+                resume_time.assign(now + ABSENCE_FACTOR * code.select_minimum(absence, MAX_PAUSE_NANOSECONDS))
+            is_idle.assign((_count_unclaimed_calls(load_field(team, Team.CLAIMS)) == 0).extend())
         update_field("sub", team, Team.POLLING_COUNT, 1)
         with code.branch_if(is_idle == 1):
             update_field("add", team, Team.SLEEPING_COUNT, 1)
