@@ -148,6 +148,8 @@ class StreamSet:
                     entry.writers[index] = StreamWriter()
                     entry.streams[index].send(entry.writers[index])
                     entry.connected_indexes.append(index)
+            elif writer := entry.writers.get(index):
+                writer.record_answer(reply.batch_id)
         entry.release_sent_messages()  # This precedes the outcomes, so that a resolved frame's payload is free.
         self._on_event(events.RepliesReceived(name, replies))
 

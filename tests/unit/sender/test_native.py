@@ -16,7 +16,13 @@ from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
 from wedgeline.protocol.records import Series, compute_checksum, pack_rows
 from wedgeline.sender.native.frame_list import FrameList
-from wedgeline.sender.native.stream_writer import LOAD_PLACEHOLDER, TABLE_PLACEHOLDER_BYTE, SharedLoad, StreamWriter
+from wedgeline.sender.native.stream_writer import (
+    LOAD_PLACEHOLDER,
+    MIN_SPLICE_SIZE,
+    TABLE_PLACEHOLDER_BYTE,
+    SharedLoad,
+    StreamWriter,
+)
 from wedgeline.sender.pool import MIN_POOLED_SIZE, FramePool
 from wedgeline.transport.connection import Connection
 
@@ -108,14 +114,50 @@ def test_message_that_has_waited_gets_the_latest_load(stream):
     stream.receive_bytes(blocking_message[1000:] + waiting_message)
 
 
-def test_payload_is_kept_until_it_is_sent_and_no_longer(stream):
+def test_copied_payload_is_kept_until_it_is_sent_and_no_longer(stream):
     payload = memoryview(bytes(64 << 20))
-    reference, expected = weakref.ref(payload), stream.send_batch([payload])
+    reference, expected = weakref.ref(payload), stream.send_batch([payload, b"too small to splice"])
     del payload
     stream.writer.release_sent_messages()
     assert reference() is not None
     stream.receive_bytes(expected)
     wait_until(lambda: stream.writer.release_sent_messages() or reference() is None)
+
+
+def test_spliced_payload_is_kept_until_the_receiver_has_answered(stream):
+    payload = memoryview(random.Random(0).randbytes(9_000_001))[1:]
+    reference = weakref.ref(payload)
+    stream.receive_bytes(stream.send_batch([payload, payload[:MIN_SPLICE_SIZE]]) + stream.send_batch([b"frame"]))
+    del payload
+    stream.writer.record_answer(7)
+    stream.writer.release_sent_messages()
+    assert reference() is not None
+    stream.writer.record_answer(2**64 - 1)
+    stream.writer.release_sent_messages()
+    assert reference() is None
+
+
+def test_payload_is_copied_if_no_pipe_can_be_opened(stream):
+    payload = random.Random(0).randbytes(MIN_SPLICE_SIZE)
+    program = """
+import random, resource, socket
+from tests.unit.sender.test_native import *
+from wedgeline.sender.native.stream_writer import load_writer_kernel
+
+frames = FrameList([0], [random.Random(0).randbytes(MIN_SPLICE_SIZE)], None)
+writer, connection = StreamWriter(), Connection(socket.socket(fileno=0))
+message = data.WriteBatch(0, SERIES, TABLE_PLACEHOLDER_BYTE * frames.table_size, None, LOAD_PLACEHOLDER)
+writer.add_message(message, SharedLoad(), frames)
+writer.close()
+writer.record_answer(0)
+load_writer_kernel()
+resource.setrlimit(resource.RLIMIT_NOFILE, (2, 2))
+writer.send_on(connection)
+"""
+    with subprocess.Popen([sys.executable, "-c", program], stdin=stream.connection.socket) as process:
+        message = data.WriteBatch(0, SERIES, create_table([0], [payload]), None, LOAD_PLACEHOLDER)
+        stream.receive_bytes(encode_message(message) + payload)
+    assert process.returncode == 0
 
 
 @pytest.mark.parametrize("payload_size", [1, 64 << 20])

@@ -93,6 +93,8 @@ class FrameList:
         self._table = array("q", table or bytes(self.table_size))
         self._vectors = array("q", bytes(self.table_size))
         self._locations = _locate_payloads(payloads)
+        # The size of the smallest payload, or 0 if `sendfile` takes them all.
+        self.min_unpooled_size = 0 if self._locations else min(map(len, payloads))
         self._fields = fields = array("q", bytes(_FRAMES_SIZE))
         fields[Frames.HAS_CHECKSUMS] = table is not None
         fields[Frames.SIZE] = self.table_size

@@ -4,11 +4,14 @@ The messages form a linked list, and a semaphore (an `eventfd`) counts those tha
 
 Rules:
 - Python keeps a message, its frames and its predecessor alive until the thread has counted it as sent, or has returned.
+- Large payloads outside the pool are spliced, so the socket refers to their pages until the receiver has read them.
+  Python keeps those alive until the receiver has answered, because freed memory may soon hold anything.
 - The thread returns when a send fails, when the connection is shut down, or after `close`. The stream then reconnects,
   and reports that no earlier batch will be answered.
 - A message gets its sender's load when it is sent, since it can have waited for long.
 """
 
+import fcntl
 import os
 import select
 import signal
@@ -19,7 +22,7 @@ from array import array
 from collections import deque
 from enum import IntEnum
 
-from wedgeline.formats.kernels.builder import FunctionBuilder, Value
+from wedgeline.formats.kernels.builder import I32, FunctionBuilder, Value, Variable
 from wedgeline.formats.kernels.compiler import Kernel, load_kernel
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import PREFIX_SIZE, encode_message, encode_value
@@ -28,6 +31,7 @@ from wedgeline.sender.native.primitives import (
     WORD_SIZE,
     allocate_words,
     call_function,
+    is_success,
     libc,
     load_field,
     store_field,
@@ -46,6 +50,9 @@ _ENCODED_FLOAT_SIZE = 9  # MessagePack has a type byte, and then the big-endian 
 _IOV_MAX = 1024
 _MSGHDR_WORD_COUNT, _MSGHDR_VECTORS, _MSGHDR_VECTOR_COUNT = 7, 2, 3
 _SEND_FAILED = -1
+MIN_SPLICE_SIZE = 2 << 20  # A smaller payload is still in the CPU's cache after its checksum, so its copy is cheap.
+_PIPE_SIZE = 1 << 20  # This is the default limit for a process without privileges.
+_ABORT_ON_CLOSE = struct.pack("ii", 1, 0)  # With this `SO_LINGER`, a socket discards its unsent bytes.
 
 
 class _Message(IntEnum):
@@ -55,6 +62,7 @@ class _Message(IntEnum):
     LOAD = 3  # The address of the words of a `SharedLoad`.
     FRAMES = 4  # The address of a `FrameList`, or 0.
     TABLE = 5  # The address of the table in the header.
+    IS_SPLICED = 6
 
 
 class SharedLoad:
@@ -94,6 +102,39 @@ def _send_vectors(code: FunctionBuilder, descriptor: Value, vectors: Value, size
             vector.increment(ENTRY_SIZE)
 
 
+def _splice_bytes(code: FunctionBuilder, descriptor: Value, position: Variable, end: Value) -> None:
+    """Advance `position` while pages pass through a pipe to the socket.
+
+    It stops early at a limit on pipes, under a filter of system calls, or at memory that cannot be spliced.
+    """
+    pipe, vector, pending_size = allocate_words(code, 1), allocate_words(code, 2), code.create_variable(0)
+    with code.branch_if(is_success(call_function(code, libc.pipe2, pipe, os.O_CLOEXEC))):
+        read_end, write_end = (code.load(pipe + offset, I32).extend() for offset in (0, 4))
+        pipe_size = call_function(code, libc.fcntl, write_end, fcntl.F_SETPIPE_SZ, _PIPE_SIZE).truncate(I32)
+        with code.loop_forever() as break_if:
+            break_if((pipe_size < 0) | (position == end))
+            with code.branch_if(pending_size == 0):
+                store_field(vector, 0, position)
+                store_field(vector, 1, end - position)
+                piped_size = call_function(code, libc.vmsplice, write_end, vector, 1, 0)
+                pending_size.assign(code.select_maximum(piped_size, 0))
+            break_if(pending_size == 0)
+            sent_size = call_function(code, libc.splice, read_end, 0, descriptor, 0, pending_size, 0)
+            break_if(sent_size <= 0)
+            position.increment(sent_size)
+            pending_size.assign(pending_size - sent_size)
+        for pipe_end in (read_end, write_end):
+            call_function(code, libc.close, pipe_end)
+
+
+def _splice_vectors(code: FunctionBuilder, descriptor: Value, vectors: Value, size: Value) -> None:
+    """Whatever ends a splice, `send` continues from there, and fails if the socket has."""
+    with code.loop_range(vectors, vectors + size, ENTRY_SIZE) as vector:
+        position = code.create_variable(load_field(vector, 0))
+        _splice_bytes(code, descriptor, position, end := position + load_field(vector, 1))
+        _send_bytes(code, descriptor, position, end - position, 0)
+
+
 def _send_files(code: FunctionBuilder, descriptor: Value, vectors: Value, locations: Value, size: Value) -> None:
     file_offset = allocate_words(code, 1)  # `sendfile` advances it.
     with code.loop_range(0, size, ENTRY_SIZE) as offset:
@@ -120,11 +161,18 @@ def _send_message(code: FunctionBuilder, descriptor: Value, message: Value) -> N
     _send_bytes(code, descriptor, header, header_size, code.select(frames != 0, int(socket.MSG_MORE), 0))
     with code.branch_if(frames != 0):
         vectors, locations, size = (load_field(frames, f) for f in (Frames.VECTORS, Frames.LOCATIONS, Frames.SIZE))
+        is_spliced = load_field(message, _Message.IS_SPLICED) != 0
         with code.branch_if_else(locations != 0) as (if_located, otherwise):
             with if_located:
                 _send_files(code, descriptor, vectors, locations, size)
-            with otherwise:
-                _send_vectors(code, descriptor, vectors, size)
+            with (
+                otherwise,
+                code.branch_if_else(is_spliced) as (if_spliced, if_copied),
+            ):
+                with if_spliced:
+                    _splice_vectors(code, descriptor, vectors, size)
+                with if_copied:
+                    _send_vectors(code, descriptor, vectors, size)
 
 
 def _send_messages(code: FunctionBuilder, descriptor: Value, semaphore: Value, head: Value, sent_count: Value) -> Value:
@@ -158,6 +206,8 @@ class StreamWriter:
         self._sent_count = array("q", [0])
         self._released_count = 0
         self._retained_objects: deque[tuple[object, ...]] = deque()  # There is one entry for each unreleased message.
+        # The batch id of each spliced message without an answer, and the number of messages before it.
+        self._unanswered_messages: deque[tuple[int, int]] = deque()
 
     def add_message(
         self, message: data.WriteBatch | data.Heartbeat, load: SharedLoad, frames: FrameList | None
@@ -171,13 +221,27 @@ class StreamWriter:
                 frames.address,
                 header.index(TABLE_PLACEHOLDER_BYTE * ENTRY_SIZE, PREFIX_SIZE),
             )
-        node = array("q", [0, address, len(header), load.address, frames_address, address + table_offset])
+        is_spliced = frames is not None and frames.min_unpooled_size >= MIN_SPLICE_SIZE
+        if is_spliced and isinstance(message, data.WriteBatch):
+            self._unanswered_messages.append((message.batch_id, self._released_count + len(self._retained_objects)))
+        node = array("q", [0, address, len(header), load.address, frames_address, address + table_offset, is_spliced])
         self._retained_objects.append((self._tail, node, header, load, frames))
         self._tail[_Message.NEXT], self._tail = node.buffer_info()[0], node
         libc_with_gil.eventfd_write(self._semaphore, 1)
 
+    def record_answer(self, batch_id: int) -> None:
+        """The receiver has read that batch, and so every earlier message."""
+        for count, (unanswered_id, _) in enumerate(self._unanswered_messages, 1):
+            if unanswered_id == batch_id:
+                for _ in range(count):
+                    self._unanswered_messages.popleft()
+                return
+
     def release_sent_messages(self) -> None:
-        for _ in range(self._sent_count[0] - self._released_count):
+        releasable_count = self._sent_count[0]
+        if self._unanswered_messages:
+            releasable_count = min(releasable_count, self._unanswered_messages[0][1])
+        for _ in range(releasable_count - self._released_count):
             self._retained_objects.popleft()
             self._released_count += 1
 
@@ -188,7 +252,10 @@ class StreamWriter:
     def send_on(self, connection: Connection) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # So no system call fails with `EINTR`.
         addresses = self._head.buffer_info()[0], self._sent_count.buffer_info()[0]
-        if load_writer_kernel()(connection.socket.fileno(), self._semaphore, *addresses) == _SEND_FAILED:
+        result = load_writer_kernel()(connection.socket.fileno(), self._semaphore, *addresses)
+        if self._unanswered_messages:  # Their payloads are about to be freed.
+            connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ABORT_ON_CLOSE)
+        if result == _SEND_FAILED:
             raise ConnectionAbortedError("the connection has ended")
 
     def on_dequeued(self, is_sent: bool) -> None:
