@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import queue
 import signal
 import urllib.request
 from pathlib import Path
@@ -12,6 +13,10 @@ import pytest
 from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import manage_gateways
 from tests.support.sls import ScriptedPorts
+from wedgeline.gateway.sls.header import END_PREFIXES, parse_header
+from wedgeline.gateway.source import Source
+from wedgeline.gateway.zmtp import SUBSCRIBE, encode_subscription_change
+from wedgeline.sender.pool import FramePool
 
 ORIGIN = 1001
 PIXELS = np.random.default_rng(0).integers(0, 0xFFFF, (512, 1024), "<u2")  # These 1 MiB are incompressible.
@@ -101,3 +106,22 @@ def test_pieces_that_are_queued_for_a_paused_assembler_are_saved_when_it_resumes
         fixture.send_frames(range(2, 120))
         wait_until(lambda: fixture.run.get_status().saved_frame_count > 2, timeout=180)
     assert fixture.finish_acquisition(120).incomplete_frame_count == 0
+
+
+def test_suspended_reader_gets_only_end_messages_from_a_real_socket():
+    parts = queue.SimpleQueue()
+    with ScriptedPorts((1, 1), 512) as ports:
+        source = Source(
+            ports.endpoints[0], FramePool(), lambda each: list(map(parts.put, each)), print, bool, SUBSCRIBE
+        )
+        source.start()
+        ports.wait_for_subscriptions(ports.endpoints)
+        wait_until(lambda: source.is_connected)
+        for number, added, removed in ((1, END_PREFIXES, [b""]), (2, [b""], END_PREFIXES)):
+            source.send_bytes(encode_subscription_change(added, removed))
+            while ports.sockets[0].recv() != b"\0" + removed[-1]:
+                pass
+            ports.send_acquisition([number])
+        headers = [parse_header(parts.get(timeout=60)) for _ in range(2)]
+        source.close()
+    assert [header and header.frame_number for header in headers] == [None, 2]

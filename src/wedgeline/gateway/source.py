@@ -141,8 +141,12 @@ class Source(threading.Thread):
             self.confirmed_probe_number = number
         elif self.is_idle and (ping is None or ping[0] is not connection):
             self._is_quiet, self._ping = True, (connection, number)
-            with contextlib.suppress(OSError):  # The connection has just ended.
-                connection.send(zmtp.PING, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+            _send_without_waiting(connection, zmtp.PING)
+
+    def send_bytes(self, data: bytes) -> None:
+        """Send a few whole frames on the present connection, if there is one. The call does not block."""
+        if self.is_connected and (connection := self._socket):
+            _send_without_waiting(connection, data)
 
     def run(self) -> None:
         delay, logged_cause, peer_type = 0.0, None, self._pattern.peer_types[0]
@@ -298,6 +302,11 @@ def drain_sources(sources: list[Source]) -> None:
     for source in sources:
         if source.is_connected:  # Any other source may be blocked in a name lookup, and will pass on no message.
             source.join()
+
+
+def _send_without_waiting(connection: socket.socket, data: bytes) -> None:
+    with contextlib.suppress(OSError):  # The connection has just ended.
+        connection.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
 
 
 def _fill_buffer(connection: socket.socket, buffer: memoryview) -> None:

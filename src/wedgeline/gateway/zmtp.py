@@ -13,6 +13,7 @@ Every function raises `ProtocolError` if the peer breaks these rules.
 
 import mmap
 import struct
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from wedgeline.errors import ProtocolError
@@ -50,6 +51,12 @@ PULL = Pattern(READY, ("PUSH",), 1 << 20, MAX_HEADER_SIZE)
 SUBSCRIBE = Pattern(
     _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x03SUB") + b"\0\x01\x01", ("PUB", "XPUB"), 1024, 1024
 )
+
+
+def encode_subscription_change(added_prefixes: Sequence[bytes], removed_prefixes: Sequence[bytes]) -> bytes:
+    """A PUB socket sends only the messages that begin with a subscribed prefix. Each has fewer than 255 bytes."""
+    bodies = [*(b"\x01" + prefix for prefix in added_prefixes), *(b"\0" + prefix for prefix in removed_prefixes)]
+    return b"".join(bytes([0, len(body)]) + body for body in bodies)
 
 
 class ParsedFrames(NamedTuple):

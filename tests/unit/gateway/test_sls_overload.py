@@ -6,9 +6,11 @@ import pytest
 
 from tests.support.sls import encode_header
 from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
-from wedgeline.gateway.sls.header import Layout, parse_header
+from wedgeline.gateway.series import FrameCount
+from wedgeline.gateway.sls.header import ImageReceived, Layout, parse_header
 from wedgeline.gateway.sls.lag import LagMeter
-from wedgeline.gateway.sls.messages import ReaderOverloaded, StartShedding
+from wedgeline.gateway.sls.messages import AcquisitionInfo, AssignSegment, PortEnded, ReaderOverloaded, StartShedding
+from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.sls.shedding import RECOVERY_SECONDS, LoadShedder, compute_period_size
 
 PERIOD = 0.002
@@ -37,7 +39,7 @@ class OverloadSimulation(Simulation):
         self._readers[port].add_disconnection()
 
     def _receive_message(self, port, index, header):
-        if port in self._disconnected_ports:
+        if port in self._disconnected_ports or (header and self._readers[port].shedder.is_suspended(self.now)):
             return
         if len(backlog := self._backlogs[port]) >= self._high_water_mark:
             self._full_ports.add(port)
@@ -141,11 +143,61 @@ def test_lag_without_a_full_queue_starts_shedding():
     assert whole_count >= 11_000  # The slowest reader can receive every image, and encode 11,780.
 
 
-def test_reader_that_shedding_cannot_help_sheds_few_pieces():
-    simulation = SlowReceiveSimulation([0.8, 1.05], receive_share=1)
-    simulation.count_frames(10_000)
-    assert 0 < simulation.shed_counts[0] <= 400  # This is one prefix.
-    assert simulation.shed_counts[1] == 0
+def test_slow_network_costs_about_its_share_of_the_frames():
+    simulation = SlowReceiveSimulation([0.8, 0.82, 1.05], receive_share=1)
+    whole_count, incomplete_count = simulation.count_frames(10_000)
+    assert whole_count >= 7500  # The slowest reader can take 8,000. Overflows alone leave 6,850.
+    assert (whole_count + incomplete_count, simulation.shed_counts[2]) == (10_000, 0)
+    assert simulation.runs[0].series.finish.frame_count is FrameCount.RECEIVED
+
+
+class SuspendingPort:
+    """A shedding reader of 1,000 frames/s, whose image 200 has arrived when the detector took image 500."""
+
+    def __init__(self, armed_count=None):
+        self.events, self._armed_count = [], armed_count
+        self.state = PortState(self.events.append)
+        self.shedder = self.state.shedder
+        self.add_image(0, now=0.0)
+        self.state.assign_segment(AssignSegment(0, AcquisitionInfo(0, 1, Layout(1, 1, 512))))
+        self.shedder.start_shedding(0.0)
+        for image_id in range(1, 200):
+            self.add_image(image_id, now=image_id / 1000)
+        self.add_image(200, now=0.5)
+
+    def add_image(self, image_id, now):
+        timestamp = (image_id + 1) * 10_000
+        header = parse_header(
+            encode_header(Layout(1, 1, 512), 0, image_id + 1, 1, self._armed_count, timestamp=timestamp)
+        )
+        self.shedder.lag_meter.record_arrival(header, now)
+        self.state.add_image(ImageReceived(header, b""))
+
+
+@pytest.mark.parametrize(("armed_count", "suspended_count"), [(None, 100), (650, 50), (550, 0)])
+def test_suspension_covers_half_of_the_excess_backlog_and_spares_the_last_frames(armed_count, suspended_count):
+    shedder = SuspendingPort(armed_count).shedder
+    assert sum(shedder.is_suspended(0.5005 + index / 1000) for index in range(500)) == suspended_count
+
+
+@pytest.mark.parametrize(("last_image_id", "is_tail_known"), [(499, False), (900, True)])
+def test_end_message_shows_the_last_frame_only_after_an_image_that_follows_the_suspension(last_image_id, is_tail_known):
+    port = SuspendingPort()
+    port.add_image(last_image_id, now=1.0)
+    port.state.add_end()
+    assert port.events[-1] == PortEnded(follows_image=is_tail_known)
+
+
+def test_lag_without_a_backlog_causes_only_one_suspension():
+    """The timestamps have fallen behind by themselves, so the suspended reader gets no image."""
+    port = SuspendingPort()
+    port.add_image(201, now=1.0)
+    assert port.shedder.is_suspended(1.25)
+    port.shedder.collect_messages(0.0, now=1.2)
+    assert not port.shedder.is_suspended(1.2)
+    for image_id in range(202, 1500):
+        port.add_image(image_id, now := 1.0 + image_id / 1000)
+        assert not port.shedder.is_suspended(now)
 
 
 @pytest.mark.parametrize(
@@ -206,7 +258,6 @@ def test_period_starts_with_a_wedge(wedge_size, period_size):
     assert compute_period_size(wedge_size) == period_size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece that is shed must still be received")
 def test_shortage_of_cpu_time_costs_about_its_share_of_the_frames():
     whole_count, _ = SlowReceiveSimulation([0.85] * 4, receive_share=0.7).count_frames(15_000)
     assert whole_count >= 12_000  # Readers that did not receive the shed pieces could take 12,750.

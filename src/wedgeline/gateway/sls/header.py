@@ -28,6 +28,8 @@ ROWS_PER_PACKET = 4
 MAX_MODULE_COUNT = 64
 MAX_HEADER_SIZE = 64 << 10
 PROGRESS_DIGIT_COUNT = 6
+# An end message begins with one of these, in slsDetectorPackage 6 to 10. No image's header does.
+END_PREFIXES = (b'{"jsonversion":4, "bitmode":0', b'{"jsonversion":5, "bitmode":0')
 # slsReceiver does not escape these texts, which users choose, so they are not JSON.
 _FILE_NAME = re.compile(rb'"fname":".*?", (?="data":)', re.DOTALL)
 _PARAMETERS = re.compile(rb', "addJsonHeader": \{"(.*)" \} (?=, "rx_roi"|\}\s*$)', re.DOTALL)

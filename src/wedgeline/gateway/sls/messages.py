@@ -83,7 +83,7 @@ class SegmentAdvanced(Message, frozen=True):
 
 
 class PortEnded(Message, frozen=True):
-    follows_image: bool  # No message was rejected, and the connection was not interrupted, since the latest image.
+    follows_image: bool  # Since the latest image, no message was rejected, and nothing has interrupted the stream.
 
 
 PortEvent = SegmentStarted | SegmentAdvanced | PortEnded | ConnectionEnded

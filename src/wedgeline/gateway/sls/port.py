@@ -113,7 +113,8 @@ class PortState:
         if segment := self._current:
             segment.has_ended = True
         self.interrupt_segment()
-        self._send_event(messages.PortEnded(follows_image=segment is not None))
+        follows_image = segment is not None and not self.shedder.has_unconfirmed_suspension
+        self._send_event(messages.PortEnded(follows_image))
 
     def add_disconnection(self) -> None:
         self.interrupt_segment()

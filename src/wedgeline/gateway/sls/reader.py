@@ -20,7 +20,7 @@ from wedgeline.gateway.probe_reporter import ProbeReporter
 from wedgeline.gateway.processes import RESTART_DELAY, LeaderAddress, connect_to_leader
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
-from wedgeline.gateway.sls.header import EndReceived, ImageReceived, PortParser
+from wedgeline.gateway.sls.header import END_PREFIXES, EndReceived, ImageReceived, PortParser
 from wedgeline.gateway.sls.port import AssignedImage, PortState, Segment
 from wedgeline.gateway.source import Source, drain_sources
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -84,7 +84,7 @@ class Reader:
         # An assembler that joins later needs these latest watermarks of the open acquisitions, to raise its floors.
         self._watermarks: dict[int, messages.Watermark] = {}
         self._watermark_delay = self._status_time = self._next_warning_time = 0.0
-        self._is_stopping = False
+        self._is_stopping = self._is_suspended = False
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -114,6 +114,7 @@ class Reader:
         self._probe.report_status()
         with self._lock:
             self._port.report_progress()
+            self._update_subscription(time.monotonic())
             for message in self._port.shedder.collect_messages(self._port.occupancy, now):
                 self._leader.send_message(message)
                 if now >= self._next_warning_time:
@@ -164,8 +165,9 @@ class Reader:
             for event in self._parser.parse_part(part):
                 with self._lock:
                     if isinstance(event, ImageReceived):
-                        self._port.shedder.lag_meter.record_arrival(event.header, time.monotonic())
+                        self._port.shedder.lag_meter.record_arrival(event.header, now := time.monotonic())
                         self._port.add_image(event)
+                        self._update_subscription(now)
                         self._has_image.notify()
                         while self._port.waiting_bytes > self._port.size_limit:
                             self._has_image_space.wait()
@@ -174,6 +176,13 @@ class Reader:
                     else:
                         self._port.interrupt_segment()
                         self._leader.send_message(event)
+
+    def _update_subscription(self, now: float) -> None:
+        """The caller holds the lock. A suspended reader still gets the end messages."""
+        if (is_suspended := self._port.shedder.is_suspended(now)) != self._is_suspended:
+            self._is_suspended = is_suspended
+            added, removed = (END_PREFIXES, (b"",)) if is_suspended else ((b"",), END_PREFIXES)
+            self._source.send_bytes(zmtp.encode_subscription_change(added, removed))
 
     def _handle_loss(self, size: int, error: str) -> None:
         self._parser.reset()

@@ -1,15 +1,18 @@
-"""Decides which pieces a reader discards while it is slower than the detector. No I/O: the caller supplies the time.
+"""Decides which pieces a reader sheds while it is slower than the detector. No I/O: the caller supplies the time.
 
 slsReceiver drops other images on each port, so the losses of overloaded ports would add up. The rules make them
 overlap instead. See journal/decisions/jungfrau-shedding.md.
 
 Rules:
-- The frames of an acquisition are divided into *periods*. A reader discards only a prefix of a period: the pieces that
-  arrive until it is no longer *behind*. The prefixes of all ports are nested, so the frames that lack a piece are those
-  that the slowest reader cannot take. A reader that is not behind discards nothing, whatever the other ports do.
-- A reader is behind while its queue exceeds `BACKLOG_SHARE`, or its lag exceeds `MAX_LAG`. A lag can also come from
-  the network, where shedding gains nothing. So a lag alone sheds at most `MAX_LAG_PREFIX_SHARE` of a period, and if
-  such a prefix has not reduced it, nothing in the next `BACKOFF_PERIOD_COUNT` periods.
+- The frames of an acquisition are divided into *periods*. A reader sheds only a prefix of a period. The prefixes of all
+  ports are nested, so the frames that lack a piece are those that the slowest reader cannot take. A reader that is not
+  *behind* sheds nothing, whatever the other ports do.
+- A reader is behind while its queue exceeds `BACKLOG_SHARE`. From the start of a period, it discards the pieces that
+  arrive until that is no longer so.
+- It is also behind while its lag exceeds `MAX_LAG`. It then lacks the CPU time or the bandwidth even to receive the
+  images, so it *suspends* its subscription when the detector begins a period, and slsReceiver does not send them. The
+  suspension covers `CATCH_UP_SHARE` of the backlog beyond `MAX_LAG`, and ends well before the armed count. If no image
+  arrives for half of it, there was no backlog, whatever the timestamps say, and the lag is measured anew.
 - No reader sheds before one that is behind has lost pieces, because the queues can absorb a stall, and a sender that
   waits for its reader loses nothing. That takes two overflows in slsReceiver, since one stall can cause one, or a piece
   that has arrived after an assembler evicted its frame.
@@ -26,9 +29,11 @@ BACKLOG_SHARE = 1 / 4  # A reader is behind while its queue exceeds this share o
 OVERFLOW_SHARE = 3 / 4
 MIN_OVERFLOW_COUNT = 2
 MAX_LAG = 100  # Frames.
-MAX_LAG_PREFIX_SHARE = 3 / 4
-MIN_CATCH_UP_SHARE = 1 / 10  # A prefix has reduced the lag if that has fallen by this share of its frames.
-BACKOFF_PERIOD_COUNT = 30
+# A share below 1 averages the readers' backlogs over several periods, so that their prefixes differ less.
+CATCH_UP_SHARE = 1 / 2
+MAX_SUSPENDED_SHARE = 3 / 4  # A suspension covers at most this share of a period.
+MIN_SUSPENDED_SECONDS = 0.005  # slsReceiver needs about a millisecond to apply a subscription.
+MAX_DELAY = 0.1  # A suspension ends within this many seconds after its stop time. A shorter silence shows nothing.
 RECOVERY_SECONDS = 2.0
 
 
@@ -45,13 +50,23 @@ class LoadShedder:
         self.lag_meter = LagMeter()  # The caller records the arrival of each image, before `record_image`.
         self._is_shedding = self._is_in_prefix = False
         self._period: tuple[int, int] | None = None  # This is the acquisition number and the index of the period.
-        self._overflow_count = self._backoff_period_count = 0
+        self._detector_period = 0, -1  # The detector has begun this period, as far as the lag shows.
+        # Each has a start time and a stop time. No image that was published after it has arrived yet.
+        self._suspensions: list[tuple[float, float]] = []
+        self._overflow_count = 0
         self._previous_lag = 0.0
-        self._lag_reduction = 0.0  # The lag has fallen by this much in this period, other than through an overflow.
         self._recovery_time = 0.0
         # The next four fields cover the time since the last call of `collect_messages`.
         self._has_images = self._has_late_pieces = self._has_blocked = False
         self._shed_count = 0
+
+    @property
+    def has_unconfirmed_suspension(self) -> bool:
+        """Whether a suspension may have hidden images that follow the latest one."""
+        return bool(self._suspensions)
+
+    def is_suspended(self, now: float) -> bool:
+        return bool(self._suspensions) and now < self._suspensions[-1][1]
 
     def record_image(self, skipped_count: int, occupancy: float) -> None:
         """Record that an image was queued, and that the port has skipped `skipped_count` frames before it."""
@@ -62,8 +77,14 @@ class LoadShedder:
         has_overflowed = has_backlog and skipped_count >= messages.MIN_OVERFLOW_FRAME_COUNT
         self._overflow_count += has_overflowed
         self._has_blocked |= has_overflowed or occupancy > 1
-        self._lag_reduction += self._previous_lag - lag - skipped_count
         self._previous_lag = lag
+        if self._suspensions:
+            self._shed_count += max(skipped_count, 0)
+            # The first image of another measurement seems to have no lag, so it confirms nothing.
+            start_time, publication_time = self.lag_meter.start_time, self.lag_meter.publication_time
+            self._suspensions = [
+                each for each in self._suspensions if not start_time < each[0] < each[1] + MAX_DELAY < publication_time
+            ]
 
     def record_late_pieces(self) -> None:
         self._has_late_pieces = True
@@ -75,17 +96,26 @@ class LoadShedder:
         """Return whether the caller must discard the piece."""
         if (period := (acquisition_number, image_id // self.period_size)) != self._period:
             self._period, self._is_in_prefix = period, self._is_shedding
-            self._lag_reduction, self._backoff_period_count = 0.0, max(self._backoff_period_count - 1, 0)
-        if self._is_in_prefix and occupancy <= BACKLOG_SHARE:
-            offset = image_id % self.period_size
-            if self._backoff_period_count or self.lag_meter.lag <= MAX_LAG:
-                self._is_in_prefix = False
-            elif offset >= MAX_LAG_PREFIX_SHARE * self.period_size:
-                self._is_in_prefix = False
-                if self._lag_reduction < MIN_CATCH_UP_SHARE * offset:
-                    self._backoff_period_count = BACKOFF_PERIOD_COUNT
+        self._is_in_prefix &= occupancy > BACKLOG_SHARE
         self._shed_count += self._is_in_prefix
+        detector_id = image_id + round(self.lag_meter.lag)
+        if (period := (acquisition_number, detector_id // self.period_size)) > self._detector_period:
+            self._detector_period = period
+            # A reader that only its encoders delay receives a moderate backlog quickly while it discards.
+            if self._is_shedding and (occupancy <= BACKLOG_SHARE or self.lag_meter.lag > MAX_PERIOD_SIZE):
+                self._start_suspension(detector_id % self.period_size)
         return self._is_in_prefix
+
+    def _start_suspension(self, offset: int) -> None:
+        """The detector has taken `offset` frames of a new period."""
+        meter, now = self.lag_meter, self.lag_meter.arrival_time
+        seconds = sum(max(stop - max(start, meter.publication_time), 0) for start, stop in self._suspensions)
+        backlog = meter.lag - seconds * meter.rate
+        frame_count = min(CATCH_UP_SHARE * (backlog - MAX_LAG), MAX_SUSPENDED_SHARE * self.period_size) - offset
+        if (remaining_count := meter.count_remaining_frames()) is not None:
+            frame_count = min(frame_count, remaining_count - MAX_LAG)
+        if frame_count > MIN_SUSPENDED_SECONDS * meter.rate:
+            self._suspensions.append((now, now + frame_count / meter.rate))
 
     def shed_side_piece(self, occupancy: float) -> bool:
         """Return whether the caller must discard a piece that would join no frame."""
@@ -98,6 +128,11 @@ class LoadShedder:
     ) -> list[messages.ReaderOverloaded | messages.StartShedding]:
         """Return the messages for the leader. Call it at intervals that are much shorter than `RECOVERY_SECONDS`."""
         result: list[messages.ReaderOverloaded | messages.StartShedding] = []
+        if self._suspensions and occupancy <= BACKLOG_SHARE:
+            start_time, stop_time = self._suspensions[-1]
+            if min(now, stop_time) - self.lag_meter.arrival_time > max((stop_time - start_time) / 2, MAX_DELAY):
+                self._suspensions[-1] = start_time, min(now, stop_time)
+                self.lag_meter.restart_measurement()
         if occupancy > BACKLOG_SHARE or (self._has_images and self.lag_meter.lag > MAX_LAG):
             self._recovery_time = now + RECOVERY_SECONDS
             if not self._is_shedding and (self._has_late_pieces or self._overflow_count >= MIN_OVERFLOW_COUNT):
@@ -105,6 +140,7 @@ class LoadShedder:
                 result.append(messages.StartShedding())
         elif now >= self._recovery_time:
             self._is_shedding, self._overflow_count = False, 0
+            self._suspensions = [each for each in self._suspensions if now < each[1] + RECOVERY_SECONDS]
         if self._has_blocked or occupancy > 1 or self._shed_count:
             result.append(messages.ReaderOverloaded(self._shed_count))
         self._has_images = self._has_late_pieces = self._has_blocked = False
