@@ -65,3 +65,30 @@ The first two rows alternated on one VM. The last ran twice on another of that k
 The timestamps have been tried only with the simulator. A detector whose timestamps do not advance leaves only the queue as a signal.
 
 `--reader-cores 3` with four modules at 750 frames/s uses those cores fully, and held before and after, so nothing is shed at that load. Three runs with one core or a throttled receiving thread, at load averages of about 250 to 380, ended at their timeouts without a figure.
+
+## A reader that lags suspends its subscription
+
+**The cause, measured.** A log of each reader's prefix, with four modules on four shared cores at 420 frames/s, showed two things. The queues were empty, so the readers and the publisher lacked the time to *move* the images, not to encode them.
+And the first prefix of each reader reduced its lag by less than a tenth, so all took that for a slow network, and shed nothing for 15,000 frames. 4,743 of 16,800 frames stayed whole, although each port delivered two thirds.
+
+| Option | Verdict |
+|---|---|
+| Discard the body in the kernel with `MSG_TRUNC` | Not built. It saves one of two copies, and nothing if the network or the publisher is the limit |
+| The leader sets one prefix for all readers | Not built. It needs a controller with a delay of two periods, and a shed piece would still be received |
+| Subscribe to the decimal prefixes of `acqIndex` | Not built. It would select exact frames, but `fileIndex` precedes that field, so the next acquisition would match nothing |
+| **Cancel the subscription while the detector takes the first frames of a period** | Chosen. A shed piece costs nothing anywhere. The lag says where the detector is, so the prefixes are still nested without a message to the leader |
+
+It replaces the prefix by lag and its backoff. A suspension covers half of the backlog beyond 100 frames. In the model, shares of 1/2, 3/4 and 1 left 13,093, 13,025 and 12,988 of 15,000 frames whole at a capacity of 85%.
+A wrong guess: at first a reader with a full queue suspended too, and so shed some periods twice (6,683 whole frames in place of 6,854).
+
+`taskset -c 0-7 python -m benchmarks.jungfrau rate --modules 4 --slots 4 --rates 850 1050 --seconds 20` ran alternately on an otherwise idle 32-core VM. The CPU times suggest that those cores hold about 700 frames/s; that rate was not measured.
+
+| Offered | Whole frames in 0.4.1 | With suspension |
+|---|---|---|
+| 17,000 frames at 850/s | 2,647, 8,452, 5,047 | 11,880, 11,855, 8,108 |
+| 21,000 frames at 1,050/s | 2,161, 3,533, 3,731 | 8,773, 10,928, 7,797 |
+
+Once shedding has begun, the four readers' prefixes mostly differ by 10 to 60 of 500 frames.
+
+**What remains.** Shedding starts only after two overflows, which a reader sees up to 1,000 frames late, and which differ between ports. Starting on the lag alone would lose frames that a larger `rx_zmqhwm`, or a sender that waits, would have delivered.
+The suspension has met libzmq's XPUB socket and the recorded end message of slsReceiver 10.0.1, but no running slsReceiver, and no physical module's timestamps. If those fall behind by themselves, one suspension without any image restarts the measurement.

@@ -790,3 +790,15 @@ def test_successor_pauses_its_run_if_numbers_repeat_or_it_describes_the_acquisit
     first, second = (client.get_run(f"{gateway.prefix}-{first_number}{suffix}") for suffix in ("", ".2"))
     assert (first.get_status().pause_reason, second.get_status().saved_frame_count) == (None, 2)
     assert second.get_status().pause_reason == DUPLICATE_REASON.format(first.name)
+
+
+def test_successor_that_cannot_resume_the_running_acquisition_pauses_its_run(start_gateway, client):
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        ports.send_frames([1, 2], origin=1)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 2)
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_frames([3, 4], origin=1)
+        other = client.get_run(successor.wait_for_events("run_created")[0]["run"])
+    assert (run.get_status().pause_reason, other.get_status().pause_reason) == (None, DUPLICATE_REASON.format(run.name))

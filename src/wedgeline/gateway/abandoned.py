@@ -21,7 +21,6 @@ from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RegistryResetError, RunNotFoundError, UnavailableError
 from wedgeline.gateway.earlier_runs import (
-    FIRST_RECEIVED_ID_KEY,
     EarlierRun,
     describe_earlier_run,
     find_armed_count,
@@ -32,7 +31,7 @@ from wedgeline.gateway.earlier_runs import (
 )
 from wedgeline.gateway.grant_pool import GrantPool
 from wedgeline.gateway.runs import finish_run, is_declared
-from wedgeline.gateway.series import SILENCE_REASON_PREFIX, Finish, FrameCount
+from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, SILENCE_REASON_PREFIX, Finish, FrameCount
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.tracker import ARMED_REASON
 from wedgeline.protocol.status import RunStatus

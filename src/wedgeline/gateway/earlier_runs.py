@@ -23,7 +23,6 @@ from wedgeline.protocol.status import RunStatus
 from wedgeline.rpc.registry_waits import record_registry_wait
 
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
-FIRST_RECEIVED_ID_KEY = "first_received_image_id"  # A JUNGFRAU's run has it if the gateway started during its series.
 COMPARISON_TIMEOUT = 2.0
 
 

@@ -27,8 +27,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from wedgeline.errors import PreconditionError, RunExistsError
-from wedgeline.gateway.earlier_runs import FIRST_RECEIVED_ID_KEY
-from wedgeline.gateway.series import UNCONVERTED_PART_KEY, DetectorSeries
+from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY, DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.protocol.next_run import NextRun, NextRunStatus, describe_held_settings, describe_name_collision
 

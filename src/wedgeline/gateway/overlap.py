@@ -7,10 +7,11 @@ Rules:
   create their runs as if they were alone.
 - While one of them is connected, a new acquisition waits in the buffer for their run with its first `frameNumber` and
   its `rx_jsonpara` values. It waits for at most `PREDECESSOR_TIMEOUT`, and until the buffer is half full.
-- It resumes that run if their descriptions are equal, the numbers do not repeat, and both have begun at the same time.
-  Only the frames that the run lacks are then saved.
+- It resumes that run if their descriptions are equal, the numbers do not repeat, and both have begun at the same time
+  or this gateway has started during the acquisition. Only the frames that the run lacks are then saved.
 - Otherwise nothing proves that the run has the frames, or it has another format or other settings. The acquisition then
-  gets its own run, which is created paused.
+  gets its own run, which is created paused, unless the other run has ended before this gateway's first frame.
+- A predecessor's run that appears after the wait has ended is paused instead.
 """
 
 import json
@@ -22,7 +23,7 @@ from typing import Any
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.formats.continuation import IMPORTED_KEY
-from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
+from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY, SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.user_data import describe_user_data
 from wedgeline.protocol import control
@@ -32,8 +33,8 @@ PREDECESSOR_TIMEOUT = timedelta(seconds=10)  # It counts from the first image of
 MAX_ARRIVAL_DIFFERENCE = timedelta(seconds=2)  # The first image has reached both gateways within this time.
 POLL_INTERVAL = 0.1
 DUPLICATE_REASON = (
-    "the previous gateway was still running when this acquisition began, and its run {} has the same first frameNumber "
-    "and rx_jsonpara values; if that is the same acquisition, delete one of the two runs"
+    "two gateways were running, and the other one's run {} has the same first frameNumber and rx_jsonpara values; if "
+    "that is the same acquisition, delete one of the two runs, or exclude the frames that both have"
 )
 
 
@@ -44,7 +45,7 @@ def is_same_acquisition(run: Run, start: SeriesStart) -> bool:
     return (
         run.metadata.get("start_fingerprint") == start.fingerprint
         and not any(each.get("may_repeat_frame_numbers", True) for each in entries)
-        and abs(first_time - second_time) <= MAX_ARRIVAL_DIFFERENCE
+        and (FIRST_RECEIVED_ID_KEY in start.metadata or abs(first_time - second_time) <= MAX_ARRIVAL_DIFFERENCE)
     )
 
 
@@ -55,12 +56,14 @@ class PredecessorRuns:
         self._settings = settings
         self._changed = threading.Condition()
         self._client_ids: set[str] | None = None  # These are of the predecessors.
-        self._is_connected = False  # One of them is connected.
+        # The connected ones had these backlogs before the latest listing. A backlog changes after each new run.
+        self._backlogs: list[control.GatewayBacklog] = []
         self._after_run_id = 0  # Each run of a predecessor that has not been listed yet has a higher id.
         # These runs are no candidates: they existed when this gateway started, or are its own.
         self._ignored_unique_ids: set[str] = set()
         self._runs: dict[str, Run] = {}  # This has the latest run of a predecessor for each key of `_format_key`.
-        self._waiter_count = 0
+        self._first_runs: dict[str, Run] = {}  # The same for the latest runs when this gateway started.
+        self._unmatched_times: dict[str, str] = {}  # This has the `acquisition_time` of each wait that found no run.
         self._end_time = datetime.min  # The last predecessor had ended by this time.
 
     @property
@@ -73,22 +76,27 @@ class PredecessorRuns:
         entries = [entry for entry in entries if entry.is_connected and self._settings.protocol == "sls"]
         if self._client_ids is None:
             if entries:
-                self._after_run_id = min(entry.backlog.earlier_run_id for entry in entries)
-                self._ignored_unique_ids = {str(run.metadata["series_unique_id"]) for run in self._list_runs(client)}
+                self._after_run_id = max(min(entry.backlog.earlier_run_id for entry in entries) - 1, 0)
+                runs = self._list_runs(client)
+                self._ignored_unique_ids = {str(run.metadata["series_unique_id"]) for run in runs}
+                self._first_runs = {_format_key(run.metadata.get("series_id"), run.metadata): run for run in runs}
             self._client_ids = {entry.client_id for entry in entries}
-        run_ids = [entry.backlog.earlier_run_id for entry in entries if entry.client_id in self._client_ids]
-        if bool(run_ids) == self._is_connected and not (run_ids and self._waiter_count):
+        backlogs = [entry.backlog for entry in entries if entry.client_id in self._client_ids]
+        if backlogs == self._backlogs:
             return
-        end_time = datetime.max if run_ids else datetime.now()
-        if not run_ids:  # A predecessor may have ended before the registry had bound its last run.
+        end_time = datetime.max if backlogs else datetime.now()
+        if not backlogs:  # A predecessor may have ended before the registry had bound its last run.
             client.registry.call(control.AwaitEarlierRuns(), control.Done, NO_TIMEOUT)
         runs = self._list_runs(client)
         with self._changed:
             for run in runs:
                 if str(run.metadata["series_unique_id"]) not in self._ignored_unique_ids:
-                    self._runs[_format_key(run.metadata.get("series_id"), run.metadata)] = run
-            self._after_run_id = min(run_ids, default=self._after_run_id)
-            self._is_connected, self._end_time = bool(run_ids), end_time
+                    self._runs[key := _format_key(run.metadata.get("series_id"), run.metadata)] = run
+                    if own_time := self._unmatched_times.pop(key, None):
+                        reason = DUPLICATE_REASON.format(f"with the acquisition_time {own_time}")
+                        client.registry.start_call(control.SetPaused(run.info.run_id, True, reason))
+            self._after_run_id = min((each.earlier_run_id for each in backlogs), default=self._after_run_id)
+            self._backlogs, self._end_time = backlogs, end_time
             self._changed.notify_all()
 
     def wait_for_run(self, start: SeriesStart, arrival_time: datetime, may_wait: Callable[[], bool]) -> Run | None:
@@ -98,13 +106,15 @@ class PredecessorRuns:
         if arrival_time - MAX_ARRIVAL_DIFFERENCE > self._end_time:
             return None
         key = _format_key(start.message.series.series_id, describe_user_data(start.message.fields.get("user_data")))
+        if FIRST_RECEIVED_ID_KEY in start.metadata and key in self._first_runs:
+            return self._first_runs[key]
         with self._changed, record_registry_wait():
-            self._waiter_count += 1
-            while key not in self._runs and self._is_connected and may_wait():
+            while key not in self._runs and self._backlogs and may_wait():
                 if datetime.now() - arrival_time >= PREDECESSOR_TIMEOUT:
                     break
                 self._changed.wait(POLL_INTERVAL)
-            self._waiter_count -= 1
+            if key not in self._runs:
+                self._unmatched_times[key] = start.metadata["acquisition_time"]
             return self._runs.get(key)
 
     def _list_runs(self, client: Client) -> list[Run]:

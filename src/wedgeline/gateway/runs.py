@@ -43,7 +43,6 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.buffer import ImageBatch, ImageBuffer, ImagePayload
 from wedgeline.gateway.earlier_runs import (
-    FIRST_RECEIVED_ID_KEY,
     JOINED_ENDPOINTS_KEY,
     RunIndex,
     find_armed_count,
@@ -57,7 +56,7 @@ from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.overlap import DUPLICATE_REASON, is_same_acquisition
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
-from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
+from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
@@ -217,22 +216,24 @@ class SeriesRuns:
         self._are_ids_repeated = True
 
     def join_predecessor(self) -> None:
-        """Apply `overlap.py` to a JUNGFRAU's acquisition that this gateway has received from its beginning."""
+        """Apply `overlap.py` to a JUNGFRAU's acquisition that has resumed no run so far."""
         series, start = self._series, self._series.start
-        if start is None or not series.port_indexes or FIRST_RECEIVED_ID_KEY in start.metadata:
+        if start is None or not series.port_indexes:
             return
         run = self._index.predecessor_runs.wait_for_run(
             start, series.arrival_time, lambda: self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY
         )
-        if run and is_same_acquisition(run, start) and not series.hand_over:
-            with contextlib.suppress(RunNotFoundError):
-                status = run.get_status(None, NO_TIMEOUT)
-                self._resume_run(run, status, get_saved_ids(status), start.fingerprint, [])
+        if run is None:
+            return
+        with contextlib.suppress(RunNotFoundError):
+            saved_ids = get_saved_ids(status := run.get_status(None, NO_TIMEOUT))
+            if is_same_acquisition(run, start) and not series.hand_over:
+                self._resume_run(run, status, saved_ids, start.fingerprint, [])
                 series.creation_turn.close()
                 fields = {"event": "run_shared", "run": run.name}
                 logger.info("the previous gateway has created the run of this acquisition", extra=fields)
-        elif run:
-            series.pause.fixed_reason = DUPLICATE_REASON.format(run.name)
+            elif status.sender_count or (saved_ids and saved_ids.max() >= start.metadata.get(FIRST_RECEIVED_ID_KEY, 0)):
+                series.pause.fixed_reason = DUPLICATE_REASON.format(run.name)
 
     def _resume_run(
         self, run: Run, status: RunStatus, saved_ids: BitMap, fingerprint: str | None, stored_dates: list[str] | None

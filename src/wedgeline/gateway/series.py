@@ -27,6 +27,7 @@ SILENCE_REASON_PREFIX = "no message"
 # The run with the raw pieces of a converted JUNGFRAU acquisition has the `series_unique_id` of the converted run under
 # this metadata key. It has no processor.
 UNCONVERTED_PART_KEY = "unconverted_part_of"
+FIRST_RECEIVED_ID_KEY = "first_received_image_id"  # A JUNGFRAU's run has it if the gateway started during its series.
 SKIP_REASON = "the detector skipped the image, or it was malformed, or was lost with a connection or an earlier gateway"
 
 

@@ -261,3 +261,9 @@ def test_period_starts_with_a_wedge(wedge_size, period_size):
 def test_shortage_of_cpu_time_costs_about_its_share_of_the_frames():
     whole_count, _ = SlowReceiveSimulation([0.85] * 4, receive_share=0.7).count_frames(15_000)
     assert whole_count >= 12_000  # Readers that did not receive the shed pieces could take 12,750.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The overflows before the shedding differ between ports")
+def test_brief_overload_costs_only_its_share_of_the_frames():
+    whole_count, _ = SlowReceiveSimulation([0.8, 0.84, 0.88], receive_share=1).count_frames(6000)
+    assert whole_count >= 4800

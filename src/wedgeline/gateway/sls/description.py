@@ -18,7 +18,6 @@ from wedgeline.formats.image_format import ImageFormat
 from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
 from wedgeline.gateway.earlier_runs import (
-    FIRST_RECEIVED_ID_KEY,
     EarlierRun,
     describe_earlier_run,
     list_gateway_runs,
@@ -26,7 +25,7 @@ from wedgeline.gateway.earlier_runs import (
     wait_for_earlier_runs,
 )
 from wedgeline.gateway.runs import is_declared
-from wedgeline.gateway.series import UNCONVERTED_PART_KEY, SeriesStart
+from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY, SeriesStart
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name
 from wedgeline.gateway.sls.detector_files import DetectorFiles, LoadedCalibration, WatchedFile, validate_geometry_shape
