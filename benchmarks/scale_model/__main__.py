@@ -22,7 +22,8 @@ def _run_in_namespaces(model, directory):
         processes = []
         for index, namespace in enumerate(addresses):
             if model.roles[index] == "receiver":
-                limit_link(model.receiver_rate, namespace)
+                is_first = index == model.roles.index("receiver")
+                limit_link((is_first and model.first_receiver_rate) or model.receiver_rate, namespace)
             options = ["--cluster-directory", directory / "cluster", "--host-index", str(index)]
             # The kernel shares the CPUs by session, so a host then waits less for the other processes of this machine.
             host = subprocess.Popen(["ip", "netns", "exec", namespace, *command, *options], start_new_session=True)

@@ -26,6 +26,9 @@ class Model:
     worker_host_count: int = 4
     receiver_rate: float = 80e6
     """The cap on each receiver's link (each way) or disk, in bytes per second."""
+    first_receiver_rate: float | None = None
+    """If set, this cap replaces `receiver_rate` on the link of receiver-0 in network namespaces. It is no fault, and
+    the roofline ignores it."""
     frame_size: int = 1_100_000
     max_frame_size: int | None = None
     """If set, the sizes of frames are log-uniform from `frame_size` to this."""

@@ -67,7 +67,7 @@ class IngestMonitor:
             self._refusing_sender_time = now
 
     def end_interval(self, now: float, is_unloaded: bool = False) -> None:
-        """`is_unloaded` says that no operation waits, and that no repair has run recently."""
+        """`is_unloaded` says that no backlog of reads waits, and that no repair has run recently."""
         is_unloaded &= bool(self.loads)
         if loads := self.loads:
             self.standing_load = SenderLoad(

@@ -1,7 +1,7 @@
 """How much of the delay of frames is a queue that other traffic may have caused.
 
 A busy host, a long path or a slow sync delays every frame, and no yielding removes that delay. So it is measured while
-the scheduler holds nothing back and no repair runs, and only the delay above it counts.
+no backlog of reads waits and no repair runs, and only the delay above it counts.
 """
 
 from collections import deque

@@ -197,6 +197,10 @@ class Scheduler(Generic[_Operation]):
         service = self._served_bytes[key, is_reserved] / weight
         return not is_reserved, service, key, reservation if is_reserved else None
 
+    def _has_backlog(self) -> bool:
+        """The scrub and a repair that has not begun add no delay, and may wait for ever behind another cause."""
+        return any(traffic_class not in (TrafficClass.SCRUB, TrafficClass.REPAIR) for traffic_class, _ in self._queues)
+
     def _end_interval(self, now: float) -> None:
         if now < self._interval_end_time:
             return
@@ -208,7 +212,7 @@ class Scheduler(Generic[_Operation]):
         # A window grows slowly beside frames, whose delay is reported late, and not at all between two reports.
         ingest = self.ingest
         gain = (INGEST_GROWTH_GAIN if ingest.loads else 0.0) if ingest.is_active(now) else IDLE_GROWTH_GAIN
-        ingest.end_interval(now, is_unloaded=not self.waiting_count and now > self._repair_time + HISTORY_SECONDS)
+        ingest.end_interval(now, is_unloaded=now > self._repair_time + HISTORY_SECONDS and not self._has_backlog())
         for resource, window in zip(Resource, self.windows, strict=True):
             is_delaying_frames = resource is not Resource.DISK or self.has_pending_writes
             window.end_interval(ingest.spare_pressure * is_delaying_frames, gain)

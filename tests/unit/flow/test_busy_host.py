@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.unit.flow.model import CACHE_READ, REPAIR_READ, REPAIR_WRITE, Model
+from tests.unit.flow.model import CACHE_READ, DISK, REPAIR_READ, REPAIR_WRITE, Model
+from wedgeline.flow.scheduler import TrafficClass
 
 
 def start_model(*greedy_traffic, load, sync_seconds=0.2):
@@ -40,3 +41,10 @@ def test_delay_that_begins_during_a_run_is_learned():
     model.run(40)
     model.greedy_traffic = [CACHE_READ]
     assert model.run(20)[CACHE_READ] > 0.2 + 0.9 * 0.6
+
+
+def test_delay_is_learned_while_the_scrub_waits_for_it_to_fall():
+    model = Model(rate=45e6, frame_seconds=0.036, load=0.4, buffer_seconds=9, sync_seconds=0.3)
+    model.greedy_traffic = [(TrafficClass.SCRUB, (DISK,))]
+    model.run(10)
+    assert model.scheduler.ingest._queue_delay.unloaded_delay > 0.1
