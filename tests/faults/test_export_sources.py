@@ -34,11 +34,13 @@ from wedgeline.audit.verification import verify_run
 from wedgeline.cluster_export import export
 from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.link_stamp import list_record_paths
+from wedgeline.gateway.run_pause import MARKER_PAYLOAD
 from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import ObjectPointer
 from wedgeline.protocol.status import Gap
+from wedgeline.registry.frame_sets.pauses import MARKER_REASON
 from wedgeline.rpc.object_upload import OutgoingObject
 
 
@@ -313,3 +315,16 @@ def test_run_that_was_reprocessed_after_the_dump_keeps_its_first_exclusions(crea
     export_cluster(cluster, root, *["--dump", tmp_path / "old.dump"] * has_dump)
     manifests = {name: open_directory(root / name).read_manifest() for name in expected_exclusions}
     assert {name: manifest.excluded_frames for name, manifest in manifests.items()} == expected_exclusions
+
+
+def test_pause_that_a_gateway_has_stored_only_on_the_receivers_is_exported(create_cluster, tmp_path):
+    cluster = create_cluster(receiver_count=2)
+    with wedgeline.connect(cluster.config_path) as client:
+        info = create_run(client, "doubted", range(2), stages=[wedgeline.Stage("index", "index")]).info
+        create_run(client, "other", range(2))
+        run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
+        destroy_registry(cluster)
+        client.records.write_object(info.run_id, info.frame_set_id, MARKER_PAYLOAD, info.primaries)
+    runs = export_cluster(cluster, tmp_path / "export", "--dump", tmp_path / "old.dump")["runs"]
+    expected_reasons = {"doubted": MARKER_REASON, "doubted.index": MARKER_REASON, "other": None}
+    assert {name: run["pause_reason"] for name, run in runs.items()} == expected_reasons

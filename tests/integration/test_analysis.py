@@ -187,25 +187,29 @@ def test_group_export_from_a_directory_does_not_replace_the_last_copy_of_its_res
 
 
 def test_table_of_a_cluster_reads_a_frame_whole_only_without_two_equal_headers(client, monkeypatch):
-    def corrupt_header(request, timeout, connection):
-        headers = exchange_request(request, timeout, connection)
-        if 3 in headers:
+    def fetch_headers(request, timeout, connection):
+        replies.append(headers := exchange_request(request, timeout, connection))
+        if 3 in headers and corrupt_frames:
             headers[3] = headers[3].replace(b"laser_on", b"%08d" % next(corruption_counter))
         return headers
 
-    def list_whole_frames():
-        """A receiver that answers late is a further reason to read a frame whole, so callers repeat this."""
+    def check_whole_frames():
+        """Return whether every receiver has answered. One that has not is a further reason to read a frame whole."""
+        replies.clear()
         assert run.get_frame_table() == table
-        return list(iter_frames.call_args.args[0])
+        if has_all_replies := len(replies) == len(client.get_status().receivers):
+            assert list(iter_frames.call_args.args[0]) == corrupt_frames
+        return has_all_replies
 
     run, exchange_request = create_run(client, "headers"), frame_headers._exchange_request
-    corruption_counter = itertools.count()
+    corruption_counter, replies, corrupt_frames = itertools.count(), [], []
     monkeypatch.setattr("wedgeline.client.cluster_metadata.is_mounted", lambda location: False)
     monkeypatch.setattr(run, "_iter_frames", iter_frames := Mock(wraps=run._iter_frames))
+    monkeypatch.setattr(frame_headers, "_exchange_request", fetch_headers)
     table = run.get_frame_table()
-    wait_until(lambda: list_whole_frames() == [])
-    monkeypatch.setattr(frame_headers, "_exchange_request", corrupt_header)
-    wait_until(lambda: list_whole_frames() == [3])
+    wait_until(check_whole_frames)
+    corrupt_frames.append(3)
+    wait_until(check_whole_frames)
 
 
 def test_group_export_uses_the_values_that_were_added_since_the_last_one(client, tmp_path):

@@ -152,6 +152,7 @@ def test_successor_reports_the_series_that_a_killed_gateway_had_not_saved(shared
         wait_until(lambda: any("series_id 7002-7003" in each.detail for each in client.get_status().findings))
         detector.send_series(create_series(2, series_id=7006))
         assert wait_for_run(client, f"{gateway.prefix}-7006").get_status().lost_series_ids == [(7002, 7005)]
+        wait_until(lambda: not list_recorded_ids())
         wait_until(
             lambda: (
                 "Earlier series lost" not in [each.title for each in client.get_status().findings if not each.run_name]

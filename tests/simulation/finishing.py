@@ -25,6 +25,7 @@ class FinishLedger:
         self._scheduler, self._history = scheduler, history
         self._accepted_extents = defaultdict(int)  # By frame set id.
         self._sender_extents = {}  # Of the latest confirmed report, by sender.
+        self._session_extents = defaultdict(dict)  # The durable extents are keyed by frame set id and session id.
         self._requests = defaultdict(list)  # Each `FinishRun` that may have taken effect, by frame set id.
         self._silent_senders = {}  # By frame set id: the senders that had died without a close before any request.
         self._lost_results = defaultdict(set)  # Contents without a copy that status has listed, by run id.
@@ -48,10 +49,12 @@ class FinishLedger:
                 if not sender.is_alive and not sender.is_closing
             ]
 
-    def record_seal(self, session):
-        """A waiting request derives its count now, which a session can withdraw within the same transaction."""
-        if any(request.frame_count is None for request in self._requests[session.frame_set_id]):
-            self._history.frame_sets[session.frame_set_id].stored_counts.add(session.frame_extent)
+    def record_session(self, session, is_newly_sealed):
+        """At a seal, a waiting request derives its count, which a session can withdraw within the same transaction."""
+        extents = self._session_extents[session.frame_set_id]
+        extents[session.session_id] = session.frame_extent
+        if is_newly_sealed and any(request.frame_count is None for request in self._requests[session.frame_set_id]):
+            self._history.frame_sets[session.frame_set_id].stored_counts.add(max(extents.values()))
 
     def is_requested(self, run):
         return bool(self._requests[run.frame_set_id])

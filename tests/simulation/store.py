@@ -129,10 +129,11 @@ class Store(Process):
                 self.history.frame_sets[record.frame_set_id].stored_counts |= counts
             case schema.SessionRecord():
                 self.history.frame_sets[record.frame_set_id].session_ids.add(record.session_id)
-                if self._session_states.get(record.session_id) != record.state:
+                has_new_state = self._session_states.get(record.session_id) != record.state
+                is_sealed = record.state == schema.SessionState.SEALED
+                self.history.finishing.record_session(record, has_new_state and is_sealed)
+                if has_new_state:
                     self._session_states[record.session_id] = record.state
-                    if record.state == schema.SessionState.SEALED:
-                        self.history.finishing.record_seal(record)
                     self.record_event(f"registry: session {record.state.name.lower()}", record)
                 elif record.has_unconfirmed_repeats:
                     self.record_event("registry: repeats unconfirmed", record)

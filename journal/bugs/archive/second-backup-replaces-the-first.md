@@ -20,4 +20,6 @@ that clears the loss. So the frames are listed as lost for the whole window, and
 
 **Cost.** Such a loss needs an archiver to clear it. The options were judged by reasoning, and only the chosen one was built.
 
+**Second reading.** Another reader (a model) checked the argument against the test, and agrees: only a job clears the loss, and by then the frames have a name that no backup has.
+
 **Test.** `test_frames_that_another_backup_can_replace_stay_listed_as_lost`.

@@ -15,17 +15,24 @@ The JUNGFRAU schedules and one peakfinder image were run. The other verdicts com
 **The regression is open.** With equal headers, ten frames get pieces of two acquisitions, and reach the writer *before* their run is paused. The old matcher kept them apart, so this is no limit.
 The same happens in 8 of 200 random schedules with restarted numbers, and in 18 of 200 with kills. All were simulated. The README lists it.
 
+## Restored later
+
+A third reader (a model) restored these. Nobody else has read the restorations.
+
+| Check | It had lost | Now |
+|---|---|---|
+| The simulation's derived counts | After any request without a count, every sealed session excused exclusions from its own extent to the end of that wedge | Only the highest extent of the run's sessions does |
+| The qualification driver | It reprocessed with `keeps_exclusions=False` | It uses the default. The checker requires the source's rejected frames, and permits only those that were requested |
+| `test_successor_reports_the_series_that_a_killed_gateway_had_not_saved` | It awaited only the end of the finding | It awaits that of the recorded ids too |
+| 8483096d | One read without a whole frame passed | Each read that every receiver has answered must be exact |
+| 41b581ce | The scenario had lost its fast readers | It has them again |
+
 ## Still weaker
 
 | Check | What it no longer shows |
 |---|---|
 | The random schedules with restarted numbers and a failing port | That a paused run has no mixed frame, even from before its pause |
-| `FinishLedger.record_seal` | The reason is right, but the rule is too wide. After any request without a count, *every* sealed session excuses exclusions from its extent to the end of that wedge, also a session that is behind the others |
-| The qualification driver | It reprocesses with `keeps_exclusions=False`, so no fault scenario covers the new default |
-| `test_successor_reports_the_series_that_a_killed_gateway_had_not_saved` | It awaits the end of the finding, not that of the recorded ids |
 | e4068a3d, e37d687e | No test reaches the real `LOOKUP_TIMEOUT` on purpose, and the test of a stale draft runs untraced. The assertions are as strict |
-| 8483096d | One read without a whole frame passes, so an occasional needless read goes unnoticed. Each attempt still compares the table |
-| 41b581ce | The mutation has an exact scripted test. But the scenario lost the fast readers that it needed to see an unconfirmed read |
 
 ## Accepted
 

@@ -158,9 +158,9 @@ class Destination:
         except OSError as error:
             return f"it is unknown whether the archive is mounted: {error}"
         return (
-            f"the archive began in {mount_point}, an empty directory on a local disk of {os.uname().nodename}. If that "
-            "is a mount point, released frames have their only copy below it: stop the archiver, and move the files "
-            f"to the mount. Then, or if the disk is the right one, remove {self.path / UNCONFIRMED_NAME}"
+            f"the archive began in {mount_point}, a directory without files on a local disk of {os.uname().nodename}. "
+            "If that is a mount point, released frames have their only copy below it: stop the archiver, and move the "
+            f"files to the mount. Then, or if the disk is the right one, remove {self.path / UNCONFIRMED_NAME}"
         )
 
     def find_marker_conflict(self) -> str:

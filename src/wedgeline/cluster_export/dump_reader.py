@@ -80,6 +80,10 @@ class DumpReader:
         frame_set = self._state.frame_sets.get(frame_set_id)
         return frame_set.chunks.entries if frame_set else []
 
+    def is_doubt_settled(self, frame_set_id: int) -> bool:
+        frame_set = self._state.frame_sets.get(frame_set_id)
+        return frame_set is not None and frame_set.record.is_doubt_marker_settled
+
     def is_archive_path(self, path: Path) -> bool:
         """Return whether the archivers of the dump's registry wrote to `path`."""
         archive = self._state.copies.archive

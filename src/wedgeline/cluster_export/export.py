@@ -33,7 +33,7 @@ from wedgeline.cluster_export.directories import (
 )
 from wedgeline.cluster_export.dump_reader import DumpReader
 from wedgeline.cluster_export.frames import Location, WedgePool, WedgeProcessor, WriteTask
-from wedgeline.cluster_export.objects import ObjectExporter, list_directory_objects
+from wedgeline.cluster_export.objects import ObjectExporter, StoredObjects, list_directory_objects
 from wedgeline.cluster_export.report import ClusterExport, RunExport
 from wedgeline.cluster_export.source import RecordSource
 from wedgeline.cluster_export.survey import Survey, survey_receivers
@@ -57,6 +57,7 @@ from wedgeline.protocol.gaps import get_interval_numbers, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, find_wedges
 from wedgeline.protocol.tables import RecordArray, get_numbers
+from wedgeline.registry.frame_sets.pauses import MARKER_REASON
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 NO_VERSION_REASON = "it has no further version"
@@ -260,10 +261,11 @@ class _RegistryExporter:
         """An error in one directory leaves the others over the same frames, except one in the first's wedge files."""
         directories: list[RunDirectory] = []
         knowledge: dict[int, list[RunKnowledge]] = {}  # The lists are keyed by run id.
+        doubts = [RunKnowledge(pause_reason=MARKER_REASON)] * self._has_doubt_marker(entry)
         for descriptor in entry.descriptors:
             with self._record_error(descriptor):
                 directory = self._claim_directory(entry, descriptor)
-                knowledge[descriptor.run_id] = self._collect_knowledge(directory)
+                knowledge[descriptor.run_id] = self._collect_knowledge(directory) + doubts
                 knowledge[descriptor.run_id].append(infer_knowledge(descriptor, knowledge))
                 directories.append(directory)
                 self._export_objects(directory)
@@ -299,6 +301,12 @@ class _RegistryExporter:
             for wedge_index in find_wedges(frames, directory.wedges.wedge_size):
                 numbers = frames & BitMap(directory.wedges.get_frame_numbers(wedge_index))
                 directory.add_frames(wedge_index, partial(_iter_frames, unnamed, numbers), history=_create_history())
+
+    def _has_doubt_marker(self, entry: FrameSetEntry) -> bool:
+        """Return whether a gateway has stored a pause on the receivers, which the dump's registry had not seen."""
+        if is_unnamed(first := entry.descriptors[0]) or (self.dump and self.dump.is_doubt_settled(entry.frame_set_id)):
+            return False
+        return any(each.object_id == entry.frame_set_id for each in StoredObjects(self.source, first.run_id).versions)
 
     def _collect_knowledge(self, directory: RunDirectory) -> list[RunKnowledge]:
         manifest = directory.read_manifest()

@@ -7,6 +7,7 @@ import time
 
 from wedgeline import ConfigurationError, Run, RunExistsError, RunNotFoundError, Stage, UnavailableError
 from wedgeline.formats.export_layout import remove_run_directory
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.qualification import history
 from wedgeline.qualification.archive_audit import delete_run
 from wedgeline.qualification.audit import audit_run
@@ -137,12 +138,14 @@ class Driver:
         self._record_creation(run)
         return run
 
-    def _record_creation(self, run: Run, source_name: str | None = None) -> None:
+    def _record_creation(self, run: Run, source_name: str | None = None, exclusions: tuple[int, ...] = ()) -> None:
         frame_count = self._scenario.load.frame_count
         ids = run.info.run_id, run.info.frame_set_id
         may_be_released, is_stage = self._scenario.archivers.release, run.info.parent_run_id is not None
         self._record(
-            history.RunCreated(run.name, frame_count, run.wedge_size, *ids, may_be_released, source_name, is_stage)
+            history.RunCreated(
+                run.name, frame_count, run.wedge_size, *ids, may_be_released, source_name, is_stage, exclusions
+            )
         )
         if stage := self._context.find_run(run.name + STAGE_SUFFIX):
             self._record_creation(stage, run.name)
@@ -158,12 +161,14 @@ class Driver:
 
     def _reprocess_run(self, source: Run) -> None:
         name = source.name + REPROCESSED_SUFFIX
+        status = retry_call(source.get_status)
+        frames = get_gap_frames(gap for gap in status.excluded_frames if gap.reason == history.EXCLUSION_REASON)
+        frames -= get_gap_frames(status.gaps + status.late_frames)
         with contextlib.suppress(RunExistsError):
-            # The checker accounts for each exclusion by a request to the run itself, so none is inherited.
             wedge_size, metadata = source.wedge_size * 2 // 3 + 1, {"qualification": None}
-            retry_call(lambda: source.reprocess(name, None, wedge_size, metadata, keeps_exclusions=False))
+            retry_call(lambda: source.reprocess(name, None, wedge_size, metadata))
         run = retry_call(lambda: self._context.client.get_run(name))
-        self._record_creation(run, source.name)
+        self._record_creation(run, source.name, tuple(frames))
         if self._scenario.readers.exclusion_fraction:
             self._exclude_gaps(run)
 

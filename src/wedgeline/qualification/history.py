@@ -25,6 +25,8 @@ HISTORY_SUFFIX = ".history"
 FRAME_DIGEST_MASK = 0xFFFFFFFF
 _PREFIX = struct.Struct("<II")  # The size and the CRC-32 of the event that follows.
 
+EXCLUSION_REASON = "excluded by the scenario"
+
 
 class Outcome(enum.IntEnum):
     OK = 0
@@ -72,6 +74,7 @@ class RunCreated(Event):
     may_be_released: bool = False
     source_run: str | None = None  # The run that this one reprocesses.
     is_stage: bool = False  # The run is a stage of `source_run`.
+    inherited_exclusions: tuple[int, ...] = ()  # `source_run` had rejected these frames before this run was created.
 
 
 class RunDeleting(Event):

@@ -58,7 +58,7 @@ class Reader:
             frames = [self._generator.choice(frames)]
         self._record(history.ExclusionInvoked(run.name, frames))
         try:
-            run.exclude_frames(frames, "excluded by the scenario", READ_TIMEOUT)
+            run.exclude_frames(frames, history.EXCLUSION_REASON, READ_TIMEOUT)
             outcome = history.Outcome.OK
         except PreconditionError:
             outcome = history.Outcome.REFUSED

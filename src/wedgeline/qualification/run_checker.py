@@ -27,6 +27,17 @@ def _get_numbers(sends: Sends) -> BitMap:
     return BitMap(sends["number"].tolist())
 
 
+def _find_requested_exclusions(run: RunEvidence) -> BitMap:
+    """Return the frames of the requests to exclude that were not refused."""
+    counts = collections.Counter(
+        number for request in run.list_events(history.ExclusionInvoked) for number in request.frames
+    )
+    for exclusion in run.list_events(history.ExclusionCompleted):
+        if exclusion.outcome != Outcome.OK:
+            counts.subtract(exclusion.frames)
+    return BitMap(+counts)
+
+
 class RunChecker(ObservationChecker):
     def __init__(
         self, run: RunEvidence, audit: history.Audited, ledger: CopyLedger, clock_uncertainty: float, allows_gaps: bool
@@ -177,22 +188,20 @@ class RunChecker(ObservationChecker):
                 yield f"wedge {index}: the accepted result does not cover exactly the frames that are not excluded"
             if attempt and attempt.hit_frames != result.hit_frames:
                 yield f"wedge {index}: the result has other hit frames than its attempt marked"
-        request_counts = collections.Counter(
-            number for request in self._run.list_events(history.ExclusionInvoked) for number in request.frames
-        )
         for exclusion in self._run.list_events(history.ExclusionCompleted):
             if exclusion.outcome == Outcome.OK:
                 frames = BitMap(exclusion.frames) - state.excluded_frames
                 yield from report_numbers("frames {} were excluded, but are not listed", frames)
-            else:
-                request_counts.subtract(exclusion.frames)
         if self._run.parent:  # `check_stage` compares these exclusions with the parent's results.
             return
-        if self._run.source:  # A new run excludes the frames that no longer exist.
-            request_counts.update(self._find_initial_discards())
+        requested_frames = _find_requested_exclusions(self._run)
+        if self._run.source:  # A new run inherits exclusions, and excludes the frames that no longer exist.
+            requested_frames |= _find_requested_exclusions(self._run.source) | self._find_initial_discards()
+            frames = BitMap(self._created.inherited_exclusions) - state.excluded_frames
+            yield from report_numbers("frames {} were excluded from the source run, but not from this one", frames)
         yield from report_numbers(
             "saved frames {} are excluded without an accepted request",
-            (state.excluded_frames & self._saved_frames) - BitMap(+request_counts),
+            (state.excluded_frames & self._saved_frames) - requested_frames,
         )
 
     def _find_initial_discards(self) -> BitMap:

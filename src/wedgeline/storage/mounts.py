@@ -28,7 +28,7 @@ def describe_missing_mount(path: Path) -> str | None:
 
 
 def find_possible_mount_point(path: Path) -> Path | None:
-    """Return the nearest existing ancestor of `path`, or `path`, if that is an empty directory on a local disk.
+    """Return the nearest existing ancestor of `path`, or `path`, if that is on a local disk and has no file below it.
 
     Nothing tells such a directory from a mount point that no configuration names, and that is not mounted yet.
     """
@@ -36,7 +36,12 @@ def find_possible_mount_point(path: Path) -> Path | None:
     directory = next(ancestor for ancestor in (real_path, *real_path.parents) if ancestor.is_dir())
     mount_point = find_mount_point(directory)
     is_shared = _read_mount_table(MOUNTS_PATH).get(mount_point, b"").startswith(SHARED_FILE_SYSTEM_TYPES)
-    return None if is_shared or directory == mount_point or any(directory.iterdir()) else directory
+    if is_shared or directory == mount_point:
+        return None
+    has_files = any(
+        file_names for _, _, file_names in os.walk(directory)
+    )  # `mkdir -p` also succeeds without the mount.
+    return None if has_files else directory
 
 
 def _iter_configured_mounts() -> Iterator[tuple[Path, Path]]:

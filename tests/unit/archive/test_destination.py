@@ -82,6 +82,8 @@ def test_start_tests_the_hard_links_of_the_file_system(tmp_path, monkeypatch, ca
     [
         ("", [], True),
         ("", ["other"], False),
+        ("", ["raw/", "processed/", "processed/logs/"], True),
+        ("", ["raw/", "raw/other"], False),
         ("/dev/sdb {0}/empty xfs", [], False),
         ("server:/data {0} nfs4", [], False),
     ],
@@ -90,7 +92,7 @@ def test_new_archive_in_an_empty_local_directory_is_unconfirmed(mount_point, mou
     mounts.MOUNTS_PATH.write_text(mount_table.format(mount_point.parent))
     (parent := mount_point.with_name("empty")).mkdir()
     for name in file_names:
-        (parent / name).touch()
+        (parent / name).mkdir() if name.endswith("/") else (parent / name).touch()
     destination = Destination(
         parent / "beamtime", open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
     )

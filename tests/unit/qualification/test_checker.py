@@ -447,6 +447,14 @@ def test_new_run_must_not_exclude_a_frame_that_existed_at_its_creation(name):
     assert list_reprocessing_violations(WRONG_EXCLUSIONS[name]) == expected
 
 
+def test_new_run_must_inherit_the_exclusions_of_its_source():
+    creation = history.RunCreated("again", 7, 2, NEW_RUN_ID, RUN_ID, True, RUN, inherited_exclusions=(1,))
+    changes = exclude_second_frame() | request_exclusion(Outcome.OK) | {("runner", "reprocess"): creation}
+    assert not list_reprocessing_violations(changes)
+    violations = list_reprocessing_violations(changes | {"second audit": {"excluded_frames": b""}})
+    assert violations == ["again: frames 1 were excluded from the source run, but not from this one"]
+
+
 @pytest.mark.parametrize("name", LEGAL_EXCLUSIONS)
 def test_new_run_may_exclude_a_frame_that_was_discarded_at_its_creation(name):
     assert not list_reprocessing_violations(LEGAL_EXCLUSIONS[name])
