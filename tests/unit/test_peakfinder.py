@@ -498,4 +498,6 @@ def test_only_other_frames_of_the_run_show_that_the_markers_of_a_short_wedge_are
     assert [list_unclassified_frames("markers", number, [blank]) for number in (0, 0, 1)] == [[0], [0], []]
     assert list_unclassified_frames("markers", 2, [spots]) == [2]
     assert list_unclassified_frames("markers", 3, [spots, spots]) == [3, 4]
+    assert list_unclassified_frames("markers", 5, [spots] * 20) == list(range(5, 25))
+    assert list_unclassified_frames("markers", 25, [blank] * 20) == []
     assert list_unclassified_frames("other-markers", 5, [blank]) == [5]

@@ -9,6 +9,7 @@ With 2,600 hot pixels at random positions, the rule for the second kind also lef
 And a tile was crowded only if its variance exceeded twice its mean, which includes the offset.
 
 **Fix.** A feature is a defect only if *other* frames have it (`peakfinder/defects.py`). A slot keeps the features of its last 16 frames of a run, so that wedges of one frame do not keep every blank.
+It also keeps the markers of its first frame, so that a long series of equal saturated spots does not pass for dead pixels.
 The test for a crowded tile uses only differences of pixels: a pixel is dark if photon counts above it would explain half of the variance.
 
 | Option | Verdict |

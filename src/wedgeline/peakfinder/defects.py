@@ -4,11 +4,13 @@ Rules:
 - The *reference frames* are the last `REFERENCE_FRAME_COUNT` frames of the run that this process has searched. So a
   shorter wedge also has those of earlier wedges.
 - A frame is no evidence about itself. Without another reference frame, nothing is a defect.
-- A marker is a *dead pixel* if every searched frame of the wedge and every reference frame has it.
+- A marker is a *dead pixel* if every searched frame of the wedge and every reference frame has it. A detector applies
+  one mask to a whole run, so the first frame that this process has searched must also have a marker at or beside it.
 - A maximum is a *hot pixel* if it is isolated in `MIN_HOT_FRACTION` of the other reference frames. In the rest, noise
   can have given it a neighbor.
 """
 
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -25,11 +27,20 @@ class Features(NamedTuple):
     isolated_sites: NDArray[np.int64]
 
 
-class DefectFinder:
-    """Collects the evidence of one wedge. It updates `references`, which has the reference frames by frame number."""
+@dataclass
+class RunEvidence:
+    """What outlasts a wedge."""
 
-    def __init__(self, references: dict[int, Features]) -> None:
-        self._references = references
+    reference_frames: dict[int, Features] = field(default_factory=dict)  # They are keyed by frame number.
+    # The first frame is above the valid range in these pixels. It is None while there is none, or if the mask is known.
+    first_markers: NDArray[np.bool_] | None = None
+
+
+class DefectFinder:
+    """Collects the evidence of one wedge, and adds to that of its run."""
+
+    def __init__(self, evidence: RunEvidence) -> None:
+        self.evidence, self._references = evidence, evidence.reference_frames
         self._shared_markers: frozenset[int] | None = None  # None means that no frame was added.
 
     def add_frame(self, frame_number: int, features: Features) -> None:
@@ -41,9 +52,12 @@ class DefectFinder:
             del self._references[next(iter(self._references))]
 
     def find_dead_pixels(self) -> frozenset[int]:
-        if self._shared_markers is None or len(self._references) < 2:
+        if not self._shared_markers or len(self._references) < 2 or (markers := self.evidence.first_markers) is None:
             return frozenset()
-        return self._shared_markers.intersection(*(each.marker_sites for each in self._references.values()))
+        shared_sites = self._shared_markers.intersection(*(each.marker_sites for each in self._references.values()))
+        sites, steps = np.fromiter(shared_sites, np.int64), np.arange(-1, 2)
+        squares = sites[:, None] + (steps[:, None] * markers.shape[-1] + steps).ravel()
+        return frozenset(sites[markers.take(squares, mode="clip").any(axis=1)].tolist())
 
     def count_hot_pixels(self, frame_number: int, sites: frozenset[int]) -> int:
         """Return how many of `sites`, which are maxima of the frame `frame_number`, are hot pixels."""

@@ -31,7 +31,7 @@ from wedgeline.formats.kernels import chunks, compiler
 from wedgeline.formats.peakfinder_parameters import PeakfinderParameters, parse_peakfinder_parameters
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_cached_start, parse_image
-from wedgeline.peakfinder.defects import DefectFinder, Features
+from wedgeline.peakfinder.defects import DefectFinder, RunEvidence
 from wedgeline.peakfinder.resolution import ResolutionModel
 from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, compile_kernels
 from wedgeline.peakfinder.spot_count import NARROW_KIND, SATURATED_KIND, SpotCounter
@@ -84,9 +84,9 @@ def _load_detector(
 
 
 @functools.lru_cache(maxsize=2)
-def _get_reference_frames(run_name: str, start: StartMessage) -> dict[int, Features]:
-    """Return the same dictionary for each wedge of a run."""
-    return {}
+def _get_run_evidence(run_name: str, start: StartMessage) -> RunEvidence:
+    """Return the same instance for each wedge of a run."""
+    return RunEvidence()
 
 
 def _search_frame(
@@ -106,6 +106,8 @@ def _search_frame(
     result = FrameResult(frame.number, True, peak_count, resolution and round(resolution, 2))
     if searched_count >= (min_count := math.ceil(MIN_SEARCHED_FRACTION * image.size)):
         defects.add_frame(frame.number, spots.features)
+        if defects.evidence.first_markers is None:
+            defects.evidence.first_markers = detector.spot_counter.find_marker_pixels(image)
     if peak_count >= parameters.min_peak_count:
         return result
     if searched_count < min_count:
@@ -118,7 +120,7 @@ def _search_frame(
 
 
 def _classify_frames(wedge: Wedge, start: StartMessage, parameters: PeakfinderParameters) -> list[FrameResult]:
-    defects = DefectFinder(_get_reference_frames(wedge.run_name, start))
+    defects = DefectFinder(_get_run_evidence(wedge.run_name, start))
     outcomes = [_search_frame(frame, start, parameters, defects) for frame in wedge.iter_frames()]
     candidates, dead_sites = (each for each in outcomes if isinstance(each, _Candidate)), defects.find_dead_pixels()
     for result, missing_peak_count, possible_spots, marker_sites, narrow_sites in candidates:

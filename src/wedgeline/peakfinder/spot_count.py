@@ -102,6 +102,10 @@ class SpotCounter:
         )
         return result._replace(peaks=peaks), frozenset(first_sites).difference(confirmed_sites)
 
+    def find_marker_pixels(self, image: NDArray[Any]) -> NDArray[np.bool_] | None:
+        """Return where `image` is above the valid range, or None if the mask shows which pixels are dead."""
+        return None if self._is_mask_known else (image > self._rule.highest_value) | np.isinf(image)
+
     def _select_markers(self, image: NDArray[Any], sites: NDArray[np.int64]) -> frozenset[int]:
         """Return the saturated `sites` that a dead pixel can cause: marker values, and valid pixels beside one."""
         if self._is_mask_known:
