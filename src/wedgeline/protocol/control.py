@@ -1688,6 +1688,9 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     generation: int = 0
     # This roaring bitmap holds the index in the membership of each receiver that is down. It is empty if none is.
     down_receivers: bytes = b""
+    # Calls currently wait this many seconds for their turn and for etcd. A client lengthens its timers accordingly.
+    busy_delay: float = 0.0
+    worker_busy_delay: float = 0.0  # This is the same for the calls of workers, which have a queue of their own.
 
 
 call_decoder = msgspec.msgpack.Decoder(Call)

@@ -15,6 +15,15 @@ class Clock:
     # The oldest call that has arrived, and that waits for its turn, is this many seconds old. Workers queue apart.
     queue_delay: float = 0.0
     worker_queue_delay: float = 0.0
+    store_delay: float = 0.0  # Each of the last two transactions has taken at least this many seconds.
+
+    @property
+    def busy_delay(self) -> float:
+        return self.queue_delay + self.store_delay
+
+    @property
+    def worker_busy_delay(self) -> float:
+        return self.worker_queue_delay + self.store_delay
 
     @property
     def heard_time(self) -> float:

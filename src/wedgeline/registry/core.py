@@ -171,6 +171,7 @@ class CoordinatorCore:
         # successor.
         self._is_suspended = False
         self._suspension_timeout = MIN_SUSPENSION_TIMEOUT
+        self._last_latency = 0.0  # The last confirmed batch has taken this many seconds.
         self._next_store_time = self._next_timer_time = self._next_claim_time = self._transaction_time = 0.0
         self.deferral_deadline: float | None = None  # `take_outputs` has deferred a batch or a step until this time.
         self._client_ids: dict[int, str] = {}  # This maps a connection id to its client id, from `Hello` on.
@@ -355,7 +356,13 @@ class CoordinatorCore:
         return self.head.node_name or ""
 
     def _answer_at_once(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
-        answer = control.Answer(call_id, reply, client_count=len(self._client_ids))
+        answer = control.Answer(
+            call_id,
+            reply,
+            client_count=len(self._client_ids),
+            busy_delay=self.clock.busy_delay,
+            worker_busy_delay=self.clock.worker_busy_delay,
+        )
         self._outputs.append(SendAnswer(connection_id, encode_message(answer)))
 
     def _describe_self(self) -> control.Pong:
@@ -481,6 +488,7 @@ class CoordinatorCore:
 
     def _finish_confirmed_batch(self, batch: Batch, latency: float) -> None:
         self.confirmed_batch_count += 1
+        self.clock.store_delay, self._last_latency = min(latency, self._last_latency), latency
         machine = self._active_machine
         if machine is None or self.halt_reason:
             return

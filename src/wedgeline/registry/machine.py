@@ -628,6 +628,8 @@ class StateMachine:
             max(len(state.connection_counts), self.scheduler.claim_count),
             state.head.generation,
             state.locations.encode_down_receivers(),
+            state.clock.busy_delay,
+            state.clock.worker_busy_delay,
         )
         data = encode_message(answer)
         if len(data) - PREFIX_SIZE > MAX_CONTROL_MESSAGE_SIZE:

@@ -4,11 +4,14 @@ Rules:
 - Calls use one route: a connection to the active coordinator, directly or through a standby that relays.
 - Every unanswered call is repeated on each new route. An abandoned query is withdrawn, so that it adds no load.
 - A route is never closed before another has answered, because closing it would revoke the client's leases.
-- A route that answers no `Ping` gives way to any route to the same coordinator. One that answers, but confirms no call,
-  gives way only to a higher epoch. A relay also gives way to a direct route. A new connection along the path of the
-  present route must first carry a large `Ping` both ways, because that path may drop only large packets.
+- A route that answers no `Ping` gives way to any route to the same coordinator, unless the queue of that coordinator
+  explains the silence. One that answers, but confirms no call, gives way only to a higher epoch. A relay also gives way
+  to a direct route. A new connection along the path of the present route must first carry a large `Ping` both ways,
+  because that path may drop only large packets.
 - Pings and searches add load to a coordinator that is merely busy. The timers of a client that claims wedges are
   therefore longer in proportion to the number of clients, which bounds that load. Senders and receivers keep theirs.
+- The timers of every client are also longer while the coordinator says that calls wait in its queue, or for etcd. That
+  ends with the first answer that says otherwise, with the route, or after `BUSY_DELAY_LIFETIME` without an answer.
 
 The driver calls `take_actions` after each event and at `wakeup_time`. It queues what is sent on a connection that is
 still being opened.
@@ -42,6 +45,9 @@ CONFIRMATION_TIMEOUT = 0.5  # A call that is this late starts a search for a hig
 FIRST_DIRECT_PROBE_DELAY = 0.3  # A relay that a mere takeover has caused must end before status reports it.
 DIRECT_PROBE_INTERVAL = 3.0  # While the route is a relay.
 UNSCALED_CLIENT_COUNT = 2000  # With more clients, the timers of workers are longer.
+UNSCALED_BUSY_DELAY = 0.125  # With a higher `Answer.busy_delay`, the timers are longer in proportion.
+MAX_BUSY_SCALE = 8.0
+BUSY_DELAY_LIFETIME = 8.0  # This time exceeds the timers at `MAX_BUSY_SCALE`.
 UNTRACKED_CALL_ID = 0
 # These can be parked without a deadline, and their effect is permanent.
 CANCELLED_REQUEST_TYPES = (control.FinishRun, control.ExcludeFrames, control.DeleteRun)
@@ -88,6 +94,9 @@ class Route:
     direct_probe_time: float
     # This is the time of the `Ping` that was sent since `receive_time`, or infinity if there is none.
     ping_time: float = math.inf
+    # The last answer of this route's coordinator, on any connection, carried `busy_delay`, and arrived at `busy_time`.
+    busy_delay: float = 0.0
+    busy_time: float = 0.0
 
     @property
     def is_relay(self) -> bool:
@@ -107,6 +116,7 @@ class ControlChannel:
         self.wakeup_time = 0.0
         self._client_id = client_id
         self._is_worker = False
+        self._client_count_scale = 1.0
         self._seen = seen_position, b""  # The tuple holds the highest position that was seen, and its proof.
         self._calls: dict[int, OutgoingCall] = {}
         self._call_ids = itertools.count(UNTRACKED_CALL_ID + 1)
@@ -165,7 +175,7 @@ class ControlChannel:
             if self.route and self.route.connection_id == connection_id:
                 self._receive_route_answer(self.route, answer, now)
             elif connection_id in self._search.probes:
-                self._receive_probe_reply(connection_id, answer.reply, now)
+                self._receive_probe_answer(connection_id, answer, now)
 
     def fail_connection(self, connection_id: int, error: Exception) -> None:
         if self.route and self.route.connection_id == connection_id:
@@ -178,9 +188,12 @@ class ControlChannel:
             self._search.fail_probe(connection_id, error)
             if authentication_error := self._search.authentication_error:
                 self.fail_calls(authentication_error)
+        else:
+            self._search.fail_idle_connection(connection_id)
 
     def take_actions(self, now: float) -> list[Action]:
         """Run the timers, and return what the driver has to do, in order."""
+        self._search.time_scale = max(self._client_count_scale, self._compute_busy_scale(now))
         if self.route:
             self.wakeup_time = min(self._watch_route(self.route, now), self._search.wakeup_time)
         else:
@@ -195,8 +208,14 @@ class ControlChannel:
 
     def _update_time_scale(self, answer: control.Answer) -> None:
         """A `Pong` cannot lower it: it may come from a successor to which most clients have yet to connect."""
-        minimum = self._search.time_scale if answer.registry_id is None else 1.0
-        self._search.time_scale = max(answer.client_count / UNSCALED_CLIENT_COUNT, minimum)
+        minimum = self._client_count_scale if answer.registry_id is None else 1.0
+        self._client_count_scale = max(answer.client_count / UNSCALED_CLIENT_COUNT, minimum)
+        self._search.time_scale = max(self._search.time_scale, self._client_count_scale)
+
+    def _compute_busy_scale(self, now: float) -> float:
+        if self.route is None or now >= self.route.busy_time + BUSY_DELAY_LIFETIME:
+            return 1.0
+        return min(self.route.busy_delay / UNSCALED_BUSY_DELAY, MAX_BUSY_SCALE)
 
     def _watch_route(self, route: Route, now: float) -> float:
         """Ping `route`, and search while it is silent or confirms nothing. Return the time of its next timer."""
@@ -226,6 +245,7 @@ class ControlChannel:
 
     def _receive_route_answer(self, route: Route, answer: control.Answer, now: float) -> None:
         reply = answer.reply
+        self._record_busy_delay(route, answer, now)
         if isinstance(reply, control.NotActive) or (isinstance(reply, control.Pong) and not reply.is_active):
             self.fail_connection(route.connection_id, UnavailableError("no longer active"))
             return
@@ -238,13 +258,16 @@ class ControlChannel:
         if call := self._calls.pop(answer.call_id, None):
             self._actions.append(DeliverReply(call, reply))
 
-    def _receive_probe_reply(self, connection_id: int, pong: control.Reply, now: float) -> None:
-        probe = self._search.probes[connection_id]
+    def _receive_probe_answer(self, connection_id: int, answer: control.Answer, now: float) -> None:
+        probe, pong = self._search.probes[connection_id], answer.reply
+        if isinstance(pong, control.Pong) and pong.is_active and self.route and self.route.epoch == pong.epoch:
+            self._record_busy_delay(self.route, answer, now)
         if not isinstance(pong, control.Pong):
             self.fail_connection(connection_id, ProtocolError(f"the reply is {pong!r:.200}, expected Pong"))
         elif pong.is_active and self._is_better_route(pong.epoch, probe.is_relay, now):
             self._search.accept_probe(connection_id)
             route = Route(connection_id, probe.node_name, pong.active_name, pong.epoch, now, now, math.inf)
+            self._record_busy_delay(route, answer, now)
             self._replace_route(route, now)
         else:
             self._search.reject_probe(connection_id, pong)
@@ -255,16 +278,24 @@ class ControlChannel:
             return route is None or epoch > route.epoch
         return now >= self._get_silence_time(route) or (route.is_relay and not is_relay)
 
+    def _record_busy_delay(self, route: Route, answer: control.Answer, now: float) -> None:
+        route.busy_delay = max(answer.busy_delay, answer.worker_busy_delay if self._is_worker else 0.0)
+        route.busy_time = now
+
     def _get_silence_time(self, route: Route) -> float:
+        """A `Ping` on `route` waits in the coordinator's queue, but the first one of a new connection does not.
+
+        A change of route would move each call to the end of that queue, so none would be answered while it is long.
+        """
         timeout = max([call.pong_timeout for call in self._calls.values()], default=PONG_TIMEOUT)
-        return route.ping_time + timeout * self._search.time_scale
+        return route.ping_time + max(timeout * self._search.time_scale, 2 * route.busy_delay)
 
     def _replace_route(self, route: Route, now: float) -> None:
         if self.route:
             # It is closed when `Hello` is answered. A coordinator that saw the close first would mark a receiver down.
             self._replaced_connection_ids.append(self.route.connection_id)
             for call in self._calls.values():
-                if len(call.encoded_request) > LARGE_REQUEST_SIZE or self._search.time_scale > 1:
+                if len(call.encoded_request) > LARGE_REQUEST_SIZE or self._client_count_scale > 1:
                     call.pong_timeout = min(2 * call.pong_timeout, MAX_PONG_TIMEOUT)
         self.route = route
         self._search.suspect_names = {route.node_name, route.active_name}

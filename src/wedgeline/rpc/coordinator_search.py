@@ -2,7 +2,8 @@
 
 A round opens a connection to every registry node and sends `Ping`. A standby's connection is then turned into a relay,
 unless the active coordinator answers directly within `RELAY_DELAY`. Each probe has its own timeout, so a node that
-hangs delays no other.
+hangs delays no other. The connection to a node that has answered stays open for the next round of the same search,
+because a handshake costs that node far more than a `Ping`.
 """
 
 import itertools
@@ -53,6 +54,7 @@ class CoordinatorSearch:
         self._emit_action = emit_action
         self._send_request = send_request
         self.probes: dict[int, Probe] = {}  # The probes are keyed by connection id.
+        self._idle_connection_ids: dict[str, int] = {}  # This maps a node name to the connection of its last probe.
         # The scale multiplies the interval between rounds, the timeout of a probe, and the delay of a relay.
         self.time_scale = 1.0
         # A handshake that its client has given up still costs the server, so retries could keep a busy one saturated.
@@ -83,6 +85,8 @@ class CoordinatorSearch:
     def stop_rounds(self) -> None:
         """Open probes continue, because one of them may find a better route."""
         self._start_time = self._round_time = math.inf
+        while self._idle_connection_ids:
+            self._emit_action(CloseConnection(self._idle_connection_ids.popitem()[1]))
 
     def run_timers(self, now: float, excluded_name: str | None, needs_relay: bool) -> None:
         for connection_id, probe in list(self.probes.items()):
@@ -99,7 +103,7 @@ class CoordinatorSearch:
                 )
                 self._send_request(connection_id, control.OpenRelay())
             else:
-                self._close_probe(connection_id)
+                self._finish_probe(connection_id)
         if now >= self._round_time:
             interval = min(max((now - self._start_time) * ROUND_BACKOFF, MIN_ROUND_INTERVAL), MAX_ROUND_INTERVAL)
             self._round_time = now + interval * self.time_scale
@@ -112,9 +116,10 @@ class CoordinatorSearch:
 
     def start_probe(self, node_name: str, now: float) -> None:
         if node_name in self._node_names and not self._has_probe(node_name, is_relay=False):
-            connection_id = next(self._connection_ids)
+            if (connection_id := self._idle_connection_ids.pop(node_name, None)) is None:
+                connection_id = next(self._connection_ids)
+                self._emit_action(OpenConnection(connection_id, node_name))
             self.probes[connection_id] = Probe(node_name, now + self._get_probe_timeout(node_name, False))
-            self._emit_action(OpenConnection(connection_id, node_name))
             self._send_request(connection_id, control.Ping(PROBE_PADDING if node_name in self.suspect_names else b""))
 
     def accept_probe(self, connection_id: int) -> None:
@@ -132,7 +137,23 @@ class CoordinatorSearch:
                 probe.awaits_relay = True
                 probe.deadline = self._start_time + RELAY_DELAY * self.time_scale
                 return
-        self._close_probe(connection_id)
+        self._finish_probe(connection_id)
+
+    def _finish_probe(self, connection_id: int) -> None:
+        """End a probe that its node has answered, but that has found no better route."""
+        probe = self.probes[connection_id]
+        if probe.is_relay or self._start_time == math.inf:
+            self._close_probe(connection_id)
+        else:
+            del self.probes[connection_id]
+            self._idle_connection_ids[probe.node_name] = connection_id
+
+    def fail_idle_connection(self, connection_id: int) -> None:
+        """Forget `connection_id` if it is kept for the next round."""
+        for node_name, idle_id in list(self._idle_connection_ids.items()):
+            if idle_id == connection_id:
+                del self._idle_connection_ids[node_name]
+                self._emit_action(CloseConnection(connection_id))
 
     def fail_probe(self, connection_id: int, error: Exception) -> None:
         probe = self.probes[connection_id]

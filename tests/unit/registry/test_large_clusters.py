@@ -151,3 +151,29 @@ def test_receipt_says_whether_wedges_are_waiting(harness, admin, run):
     assert admin.report_frames(session_id, [9]).has_backlog
     admin.claim_wedge()
     assert not admin.report_frames(session_id).has_backlog
+
+
+def test_answers_say_how_long_calls_wait_for_their_turn():
+    harness = Harness()
+    node, client, answers = harness.active_node, harness.create_client(), []
+    client.connect()
+    client.receive_answer = answers.append
+
+    node.core.clock.queue_delay, node.core.clock.worker_queue_delay = 2.0, 3.0
+    client.send(control.Ping())
+    client.send(control.GetMembership())
+    assert [(answer.busy_delay, answer.worker_busy_delay) for answer in answers] == [(2.0, 3.0)] * 2
+
+
+def test_store_counts_as_slow_only_after_two_slow_transactions():
+    harness, store_delays = Harness(), []
+    node = harness.active_node
+    for seconds in (0.5, 0.5, 0.0):
+        node.is_store_reachable = False
+        harness.create_client().send(control.GetMembership())
+        harness.advance_time(seconds)
+        (request,) = node.store_requests
+        node.store_requests = []
+        node.core.finish_store_request(request, harness.store.execute(request))
+        store_delays.append(node.core.clock.busy_delay)
+    assert store_delays == pytest.approx([0.0, 0.5, 0.0])

@@ -1,6 +1,7 @@
 """`ControlChannel` against three model nodes, on a virtual clock."""
 
 import math
+from collections import deque
 
 import pytest
 
@@ -23,7 +24,7 @@ class ModelNetwork:
         self.blocked_connection_ids = set()
         self.errors = {}  # Raised by a connection to the node, by name.
         self.confirms_calls = True
-        self.client_count = 1
+        self.client_count, self.busy_delay = 1, 0.0
         self.connection_count = 0
         self.paths = {}  # The node names along each open connection.
         self.confirmed_requests, self.replies = [], []
@@ -58,12 +59,12 @@ class ModelNetwork:
             path.append(self.active_name)
         if isinstance(request, control.OpenRelay | control.Ping | control.Hello):
             pong = control.Pong(path[-1] == self.active_name, self.epoch, "", self.active_name)
-            self.channel.receive_answers(
-                connection_id, [control.Answer(call.call_id, pong, client_count=self.client_count)], self.now
-            )
+            answer = control.Answer(call.call_id, pong, client_count=self.client_count, busy_delay=self.busy_delay)
+            self.channel.receive_answers(connection_id, [answer], self.now)
         elif self.confirms_calls:
             self.confirmed_requests.append(request)
-            self.channel.receive_answers(connection_id, [control.Answer(call.call_id, control.Done(), "id")], self.now)
+            answer = control.Answer(call.call_id, control.Done(), "id", busy_delay=self.busy_delay)
+            self.channel.receive_answers(connection_id, [answer], self.now)
 
 
 @pytest.fixture
@@ -159,3 +160,97 @@ def test_path_that_drops_large_packets_gives_way_to_a_relay(network, limited_nam
     network.size_limits = {}
     network.advance_time(6)
     assert not network.channel.route.is_relay
+
+
+class BusyNetwork(ModelNetwork):
+    """The active coordinator handles each call after `busy_delay`, except the first of a connection."""
+
+    def __init__(self, busy_delay):
+        super().__init__()
+        self.queued_calls, self._used_connection_ids = deque(), set()
+        self.advance_time(0.2)
+        self.busy_delay, self.connection_count = busy_delay, 0
+
+    def _answer_call(self, connection_id, path, call):
+        is_first_call = connection_id not in self._used_connection_ids
+        self._used_connection_ids.add(connection_id)
+        if path[-1] == self.active_name and self.busy_delay and not is_first_call:
+            self.queued_calls.append((self.now + self.busy_delay, connection_id, path, call))
+        else:
+            super()._answer_call(connection_id, path, call)
+
+    def call_repeatedly(self, seconds):
+        call_count = len(self.replies)
+        for _ in range(round(seconds / STEP)):
+            if len(self.replies) == call_count:
+                call_count += 1
+                self.start_call(control.GetMembership())
+            self.advance_time(STEP)
+            while self.queued_calls and self.queued_calls[0][0] <= self.now:
+                super()._answer_call(*self.queued_calls.popleft()[1:])
+
+
+@pytest.mark.parametrize("busy_delay", [0.6, 1.5, 3.0])
+def test_busy_coordinator_causes_connections_only_until_it_has_said_so(busy_delay):
+    network = BusyNetwork(busy_delay)
+    network.call_repeatedly(5)
+    first_count, route = network.connection_count, network.channel.route
+    network.call_repeatedly(60)
+    assert network.connection_count == first_count <= 10
+    assert network.channel.route is route
+    assert len(network.replies) >= 60 / busy_delay
+
+
+def test_search_opens_one_connection_to_each_standby_and_closes_it(network):
+    network.confirms_calls, network.connection_count = False, 0
+    network.start_call(control.GetMembership())
+    network.advance_time(30)
+    assert network.connection_count == 2
+    network.active_name, network.epoch, network.confirms_calls = "b", 2, True
+    network.advance_time(1.1)
+    assert network.replies == [control.Done()]
+    assert list(network.paths.values()) == [["b"]]
+
+
+def test_search_replaces_a_kept_connection_that_has_failed(network):
+    network.confirms_calls = False
+    network.start_call(control.GetMembership())
+    network.advance_time(5)
+    (connection_id,) = (key for key, path in network.paths.items() if path == ["b"])
+    network.channel.fail_connection(connection_id, ConnectionResetError())
+    network.active_name, network.epoch, network.confirms_calls = "b", 2, True
+    network.advance_time(1.1)
+    assert network.replies == [control.Done()]
+    assert connection_id not in network.paths
+
+
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_timers_are_short_again_once_the_coordinator_is_not_busy_or_is_killed(network, is_killed):
+    for network.busy_delay in (5.0, 5.0 if is_killed else 0.0):
+        network.start_call(control.GetMembership())
+        network.advance_time(STEP * 2)
+    network.unreachable_names = {"a"}
+    network.active_name, network.epoch, network.busy_delay = "b", 2, 0.0
+    if is_killed:
+        network.channel.fail_connection(network.channel.route.connection_id, ConnectionResetError())
+    network.start_call(control.GetMembership())
+    network.advance_time(0.6)
+    assert len(network.replies) == 3
+
+
+def test_route_keeps_its_position_in_a_queue_that_is_longer_than_any_timer():
+    network = BusyNetwork(20.0)
+    route = network.channel.route
+    network.call_repeatedly(65)
+    assert (network.channel.route, len(network.replies)) == (route, 3)
+    assert network.connection_count <= 12
+
+
+@pytest.mark.parametrize("is_worker", [True, False])
+def test_long_queue_of_workers_delays_only_their_search(network, is_worker):
+    network.confirms_calls, network.connection_count = False, 0
+    network.start_call(control.UpdateLeases() if is_worker else control.GetMembership())
+    answer = control.Answer(0, control.Pong(True, 1), worker_busy_delay=1.0)
+    network.channel.receive_answers(network.channel.route.connection_id, [answer], network.now)
+    network.advance_time(1)
+    assert (network.connection_count == 0) == is_worker
