@@ -27,7 +27,8 @@ TURN_SECONDS = 0.02  # Further calls wait for the next turn of the loop, so that
 class TurnQueue:
     """Serves connections first in, first out. One that waits costs nothing until its turn.
 
-    Workers have a queue of their own, so that too many of them make no receiver or sender seem silent.
+    Workers have a queue of their own, so that too many of them make no receiver or sender seem silent. The two queues
+    get equal time, so that the cheap calls of workers do not each wait for a costly one of a receiver.
     """
 
     def __init__(self, accepts_calls: Callable[[], bool] = lambda: True) -> None:
@@ -37,6 +38,7 @@ class TurnQueue:
         self._queues: tuple[deque[tuple[float, Callable[[], None]]], ...] = (deque(), deque())
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
+        self._worker_credit = 0.0  # While both queues were waiting, the other one has had this many seconds more.
 
     def add_callback(self, callback: Callable[[], None], is_worker: bool) -> None:
         self._queues[is_worker].append((time.monotonic(), callback))
@@ -53,11 +55,15 @@ class TurnQueue:
         return [now - queue[0][0] if queue else 0.0 for queue in self._queues]
 
     def _run_callbacks(self) -> None:
-        deadline = time.monotonic() + TURN_SECONDS
+        now = time.monotonic()
+        deadline, (other_queue, worker_queue) = now + TURN_SECONDS, self._queues
         try:
-            while any(self._queues) and time.monotonic() < deadline and self._accepts_calls():
-                for queue in filter(None, self._queues):
-                    queue.popleft()[1]()
+            while any(self._queues) and now < deadline and self._accepts_calls():
+                is_worker = bool(worker_queue) and (not other_queue or self._worker_credit > 0)
+                self._queues[is_worker].popleft()[1]()
+                start_time, now = now, time.monotonic()
+                if other_queue and worker_queue:
+                    self._worker_credit += start_time - now if is_worker else now - start_time
         finally:
             self._is_scheduled = False
             self.resume_turns()
@@ -143,7 +149,8 @@ class ClientConnection(asyncio.Protocol):
         self._is_turn_over = False
         self.receive_calls(self._iter_calls(time.monotonic() + time_limit))
         if self._is_turn_over and (self._calls or self._parser.buffered_size):
-            self._set_reading_paused(True)
+            # A call that stays unread in the socket is not in `measure_delays`, so its client would seem to be silent.
+            self._set_reading_paused(self._has_further_call or self._parser.buffered_size > MAX_WAITING_SIZE)
             self._schedule_turn()
         elif self._is_reading_paused:
             self._set_reading_paused(False)

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -92,3 +93,34 @@ def test_channel_withdraws_an_abandoned_query():
     channel.start_call(call := OutgoingCall(control.GetClusterStatus(), 0.0, print))
     channel.abandon_call(call)
     assert [action.call.abandoned_call_id for action in channel.take_actions(0.0)] == [0, call.call_id]
+
+
+def test_connection_with_a_few_waiting_calls_is_still_read(monkeypatch):
+    """The next call must join them in the queue, where its wait counts as no silence of its client."""
+    call_ids, transport = [], Mock(is_closing=lambda: False)
+    monkeypatch.setattr(connections, "time", SimpleNamespace(monotonic=lambda: len(call_ids) * 2 * TURN_SECONDS))
+
+    async def serve_calls():
+        connection = ClientConnection(Role.ADMIN, lambda calls: call_ids.extend(c.call_id for c in calls), TurnQueue())
+        connection.connection_made(transport)
+        connection.data_received(encode_call(1) + encode_call(2))
+        assert call_ids == [1]
+        transport.pause_reading.assert_not_called()
+
+    asyncio.run(serve_calls())
+
+
+@pytest.mark.parametrize("are_workers_cheap", [True, False])
+def test_both_queues_get_equal_time(monkeypatch, are_workers_cheap):
+    costs = []
+    monkeypatch.setattr(connections, "time", SimpleNamespace(monotonic=lambda: sum(costs) * TURN_SECONDS / 10))
+
+    async def serve_calls():
+        turns = TurnQueue()
+        for cost, is_worker in [(30, not are_workers_cheap), (1, are_workers_cheap)] * 100:
+            turns.add_callback(partial(costs.append, cost), is_worker)
+        while len(costs) < 200:
+            await asyncio.sleep(0)
+
+    asyncio.run(serve_calls())
+    assert costs[:94].count(30) in (3, 4)
