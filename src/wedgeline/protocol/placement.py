@@ -119,7 +119,8 @@ class Placement:
         receivers = {receiver.name: receiver for receiver in membership.receivers}
         self._offset = collection_id
         self._primaries = [receivers[name] for name in primaries if name in receivers] or membership.receivers
-        self._fallbacks = [receiver for receiver in membership.receivers if receiver not in self._primaries]
+        primary_names = {receiver.name for receiver in self._primaries}
+        self._fallbacks = [receiver for receiver in membership.receivers if receiver.name not in primary_names]
         self._groups: dict[int, tuple[list[ReceiverInfo], list[ReceiverInfo]]] = {}
 
     def get_preference_list(self, stripe_index: int) -> list[ReceiverInfo]:

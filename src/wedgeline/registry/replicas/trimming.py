@@ -10,7 +10,7 @@ usually hold repair copies, whose segments can then be deleted whole.
 """
 
 import itertools
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -44,6 +44,7 @@ class Trim:
     kept: dict[Receiver, BitMap] = field(default_factory=dict)
     # These receivers have not been sent their `Drop` yet.
     dropped: dict[Receiver, BitMap] = field(default_factory=dict)
+    receivers: list[Receiver] = field(default_factory=list)  # These were in `kept` or `dropped` at the start.
     # `unasked` and `unconfirmed` are subsets of the receivers in `kept`.
     unasked: set[Receiver] = field(default_factory=set)
     unconfirmed: set[Receiver] = field(default_factory=set)
@@ -57,6 +58,8 @@ class Trimmer:
         self._task_ids = task_ids
         self._unverified = unverified
         self.trims: dict[int, Trim] = {}  # The trims are keyed by task id.
+        self._trims_by_receiver: defaultdict[Receiver, dict[int, Trim]] = defaultdict(dict)
+        self._placement: tuple[tuple[int, int], Placement] | None = None  # See `_get_placement`.
         self._assigned: Inventory = {}
         self._ended_trims: deque[Trim] = deque()  # Their records stay assigned until `deadline`.
         self._unscanned_series: list[Series] = []
@@ -125,19 +128,23 @@ class Trimmer:
         metadata = numbers & locations.metadata.get(series, BitMap())
         copy_count = locations.metadata_copy_count if metadata and not is_for_drain else COPY_COUNT
         numbers = bitmaps.take_lowest(metadata or numbers, record_limit)
-        receivers = [
-            receiver
-            for receiver in locations.receivers.values()
-            if (receiver.stores_any(series, numbers) or (kept_series != series and kept_series in receiver.inventory))
-            and receiver.is_writable
-        ]
         trim = Trim(series, kept_series, state.clock.service + TRIM_TIMEOUT)
-        holders = {receiver.info.name: receiver for receiver in receivers if kept_series in receiver.inventory}
+        receivers = locations.receivers.values()
+        holders = [
+            receiver
+            for receiver in receivers
+            if kept_series in receiver.inventory and numbers.intersect(receiver.inventory[kept_series])
+            if receiver.is_writable
+        ]
         # A drain drops no copy, so any two will do. Its records need not belong to a run yet.
-        stripes = [(numbers, list(holders))] if is_for_drain else self._iter_stripes(kept_series, numbers, record_size)
-        for stripe, names in itertools.islice(stripes, MAX_STRIPE_COUNT):
-            self._select_kept_copies(trim, stripe, [holders[name] for name in names if name in holders], copy_count)
+        stripes = (
+            [(numbers, holders)] if is_for_drain else self._iter_stripes(kept_series, numbers, record_size, holders)
+        )
+        for stripe, stripe_holders in stripes:
+            self._select_kept_copies(trim, stripe, stripe_holders, copy_count)
         for receiver in () if is_for_drain else receivers:
+            if not (receiver.stores_any(series, trim.numbers) and receiver.is_writable):
+                continue
             dropped = receiver.select_stored(series, trim.numbers)
             if series == kept_series:
                 dropped -= trim.kept.get(receiver, BitMap())
@@ -149,22 +156,40 @@ class Trimmer:
             trim.unasked = set(trim.kept)
             trim.unconfirmed = set(trim.kept)
             bitmaps.add_numbers(self._assigned, series, trim.numbers)
-            self.trims[next(self._task_ids)] = trim
+            self.trims[task_id := next(self._task_ids)] = trim
+            trim.receivers = list(trim.kept | trim.dropped)
+            for receiver in trim.receivers:
+                self._trims_by_receiver[receiver][task_id] = trim
         return is_useful
 
-    def _iter_stripes(self, series: Series, numbers: BitMap, record_size: int) -> Iterator[tuple[BitMap, list[str]]]:
-        """Yield the `numbers` of each stripe, with the names in its preference list."""
+    def _iter_stripes(
+        self, series: Series, numbers: BitMap, record_size: int, holders: list[Receiver]
+    ) -> Iterator[tuple[BitMap, list[Receiver]]]:
+        """Yield the `numbers` of each stripe, and the `holders` of one of them in the order of its preference list."""
         state, collection_id = self._state, series.collection_id
         frame_set = state.frame_sets.get(collection_id) or state.runs[collection_id].frame_set
-        placement = Placement(collection_id, frame_set.record.primaries, state.membership)
+        placement = self._get_placement(collection_id, frame_set.record.primaries)
         stripe_size = OBJECT_STRIPE_SIZE
         if series.holds_frames:
             stripe_size = frame_set.record.stripe_size or get_base_stripe_size(record_size)
-        while numbers:
-            stripe_index = numbers.min() // stripe_size
+        stripe_indexes = bitmaps.take_lowest(bitmaps.find_overlapping_blocks(numbers, stripe_size), MAX_STRIPE_COUNT)
+        numbers = numbers & bitmaps.create_range(0, (stripe_indexes.max() + 1) * stripe_size)
+        holders_by_stripe: defaultdict[int, dict[str, Receiver]] = defaultdict(dict)
+        for holder in holders:
+            for stripe_index in bitmaps.find_overlapping_blocks(numbers & holder.inventory[series], stripe_size):
+                holders_by_stripe[stripe_index][holder.info.name] = holder
+        for stripe_index in stripe_indexes:
             stripe = numbers & bitmaps.create_range(stripe_index * stripe_size, (stripe_index + 1) * stripe_size)
-            numbers = numbers - stripe
-            yield stripe, [info.name for info in placement.get_preference_list(stripe_index)]
+            by_name, infos = holders_by_stripe[stripe_index], placement.get_preference_list(stripe_index)
+            names = itertools.islice((info.name for info in infos if info.name in by_name), len(by_name))
+            yield stripe, [by_name[name] for name in names]
+
+    def _get_placement(self, collection_id: int, primaries: list[str]) -> Placement:
+        """Keep the last placement, because it caches a list of all receivers for each primary."""
+        key = collection_id, self._state.membership.version
+        if self._placement is None or self._placement[0] != key:
+            self._placement = key, Placement(collection_id, primaries, self._state.membership)
+        return self._placement[1]
 
     @staticmethod
     def _select_kept_copies(trim: Trim, numbers: BitMap, holders: list[Receiver], copy_count: int) -> None:
@@ -188,14 +213,14 @@ class Trimmer:
 
     def take_verifications(self, receiver: Receiver) -> list[Verify]:
         verifications = []
-        for task_id, trim in self.trims.items():
+        for task_id, trim in self._trims_by_receiver[receiver].items():
             if receiver in trim.unasked:
                 trim.unasked.remove(receiver)
                 verifications.append(Verify(task_id, RecordSet.create(trim.kept_series, trim.kept[receiver])))
         return verifications
 
     def collect_confirmations(self, receiver: Receiver, running_ids: list[int], confirmed_ids: list[int]) -> None:
-        for task_id, trim in list(self.trims.items()):
+        for task_id, trim in list(self._trims_by_receiver[receiver].items()):
             if receiver not in trim.unconfirmed or receiver in trim.unasked:
                 continue
             if task_id in confirmed_ids:
@@ -209,7 +234,7 @@ class Trimmer:
 
     def take_drops(self, receiver: Receiver) -> Inventory:
         drops: Inventory = {}
-        for task_id, trim in list(self.trims.items()):
+        for task_id, trim in list(self._trims_by_receiver[receiver].items()):
             if receiver in trim.dropped and not trim.unconfirmed:
                 bitmaps.add_numbers(drops, trim.series, self._select_still_kept(trim, trim.dropped.pop(receiver)))
                 if not trim.dropped:
@@ -224,11 +249,13 @@ class Trimmer:
         return numbers
 
     def cancel_trims(self, receiver: Receiver) -> None:
-        for task_id, trim in list(self.trims.items()):
+        for task_id, trim in list(self._trims_by_receiver[receiver].items()):
             if receiver in trim.kept or receiver in trim.dropped:
                 self._end_trim(task_id)
 
     def _end_trim(self, task_id: int) -> None:
         trim = self.trims.pop(task_id)
+        for receiver in trim.receivers:
+            del self._trims_by_receiver[receiver][task_id]
         trim.deadline = self._state.clock.service + RETRY_DELAY
         self._ended_trims.append(trim)
