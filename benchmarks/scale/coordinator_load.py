@@ -170,6 +170,8 @@ class MainJobLoad:
                 self._senders[number % len(self._senders)].acknowledge_frame(number)
                 for receiver in self._select_holders(number):
                     held_numbers[receiver, self._get_series(number)].add(number)
+                if not number % WEDGE_SIZE:
+                    await asyncio.sleep(0)  # The receivers must keep syncing.
             for (receiver, series), held in held_numbers.items():
                 receiver.store_numbers(series, held)
             await asyncio.gather(*(sender.send_report() for sender in self._senders))
