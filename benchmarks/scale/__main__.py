@@ -6,7 +6,7 @@ from pathlib import Path
 
 import cyclopts
 
-from benchmarks.scale import clients, commit_rate, coordinator_load, long_run, many_runs
+from benchmarks.scale import clients, commit_rate, coordinator_load, kept_runs, long_run, many_runs
 from benchmarks.suite import Settings, run_measurement
 
 measure_10000_workers = partial(clients.measure_workers, worker_count=10_000, receiver_count=24, wedge_seconds=2.8)
@@ -36,6 +36,7 @@ MEASUREMENTS = {
     "1m-frames": partial(long_run.measure_long_run, frame_count=1_320_000),
     "24m-frames": long_run.measure_long_run,
     "gaps": long_run.measure_gaps,
+    "kept-runs-takeover": kept_runs.measure_kept_runs,
     "100-runs": partial(many_runs.measure_many_runs, run_count=100),
     "1000-runs": many_runs.measure_many_runs,
     "1000-runs-48-receivers": partial(many_runs.measure_many_runs, receiver_count=48),

@@ -105,8 +105,11 @@ def test_stages_keep_the_promises_and_their_rules_are_covered():
 
 @pytest.mark.parametrize("first_seed", [BATCH_SEEDS.start, FIRST_STAGE_SEED + BATCH_SEEDS.start])
 def test_batched_leases_and_inline_results_keep_the_promises(first_seed):
+    """About one seed in 20 abandons an unstarted lease, so further seeds follow the first 50 until one has."""
     coverage = Counter()
-    for seed in range(first_seed, first_seed + 50):
+    for seed in range(first_seed, first_seed + 200):
+        if seed >= first_seed + 50 and all(coverage[event] for event in EXPECTED_BATCH_EVENTS):
+            break
         coverage.update(World(seed).run())
     assert [event for event in EXPECTED_BATCH_EVENTS if not coverage[event]] == []
 
