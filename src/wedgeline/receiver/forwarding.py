@@ -1,12 +1,14 @@
 """Sends the second copy of a batch to the receiver that the sender named, and relays the outcome.
 
-A failed copy is reported and never retried: the sender decides where it goes instead.
+A failed copy is reported and never retried: the sender decides where it goes instead. A stream is opened for a copy,
+and ends with its connection, so a lost peer costs nothing while no sender names it.
 """
 
 import itertools
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 
 from wedgeline.config import IS_FREE_THREADED
 from wedgeline.errors import UnavailableError
@@ -47,7 +49,9 @@ class _ForwardedBatch:
 
 
 class _PeerStream:
-    def __init__(self, context: ReceiverContext, receiver: ReceiverInfo) -> None:
+    def __init__(self, context: ReceiverContext, receiver: ReceiverInfo, unregister: Callable[[], object]) -> None:
+        """Once `unregister` has returned, `forward_entry` must not be called."""
+        self._unregister = unregister
         self._description = f"{context.name} could not forward to {receiver.name}"
         self._callbacks: dict[int, OutcomeCallback] = {}
         self._batch_ids = itertools.count()
@@ -87,6 +91,8 @@ class _PeerStream:
                 on_outcome(reply.disk_id, reply.failure)
 
     def _handle_disconnect(self, reason: str) -> None:
+        self._unregister()
+        self.stream.close()
         self.fail_batches(list(self._callbacks), reason)
 
 
@@ -109,9 +115,9 @@ class Forwarder:
             self._forwarded_count += 1
             peer_count = len(self._context.admission.membership.receivers) - 1
             key = name, self._forwarded_count % -(-TOTAL_STREAM_COUNT // max(peer_count, 1))
-            peer = self._peers.get(key) or self._peers.setdefault(key, _PeerStream(self._context, receiver))
-        peer.stream.receiver = receiver
-        peer.forward_entry(entry, on_outcome)
+            if key not in self._peers:
+                self._peers[key] = _PeerStream(self._context, receiver, partial(self._remove_peer, key))
+            self._peers[key].forward_entry(entry, on_outcome)
 
     def reset_stalled_peers(self) -> None:
         """Free the buffers that wait for a hung peer, if the inbound streams need them."""
@@ -119,3 +125,7 @@ class Forwarder:
             for peer in list(self._peers.values()):
                 if peer.is_stalled():
                     peer.stream.reset()
+
+    def _remove_peer(self, key: tuple[str, int]) -> None:
+        with self._lock:
+            del self._peers[key]
