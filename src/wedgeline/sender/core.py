@@ -410,8 +410,7 @@ class SenderCore:
                 continue
             error = reply.failure.to_error() if reply.failure else None
             sent = self._in_flight.get(reply.batch_id)
-            # The buffer of a resolved batch may be in use again, so a late copy can fail through no receiver's fault.
-            failure = str(error) if error and sent else None
+            failure = str(error) if error else None
             is_acknowledged = self.failover.on_outcome(via, reply.receiver, reply.batch_id, failure, self._now)
             if sent is None:
                 continue

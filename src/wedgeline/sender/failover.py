@@ -11,9 +11,12 @@ Rules:
   the others usually pause. An overdue route is passed over.
 - An overdue route is *stalled* after the base timeout, which `ResendBudget` doubles while too many resends have proved
   needless. Its attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered
-  them all. An abandoned attempt still counts if it succeeds.
-- A refused frame is lost, whereas a needless resend costs only bytes. So no timeout is doubled while the batches of
-  overdue routes take more than half as much of the sender's buffer as is free.
+  them all. An abandoned attempt still counts if it succeeds. All copies of a batch share the sender's link, so each
+  timeout of a batch doubles its next one, whatever the budget and the buffer.
+- After a forwarded route has stalled, its storing receiver gets copies only directly, until it answers. If it is the
+  one at fault, its own route then stalls, so it is not tried through each of the other receivers in turn.
+- A refused frame is lost, whereas a needless resend costs only bytes. So the budget doubles no timeout while the
+  batches of overdue routes take more than half as much of the sender's buffer as is free.
 - A batch that is retried goes before new ones. One that was refused and exceeds the receiver's credit may fit on no
   disk, so it waits apart for `OVERSIZE_RETRY_DELAY`, and smaller batches are sent meanwhile.
 - Every timeout is relative to the other receivers, so general overload ends in backpressure.
@@ -28,7 +31,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
-from wedgeline.protocol.placement import ReceiverInfo
+from wedgeline.protocol.placement import MAX_STRIPE_BYTES, ReceiverInfo
 from wedgeline.sender.resend_budget import MAX_DOUBLING_COUNT, ResendBudget
 
 COPY_COUNT = 2
@@ -43,7 +46,7 @@ ResendCause = Literal["timeout", "forward_timeout", "disconnect", "refusal"]
 
 @dataclass(frozen=True)
 class FailoverSettings:
-    minimum_stall_timeout: float = 0.125
+    minimum_stall_timeout: float = 0.125  # A batch above `MAX_STRIPE_BYTES` has proportionally longer.
     pause_factor: float = 3.0  # The base timeout, as a multiple of the longest recent pause of a typical receiver.
     # A route is overdue despite other progress when its age exceeds this many base timeouts and latencies.
     slow_attempt_factor: float = 6.0
@@ -58,6 +61,11 @@ class Send(NamedTuple):
     batch_id: int
     receiver: str
     forward_to: str | None
+
+
+class _Timer(NamedTuple):
+    elapsed_time: float
+    base_timeout: float
 
 
 @dataclass(slots=True, eq=False)
@@ -81,6 +89,11 @@ class _Batch:
     resend_cause: ResendCause | None = None  # The reason for which it was last queued.
     stall: _Stall | None = None  # This stall queued it.
     oversize_refusal_count: int = 0
+    timeout_count: int = 0
+
+    @property
+    def size(self) -> int:
+        return self.cost - BATCH_OVERHEAD_BYTES
 
 
 @dataclass(slots=True, eq=False)
@@ -104,6 +117,7 @@ class _Peer:
     progress_time: float = 0.0
     # This is the longest pause between answers while a copy was outstanding. It decays with `PAUSE_HALF_LIFE`.
     longest_pause: float = 0.0
+    has_answered_since_stall: bool = True
 
     def get_backlog_age(self, now: float) -> float:
         return now - next(iter(self.start_times.values()), now)
@@ -129,6 +143,12 @@ class _Route:
     def get_age(self, now: float) -> float:
         """Return the age of the oldest attempt that has started."""
         return now - next((entry.start_time for entry in self.attempts.values() if entry.start_time is not None), now)
+
+    def get_pause(self, now: float) -> float:
+        return min(self.get_age(now), now - self.target.progress_time)
+
+    def get_oldest_batch(self) -> _Batch:
+        return next(iter(self.attempts.values())).batch
 
     def is_usable(self, now: float) -> bool:
         return not self.abandoned_ids and now >= self.backoff_deadline
@@ -185,6 +205,8 @@ class FailoverPolicy:
 
     def forget_unneeded_attempts(self) -> None:
         """Stop waiting for every answer that no batch needs, because some of them will never come."""
+        for peer in self._peers.values():
+            peer.has_answered_since_stall = True
         for route in self._routes.values():
             route.abandoned_ids.clear()
             for batch_id in route.attempts.keys() - self._batches.keys():
@@ -197,6 +219,7 @@ class FailoverPolicy:
 
     def on_disconnect(self, name: str, reason: str) -> None:
         self.on_credit(name, 0, reason)
+        self._peers[name].has_answered_since_stall = True  # It gets no copy until it has answered with new credit.
         for route in self._routes.values():
             if name in (route.via.info.name, route.target.info.name):
                 self._abandon_attempts(route, "disconnect")
@@ -213,12 +236,8 @@ class FailoverPolicy:
         if route is None or (batch_id not in route.attempts and batch_id not in route.abandoned_ids):
             return False
         peer = route.target
-        # An answer after a stall shows that the receiver was only slow, so its next timeout is longer.
-        peer.longest_pause = max(peer.longest_pause, peer.get_pause(now), route.stall.pause if route.stall else 0.0)
-        peer.progress_time = now
-        if route.stall and now < route.stall.spurious_deadline:
-            route.stall.is_spurious = True
-            self._charge_budget(route.stall)
+        if via == name or failure is None:  # A relayed failure may only say that the receiver was unreachable.
+            self._record_progress(route, now)
         route.stall = None
         route.last_failure = failure
         route.abandoned_ids.discard(batch_id)
@@ -229,12 +248,11 @@ class FailoverPolicy:
             for other in attempt.batch.attempts:
                 if other.start_time is None and other.route.via is peer:
                     other.start_time = other.route.target.start_times[other] = peer.forward_times[other] = now
-        if failure is not None:
-            route.backoff_deadline = now + self._settings.failure_backoff
         batch = self._batches.get(batch_id)
-        if batch is None:
+        if batch is None:  # Its buffer may be in use again, so a late copy can fail through no receiver's fault.
             return False
         if failure is not None:
+            route.backoff_deadline = now + self._settings.failure_backoff
             is_oversize = batch.cost > peer.credit > 0
             batch.oversize_refusal_count += is_oversize
             if is_oversize and batch.oversize_refusal_count > len(self._peers):  # Each receiver has had a turn.
@@ -314,36 +332,52 @@ class FailoverPolicy:
             return None
         return "not answering" if route.abandoned_ids else route.last_failure
 
+    def _record_progress(self, route: _Route, now: float) -> None:
+        """An answer after a stall shows that the receiver was only slow, so its next timeout is longer."""
+        peer, stall = route.target, route.stall
+        peer.longest_pause = max(peer.longest_pause, peer.get_pause(now), stall.pause if stall else 0.0)
+        peer.progress_time, peer.has_answered_since_stall = now, True
+        if stall and now < stall.spurious_deadline:
+            stall.is_spurious = True
+            self._charge_budget(stall)
+
     def _stall_late_routes(
         self, median_pause: _Median, median_latency: _Median, free_buffer_bytes: float, now: float
     ) -> None:
-        lateness = {
-            route: self._compute_lateness(route, median_pause, median_latency, now) for route in self._routes.values()
-        }
-        for route, ratio in lateness.items():
-            route.is_overdue = ratio > 1
-        overdue_routes = [route for route in lateness if route.is_overdue]
-        batches = {attempt.batch for route in overdue_routes for attempt in route.attempts.values()}
-        overdue_bytes = sum(batch.cost - BATCH_OVERHEAD_BYTES for batch in batches if batch.batch_id in self._batches)
+        timers: dict[_Route, _Timer] = {}
+        for route in self._routes.values():
+            timer = self._find_expired_timer(route, median_pause, median_latency, now)
+            route.is_overdue = timer is not None
+            if timer:
+                timers[route] = timer
+        batches = {attempt.batch for route in timers for attempt in route.attempts.values()}
+        overdue_bytes = sum(batch.size for batch in batches if batch.batch_id in self._batches)
         doubling_count = self._budget.doubling_count if overdue_bytes <= free_buffer_bytes / 2 else 0
-        for route in overdue_routes:
-            if route.attempts and lateness[route] > 2**doubling_count:
-                pause = min(route.get_age(now), now - route.target.progress_time)
-                remaining_time = pause * (2**MAX_DOUBLING_COUNT / lateness[route] - 1)
-                self._stall_route(route, _Stall(pause, doubling_count, now + remaining_time))
+        for route, (elapsed_time, base_timeout) in timers.items():
+            if not route.attempts:  # The stall of another route has abandoned them.
+                continue
+            backoff_count = min(route.get_oldest_batch().timeout_count, MAX_DOUBLING_COUNT)
+            if elapsed_time > base_timeout * 2 ** max(doubling_count, backoff_count):
+                spurious_deadline = now - elapsed_time + base_timeout * 2**MAX_DOUBLING_COUNT
+                self._stall_route(route, _Stall(route.get_pause(now), doubling_count, spurious_deadline))
 
-    def _compute_lateness(self, route: _Route, median_pause: _Median, median_latency: _Median, now: float) -> float:
-        """Return the larger of the route's pause over its base timeout, and its age over its age limit."""
+    def _find_expired_timer(
+        self, route: _Route, median_pause: _Median, median_latency: _Median, now: float
+    ) -> _Timer | None:
+        """Return the timer of the route's pause or that of its age, whichever is further past its base timeout."""
         settings, peer = self._settings, route.target
         if (age := route.get_age(now)) <= settings.minimum_stall_timeout:
-            return 0.0
+            return None
         usual_pause = max(median_pause.get_value(excluded=peer), peer.longest_pause * 2 / 3)
-        timeout = max(settings.minimum_stall_timeout, settings.pause_factor * usual_pause)
+        size_factor = max(route.get_oldest_batch().size / MAX_STRIPE_BYTES, 1)
+        timeout = max(settings.minimum_stall_timeout * size_factor, settings.pause_factor * usual_pause)
         age_limit = settings.slow_attempt_factor * max(timeout, peer.latency, median_latency.get_value(excluded=peer))
-        return max(min(age, now - peer.progress_time) / timeout, age / age_limit)
+        timers = _Timer(route.get_pause(now), timeout), _Timer(age, age_limit)
+        timer = max(timers, key=lambda timer: timer.elapsed_time / timer.base_timeout)
+        return timer if timer.elapsed_time > timer.base_timeout else None
 
     def _stall_route(self, stalled: _Route, stall: _Stall) -> None:
-        stalled.stall = stall
+        stalled.stall, stalled.target.has_answered_since_stall = stall, False
         is_direct = stalled.via is stalled.target
         for route in self._routes.values():
             if route is stalled or (is_direct and stalled.target in (route.via, route.target)):
@@ -371,6 +405,7 @@ class FailoverPolicy:
     def _requeue(self, batch: _Batch, cause: ResendCause, stall: _Stall | None = None) -> None:
         if not batch.is_queued:
             batch.is_queued, batch.resend_cause, batch.stall = True, cause, stall
+            batch.timeout_count += stall is not None
             self._queue.appendleft(batch)
 
     def _choose_targets(self, batch: _Batch, now: float) -> list[_Peer] | None:
@@ -414,8 +449,10 @@ class FailoverPolicy:
         has_credit = peer.has_credit(cost)
         if has_credit and peer.get_backlog_age(now) <= max(self._median_latency, MIN_BACKLOG_AGE):
             return False
-        lowest_cost = min(other.outstanding_cost for other in self._peers.values() if not self._get_problem(other, now))
-        return peer.outstanding_cost > 1.5 * lowest_cost + (2 * cost if has_credit else 0)
+        limit = (peer.outstanding_cost - (2 * cost if has_credit else 0)) / 1.5
+        return any(
+            other.outstanding_cost < limit and not self._get_problem(other, now) for other in self._peers.values()
+        )
 
     def _iter_candidates(self, batch: _Batch, is_untried_only: bool) -> Iterable[_Peer]:
         """Yield the preference list, then receivers that joined later, then those already tried for this batch."""
@@ -426,11 +463,12 @@ class FailoverPolicy:
 
     def _start_attempts(self, batch: _Batch, targets: list[_Peer], now: float) -> None:
         if batch.resend_cause and targets:
-            self.resent_bytes_by_cause[batch.resend_cause] += (batch.cost - BATCH_OVERHEAD_BYTES) * len(targets)
+            self.resent_bytes_by_cause[batch.resend_cause] += batch.size * len(targets)
         if batch.stall:
             batch.stall.uncharged_cost += batch.cost * len(targets)
             self._charge_budget(batch.stall)
-        if len(targets) == 2 and self._settings.is_forwarding and self._get_route(*targets).is_usable(now):
+        can_forward = len(targets) == 2 and self._settings.is_forwarding and targets[1].has_answered_since_stall
+        if can_forward and self._get_route(*targets).is_usable(now):
             primary, secondary = targets
             self._add_attempt(batch, self._get_route(primary, primary), now)
             self._add_attempt(batch, self._get_route(primary, secondary), None)

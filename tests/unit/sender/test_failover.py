@@ -5,6 +5,7 @@ from collections import Counter, deque, namedtuple
 
 import pytest
 
+from wedgeline.protocol.limits import MAX_FRAME_SIZE
 from wedgeline.protocol.placement import Membership, Placement, ReceiverInfo
 from wedgeline.sender.failover import BATCH_OVERHEAD_BYTES, FailoverPolicy, FailoverSettings, Send
 from wedgeline.sender.resend_budget import INITIAL_BALANCE, SPURIOUS_RESEND_SHARE
@@ -434,3 +435,53 @@ def test_batch_that_fits_on_no_disk_does_not_block_smaller_ones():
                 driver.deliver_outcome(send.receiver, name, send.batch_id, None if send.batch_id else "disk is full")
         sends = [action for action in driver.advance_time(TICK_INTERVAL) if isinstance(action, Send)]
     assert 0 in sent_ids[sent_ids.index(1) :]  # It is still retried, because space may have been freed.
+
+
+def test_hung_receiver_is_not_tried_through_each_primary():
+    driver = Driver("abcd")
+    driver.submit_batch(0, "adbc")
+    driver.report_copy(0, "a")
+    assert driver.advance_time(0.15) == [Send(0, "b", None)]
+    driver.report_copy(0, "b")
+    driver.report_copy(0, "d", via="a", failure="could not forward")  # This is no answer from d.
+    assert driver.submit_batch(1, "bdca") == [Send(1, "b", None), Send(1, "d", None)]
+    driver.report_copy(1, "b")
+    assert driver.advance_time(0.15) == [Send(1, "c", None)]
+    assert driver.submit_batch(2, "cdab") == [Send(2, "c", "a")]
+
+
+def test_copies_are_forwarded_again_once_their_receiver_has_answered():
+    driver = Driver("abcd")
+    driver.submit_batch(0, "adbc")
+    driver.report_copy(0, "a")
+    driver.advance_time(0.25)
+    driver.report_copy(0, "b")
+    driver.submit_batch(1, "bdca")
+    driver.report_copy(1, "d")
+    assert driver.submit_batch(2, "cdab") == [Send(2, "c", "d")]
+
+
+def test_late_failure_of_an_acknowledged_batch_causes_no_backoff(driver):
+    """The caller may have reused the buffer of the batch, so its checksum fails."""
+    driver.submit_batch(0)
+    driver.advance_time(0.15)
+    assert driver.report_copy(0, "c") + driver.report_copy(0, "b", via="c") == [Acknowledge(0)]
+    driver.report_copy(0, "a", failure="checksum")
+    assert driver.submit_batch(1, "acb") == [Send(1, "a", "c")]
+
+
+def list_resend_ticks(driver, tick_count):
+    return [tick for tick in range(1, tick_count + 1) if driver.advance_time(TICK_INTERVAL)]
+
+
+def test_largest_frame_has_the_time_that_its_size_needs():
+    driver = Driver("abcd", minimum_stall_timeout=0.13)
+    driver.submit_batch(0, size=MAX_FRAME_SIZE)
+    assert list_resend_ticks(driver, 100) == [84]  # It is 16 times as large as a stripe.
+
+
+def test_each_timeout_of_a_batch_doubles_its_next_one():
+    """All copies share the sender's link, so each further one delays those that are on their way."""
+    driver = Driver("abcdefghijklmnop", minimum_stall_timeout=0.13)
+    driver.submit_batch(0)
+    assert list_resend_ticks(driver, 125) == [6, 6 + 11, 6 + 11 + 21, 6 + 11 + 21 + 42, 6 + 11 + 21 + 42 + 42]
