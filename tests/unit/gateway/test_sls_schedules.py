@@ -20,6 +20,7 @@ def list_stored_pieces(runs):
 
 def assert_nothing_is_mixed(simulation, skips_paused_runs=False):
     """`skips_paused_runs` is for schedules in which the headers do not identify the acquisition of a piece."""
+    assert not any(run.mixed_ids & run.unpaused_ids for run in simulation.runs)
     for run in (run for run in simulation.runs if not (skips_paused_runs and run.is_paused)):
         assert len(run.acquisition_indexes) <= 1
         for image_id, pieces in run.frames.items():

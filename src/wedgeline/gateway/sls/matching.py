@@ -214,9 +214,9 @@ class SequenceMatcher:
 
     def _assign_segments(self, sequence: Sequence) -> None:
         if sequence.unassigned_indexes and (acquisition := sequence.acquisition):
-            self._history.mark_if_repeated(acquisition)
+            self._history.mark_if_ambiguous(sequence, acquisition)
             is_latest = sequence.port.acquisition is acquisition  # A reader gets its acquisitions in their order.
-            if is_latest and not self._is_flushing and self._history.awaits_restart(sequence, self._now):
+            if is_latest and not self._is_flushing and self._history.awaits_restart(sequence, acquisition, self._now):
                 self._deferred += [] if sequence in self._deferred else [sequence]
                 return
         while sequence.unassigned_indexes and (sequence.acquisition or sequence.side_reason):
@@ -509,8 +509,6 @@ def _has_later_bunch_id(sequence: Sequence, start: SegmentStarted) -> bool:
 def _record_restart(sequence: Sequence) -> None:
     if sequence.predecessor and sequence.has_restarted and not sequence.unexplained_break:
         sequence.predecessor.precedes_restart, sequence.port.restart_time = True, sequence.arrival_time
-        is_near = abs(sequence.start.origin - sequence.predecessor.start.origin) <= LEAD_FRAME_COUNT
-        sequence.predecessor.precedes_repeat = is_near and not sequence.conflicts_with(sequence.predecessor)
 
 
 def _unlink_sequence(sequence: Sequence) -> None:
@@ -519,7 +517,7 @@ def _unlink_sequence(sequence: Sequence) -> None:
     port.pending.remove(sequence)
     sequence.predecessor = None
     if predecessor:
-        predecessor.precedes_restart = predecessor.precedes_repeat = False
+        predecessor.precedes_restart = False
     if port.latest is sequence:
         port.latest = predecessor
     for later in port.pending:

@@ -9,14 +9,15 @@ Rules:
   by a reboot, affects no acquisition after the next one.
 - Both are marked, unless the earlier one is no longer recent. So is an acquisition whose ports were joined despite
   conflicting names before the first restart.
-- A port's first image, and one after a skip, may already be of the next acquisition. So before such an image joins a
-  frame, its acquisition is marked if any port has begun to repeat it. If another port had ended the acquisition when
-  the image arrived, and the numbers can repeat, it first waits up to `MAX_RESTART_WAIT` for that port's next one.
+- A port's first image, and one after a skip, may already be of a later acquisition. So before such an image joins a
+  frame, its acquisition is marked if another port has begun a later one that the image fits too. If another port was
+  idle when the image arrived, and the numbers can repeat, it first waits up to `MAX_RESTART_WAIT` for the next one.
 - Marked acquisitions without a long pause between them are a *scan*. If one of them closes without a port that another
   has, the ports' counts of acquisitions differ. That marks the later ones, and the earlier ones since the last time
   when every port was idle.
 """
 
+import itertools
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -73,23 +74,29 @@ class AcquisitionHistory:
                 self._mark_acquisitions([each for each in previous_ones if self._has_conflict(each, new.open_time)])
         self._acquisitions.append(new)
 
-    def mark_if_repeated(self, acquisition: Acquisition) -> None:
-        """Mark `acquisition` if a port has begun to repeat it, which can be long before the next one is opened."""
-        members = acquisition.members.values()
-        if len(members) > 1 and any(member.precedes_repeat for member in members):
-            self._mark_acquisitions([acquisition])
+    def mark_if_ambiguous(self, sequence: Sequence, acquisition: Acquisition) -> None:
+        """Mark `acquisition` if its member `sequence` fits a later sequence of another port too, even a pending one."""
+        if acquisition.doubts.is_repeated:
+            return
+        later_ones = list(itertools.takewhile(lambda each: each is not acquisition, reversed(self._acquisitions)))
+        for port, member in acquisition.members.items():
+            if member is not sequence and member is not port.latest:
+                others = (*port.pending, *(each.members[port] for each in later_ones if port in each.members))
+                if any(_may_repeat(other, member, sequence) for other in others):
+                    self._mark_acquisitions([acquisition])
+                    return
 
-    def awaits_restart(self, sequence: Sequence, now: float) -> bool:
+    def awaits_restart(self, sequence: Sequence, acquisition: Acquisition, now: float) -> bool:
         """Return whether the latest segment of `sequence` must wait, because another port may be about to repeat it."""
-        if (acquisition := sequence.acquisition) is None or acquisition.doubts.is_repeated:
-            return False
-        others = [member for member in acquisition.members.values() if member is not sequence]
+        others, time = [each for each in acquisition.members.values() if each is not sequence], sequence.segment_time
+        latest_ones = [other.port.latest or other for other in others]
         return (
-            now - sequence.segment_time < min(MAX_RESTART_WAIT, self._timeout / 2)
+            now - time < min(MAX_RESTART_WAIT, self._timeout / 2)
+            and not acquisition.doubts.is_repeated
             and any(other.may_repeat_numbers for other in others)
-            and any(other.has_ended and other.activity_time <= sequence.segment_time for other in others)
-            and not any(other.precedes_restart for other in others)
-            and not all(member.start.bunch_id for member in (sequence, *others))
+            and any(each.has_ended and each.activity_time <= time for each in latest_ones)
+            and not any(each.arrival_time > time and each not in others for each in latest_ones)
+            and not all(member.start.bunch_id for member in acquisition.members.values())
         )
 
     def record_close(self, acquisition: Acquisition) -> None:
@@ -132,6 +139,13 @@ class AcquisitionHistory:
         if scan.min_port_count is not None and scan.min_port_count < len(scan.ports):
             while scan.unconfirmed:
                 scan.unconfirmed.popleft().doubts.record_repeat(has_unequal_counts=True)
+
+
+def _may_repeat(later: Sequence, member: Sequence, sequence: Sequence) -> bool:
+    """Return whether `later` has restarted the numbers of `member`, on the same port, with the name of `sequence`."""
+    has_restarted = later.ordinal > member.ordinal and later.start.origin <= member.last_frame_number
+    is_near = abs(later.start.origin - sequence.start.origin) <= LEAD_FRAME_COUNT
+    return has_restarted and is_near and not later.unexplained_break and not later.conflicts_with(sequence)
 
 
 def _select_least_named(acquisition: Acquisition) -> Sequence:

@@ -76,7 +76,6 @@ class Sequence:
     is_tail_known: bool = False  # The end message has directly followed the last image.
     is_interrupted: bool = False
     precedes_restart: bool = False  # The next sequence of the port has restarted the numbering.
-    precedes_repeat: bool = False  # That next sequence also has the same name.
     next_origin: int | None = None  # The next sequence of the port has this origin, and is of another acquisition.
 
     @property
