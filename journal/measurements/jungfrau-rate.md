@@ -66,3 +66,16 @@ An overloaded gateway can also lose every end message. The run then stays open f
 `rehearse` ran 8 modules at 100 frames/s and 40 modules at 20, with two hosts each for the detector, the gateway and the workers. It shows that the roles work, not how they scale.
 When one of the two gateway hosts failed silently and rebooted 5 s later, 7 and 22 frames became gaps in two runs, and the later frames lacked its four modules. Without the reboot, the frames that it held
 stay pending for the five minutes of the link's timeout, and the run does not finish before that.
+
+## 0.4.1 against the matching by number
+
+`rate --rates 600 --seconds 8` ran alternately with 0.4.1 and with the version that suspends subscriptions, on an otherwise idle 32-core AMD EPYC VM. The figures are CPU milliseconds for each frame.
+
+| Version | All roles | Readers | Workers | Frames whole of 4,800 | Holds | Seconds that the host withheld the CPUs |
+|---|---|---|---|---|---|---|
+| 0.4.1 | 34.6, 37.9, 39.3 | 13.6, 16.1, 16.9 | 8.1, 7.8, 8.0 | 3,229, all, all | No, yes, yes | 60, 1, 3 |
+| Later | 36.4, 41.8, 39.5 | 14.8, 18.2, 16.9 | 8.5, 8.5, 8.7 | 3,478, all, all | No, yes, no (the results' lag grew) | 34, 1, 15 |
+
+The first pair lost frames, so its figures are too low. The withheld seconds also cover an overload trial that followed each run. The median of the total is 4% higher, which is within the spread of either version.
+Only the workers' 0.5 to 0.7 ms is consistent; `peakfinder` has gained checks for defects and possible spots since 0.4.1, which is the likely cause. At 150 frames/s on a shared machine, the totals were 24.1, 26.9 and 29.7 ms, against 27.1, 24.9 and 28.2 ms.
+In one thread, a reader's work besides the encoding took 17 to 28 µs for each piece in 0.4.1, and 19 to 40 µs later. That is at most 1% of the 2 ms that a piece costs a reader under load.

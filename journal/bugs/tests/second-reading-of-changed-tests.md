@@ -12,8 +12,8 @@ The JUNGFRAU schedules and one peakfinder image were run. The other verdicts com
 | `test_restart_that_a_port_has_lost_with_its_end_message_joins_nothing` | Its case with equal headers was dropped | That case is back, and **shows a regression** |
 | The test of a paused assembler, with real processes | It was deleted with its rule | `test_pieces_that_are_queued_for_a_paused_assembler_are_saved_when_it_resumes` |
 
-**The regression is open.** With equal headers, ten frames get pieces of two acquisitions, and reach the writer *before* their run is paused. The old matcher kept them apart, so this is no limit.
-The same happens in 8 of 200 random schedules with restarted numbers, and in 18 of 200 with kills. All were simulated. The README lists it.
+**The regression.** With equal headers, ten frames get pieces of two acquisitions, and reach the writer *before* their run is paused. The old matcher kept them apart, so this is no limit.
+The same happens in 8 of 200 random schedules with restarted numbers, and in 18 of 200 with kills. All were simulated. It has [since been fixed](../gateway/first-run-of-a-scan-mixes-before-its-pause.md).
 
 ## Restored later
 
@@ -31,7 +31,7 @@ A third reader (a model) restored these. Nobody else has read the restorations.
 
 | Check | What it no longer shows |
 |---|---|
-| The random schedules with restarted numbers and a failing port | That a paused run has no mixed frame, even from before its pause |
+| The random schedules with restarted numbers and a failing port | That a paused run has no mixed frame. They now check that it has none from before its pause |
 | e4068a3d, e37d687e | No test reaches the real `LOOKUP_TIMEOUT` on purpose, and the test of a stale draft runs untraced. The assertions are as strict |
 
 ## Accepted
@@ -54,5 +54,5 @@ A row counts if the fact cannot be known, *and* the outcome is refused or marked
 | An empty mount point; a lost series; a pause that no dump has | They count in part. Nothing marks a mount point that is not empty, or a series that no later skip shows |
 | A missed trigger; a counter that is behind; a wrong header; a boundary that every port has lost; outdated files on every receiver | The fact cannot be known, but **nothing is marked**. The journal has no argument for the 2% of a period, for the boundary in a backlog, or for the bound of 64 numbers |
 | Repeated headers | It does not count as written: it omits the regression above |
-| A doubtful run while the registry is silent for 10 s | It does not count. The gateway has the doubt, and chooses to save the frames before the pause. That is a trade-off, without a proof |
+| A doubtful run while the registry is silent for 10 s | It does not count. The gateway has the doubt, and chooses to save the frames before the pause. That is a trade-off, without a proof. It has [since been fixed](../gateway/doubt-during-an-outage.md) |
 | Markers that a wedge's frames share | It does not count for a wedge of one frame, which has no evidence of dead pixels and could be unclassified |
