@@ -1,6 +1,9 @@
 """Measures one host of a cluster: its counters during a run, and what its disk and link carry without wedgeline."""
 
+import collections
 import contextlib
+import heapq
+import itertools
 import json
 import os
 import random
@@ -104,20 +107,29 @@ def relay_blocks(cluster: Path, listen_host: str, *reader_hosts: str):
 def print_tcp_rate(
     cluster: Path, start_time: float, *reader_hosts: str, seconds: float = 15, size: int = 1_555_000, window: int = 32
 ):
-    """Print the MB/s that this sender host delivers to random pairs of receivers, and on to one of READER_HOSTS.
+    """Print the MB/s that this sender host delivers to pairs of receivers, and on to one of READER_HOSTS.
 
+    Each block goes to the hosts with the fewest blocks in flight, so that one slow host does not set the rate of all.
     Give each sender host the same Unix time, and the same READER_HOSTS as the relays.
     """
     transport, receiver_count = create_transport(cluster, reader_hosts), len(load_config(cluster).receivers)
 
-    def choose_route():
-        reader_indexes = [receiver_count + random.randrange(len(reader_hosts))] if reader_hosts else []
-        return [*random.sample(range(receiver_count), 2), *reader_indexes]
+    routes = [()] * window  # The hosts of each thread's block in flight.
 
-    def count_blocks(_):
+    def choose_route():
+        block_counts = collections.Counter(itertools.chain(*routes))
+
+        def select_hosts(indexes, count):
+            return heapq.nsmallest(count, random.sample(indexes, len(indexes)), key=block_counts.__getitem__)
+
+        reader_indexes = range(receiver_count, receiver_count + len(reader_hosts))
+        return [*random.sample(select_hosts(range(receiver_count), 2), 2), *select_hosts(reader_indexes, 1)]
+
+    def count_blocks(thread_index):
         block_count = 0
         while (elapsed_seconds := time.time() - start_time) < WARM_UP_SECONDS + seconds:
-            transport.send_block(size, *choose_route())
+            routes[thread_index] = choose_route()
+            transport.send_block(size, *routes[thread_index])
             block_count += elapsed_seconds >= WARM_UP_SECONDS
         return block_count
 
