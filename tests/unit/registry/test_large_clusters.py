@@ -177,3 +177,21 @@ def test_store_counts_as_slow_only_after_two_slow_transactions():
         node.core.finish_store_request(request, harness.store.execute(request))
         store_delays.append(node.core.clock.busy_delay)
     assert store_delays == pytest.approx([0.0, 0.5, 0.0])
+
+
+def test_new_copies_are_assessed_together_but_a_loss_at_once(harness, admin, run):
+    session_id = admin.save_frames(run, range(60), [0])
+    for receiver in harness.receivers:
+        receiver.accepts_repair = False
+    harness.advance_time(2)
+    with record_calls(Locations, "_assess_slice") as assess_slice:
+        for number in range(60):
+            harness.store_frames(run, session_id, [number], [1])
+            harness.receivers[1].sync()
+            admin.get_status(run)
+            harness.advance_time(0.05)
+    assert assess_slice.call_count <= 12
+    harness.wait_until(lambda: admin.get_status(run).under_replicated_frame_count == 0, timeout=1)
+    del harness.receivers[1].rows[Series(run.frame_set_id, session_id)][7]
+    harness.receivers[1].sync()
+    assert admin.get_status(run).under_replicated_frame_count == 1

@@ -29,6 +29,7 @@ class Marks:
 class AssessmentQueue:
     def __init__(self) -> None:
         self.now = 0.0  # The owner sets this service time.
+        self.due_time = math.inf  # No pass starts for marks that are all later than this service time.
         self._turns: OrderedDict[Series, None] = OrderedDict()  # These are the keys of `_passes` and `_waiting`.
         self._passes: dict[Series, Marks] = {}
         self._waiting: dict[Series, Marks] = {}
@@ -53,6 +54,17 @@ class AssessmentQueue:
         if may_have_lost_copy:
             marks.time = -math.inf
         return marks
+
+    def is_due(self, series: Series) -> bool:
+        return series in self._passes or (series in self._waiting and self._waiting[series].time <= self.due_time)
+
+    def find_due_series(self) -> Series | None:
+        """Return the next series in turn that is due. The ones before it lose their turn."""
+        for _ in range(len(self._turns)):
+            if self.is_due(series := next(iter(self._turns))):
+                return series
+            self._turns.move_to_end(series)
+        return None
 
     def take_numbers(self, series: Series, container_limit: int) -> tuple[BitMap, int]:
         """Take the next marked numbers of `series`. Return them, and how many containers they span at most."""

@@ -6,6 +6,7 @@ Rules:
   assessed, until every live receiver has sent a complete inventory that was built after the record became required.
 - Copies are counted by failure domain, and only for the records whose copies may have changed.
 - A new record is assessed once, when it settles. In a large cluster, records settle together every `pacing_delay`.
+  Other changes wait for that time too, unless they may have lost a copy, or a record is lost.
 - Assessments have a budget for each tick. A request that finds it spent gets the last assessment. No loss is final
   until its own records are assessed, and status says so while a loss may be uncounted.
 """
@@ -444,6 +445,7 @@ class Locations(ReplicaPolicy):
         """Settle at most every `pacing_delay`, because an assessment costs as much for one record as for hundreds."""
         if now >= self._settlement_time + self.pacing_delay or self.settled_position < self.load_position:
             self._settlement_time = now
+            self._dirty.due_time = now if self.pacing_delay and not self.lost else math.inf
             self.settle_records()
 
     def settle_records(self) -> None:
@@ -462,12 +464,12 @@ class Locations(ReplicaPolicy):
 
     def assess_any_series(self) -> None:
         """Assess as many dirty records as the budget allows."""
-        while self._dirty.series and self._remaining_budget > 0:
-            self._assess_slice(next(iter(self._dirty.series)))
+        while self._remaining_budget > 0 and (series := self._dirty.find_due_series()):
+            self._assess_slice(series)
 
     def assess_series(self, series: Series) -> None:
         """Assess as many dirty records of `series` as the budget allows."""
-        while series in self._dirty.series and self._remaining_budget > 0:
+        while self._remaining_budget > 0 and self._dirty.is_due(series):
             self._assess_slice(series)
 
     def select_assessed(self, series: Series, numbers: BitMap) -> BitMap:
