@@ -3,16 +3,20 @@
 A *pass* over the receivers has three steps, and ends as soon as no record is missing:
 
 1. The first receiver of each stripe's preference list is asked for that stripe. *Suspected* receivers come last there.
-2. The next ones are asked in turn, because a sender that passes over a receiver takes the next one on the list.
+2. The next unsuspected ones are asked in turn, because a sender that passes over a receiver takes the next one.
 3. The *search* asks all that have not answered, concurrently, because repair puts a copy on any receiver. Each answer
    starts two more requests, so a copy that is near the head of the list costs few, and the whole list few round trips.
 
 A suspected receiver has its usual position in the search, and no other request waits for it. So a suspicion costs at
 most the misses of step 2, and a pass never ends before each receiver has answered, has failed or the time is over.
 
+Only `check_missing` may end a pass sooner. The search calls it once all unsuspected receivers have answered, because
+otherwise each read of a released record would wait for the receivers that are down.
+
 See journal/decisions/finding-a-copy.md.
 """
 
+import contextlib
 import itertools
 import operator
 import time
@@ -28,7 +32,7 @@ from wedgeline.errors import ProtocolError, RegistryResetError, UnavailableError
 from wedgeline.protocol import data
 from wedgeline.protocol.columns import list_checksums, list_numbers, list_sizes, split_payloads
 from wedgeline.protocol.placement import Placement, ReceiverInfo
-from wedgeline.protocol.records import ROW, Payload, compute_checksum, format_numbers, pack_rows, unpack_rows
+from wedgeline.protocol.records import ROW, Payload, Row, compute_checksum, format_numbers, pack_rows, unpack_rows
 from wedgeline.rpc.connection_pool import ConnectionPool, QueueTimeoutError, receive_reply
 from wedgeline.rpc.daemon_executor import DaemonExecutor
 from wedgeline.rpc.futures import Waiter
@@ -67,9 +71,10 @@ class BlockFetch:
         request: data.ReadRecords,
         block: Block,
         timeout: float,
+        check_missing: Callable[[list[Row]], None] | None,
     ) -> None:
         self._connections, self._health, self._registry_id = connections, health, registry_id
-        self._request, self._block, self._timeout = request, block, timeout
+        self._request, self._block, self._timeout, self._check_missing = request, block, timeout, check_missing
         self.deadline = time.monotonic() + timeout
         self._latest_deadline = self.deadline + (QUEUED_TIMEOUT_FACTOR - 1) * timeout
         self.missing_table = block.table
@@ -97,10 +102,10 @@ class BlockFetch:
         missing_lists = [preference_lists[index] for index in dict.fromkeys(self._list_missing_stripes())]
         receivers = dict.fromkeys(itertools.chain.from_iterable(zip(*missing_lists, strict=True)))
         # A first choice that was asked for its own stripes is unlikely to hold another's, or has just failed.
-        for receiver in self._health.sort_receivers(sorted(receivers, key=first_choices.__contains__)):
+        for receiver in sorted(receivers, key=first_choices.__contains__):
             if self._empty_count >= MAX_EMPTY_REQUEST_COUNT or self._failed_count >= MAX_FAILED_REQUEST_COUNT:
                 break
-            if receiver.name not in self._answered_names:
+            if not (receiver.name in self._answered_names or self._health.is_suspected(receiver)):
                 self._ask_receiver(receiver, self.missing_table)
                 if self._is_over():
                     return not self.missing_table
@@ -157,6 +162,7 @@ class BlockFetch:
         running: dict[Future[_Reply], ReceiverInfo] = {}
         awaited: set[Future[_Reply]] = set()  # Only these requests count against the window.
         window_size = INITIAL_SEARCH_WINDOW
+        early_check: Future[None] | None = None
         self._connections.statistics.add_amounts(search_count=1)
         try:
             while self.missing_table:
@@ -170,6 +176,12 @@ class BlockFetch:
                 if not running:
                     self._has_asked_all |= not receivers
                     return
+                if early_check and early_check.done():
+                    with contextlib.suppress(*CONNECTION_ERRORS):  # A read needs no registry while a holder answers.
+                        early_check.result()
+                elif self._check_missing and not (early_check or awaited or receivers):
+                    early_check = executor.submit(self._check_missing, unpack_rows(self.missing_table))
+                    early_check.add_done_callback(lambda _: waiter.notify())
                 waiter.wait_for_notification()
                 for future in [future for future in running if future.done()]:
                     self._record_outcome(running.pop(future), True, future.result)

@@ -82,7 +82,7 @@ class RecordClient:
         """Yield (number, payload) for each row of `table` in order, verified.
 
         Up to `prefetch_bytes`, or one block if that is larger, are fetched ahead of the caller at the receivers' pace.
-        `check_missing` gets the rows that a pass over the receivers did not find, on any thread. It may raise to stop.
+        `check_missing` gets the rows that no responsive receiver has, on any thread. It may raise to stop.
         """
         timeout = convert_timeout(timeout)
         membership = self._get_membership()
@@ -206,7 +206,8 @@ class RecordClient:
         check_missing: Callable[[list[Row]], None] | None,
     ) -> Records:
         """Fetch every record now. The result raises UnavailableError at the first one that no receiver returned."""
-        fetch, pass_count = BlockFetch(self.connections, self._health, registry_id, request, block, timeout), 0
+        fetch = BlockFetch(self.connections, self._health, registry_id, request, block, timeout, check_missing)
+        pass_count = 0
         while not fetch.run_pass(placement):
             if check_missing:
                 check_missing(unpack_rows(fetch.missing_table))

@@ -78,6 +78,10 @@ def list_preferred(receivers):
     return Placement(1, (), Membership(1, receivers)).get_preference_list(0)
 
 
+def fail_like_silent_registry(_rows):
+    raise UnavailableError("the registry did not answer")
+
+
 def serve_from(holder, asked_receivers):
     def run_exchange(receiver, *_):
         asked_receivers.append(receiver)
@@ -132,6 +136,44 @@ def test_search_waits_for_no_receiver_of_a_silent_failure_domain(is_reported):
         down_names = silent_names if is_reported else ()
         assert read_records(lambda: Membership(1, receivers), run_exchange, (), 600, down_names) == [(0, b"frame")]
         assert timed_out_names == []
+    finally:
+        has_ended.set()
+
+
+@pytest.mark.parametrize("receiver_count", [2, 3, 6, 192])
+def test_read_learns_of_a_release_without_waiting_for_the_down_receivers(receiver_count):
+    receivers, has_ended, timed_out_names = create_receivers(receiver_count), threading.Event(), []
+    down_names = {each.name for each in receivers[::6]}
+
+    def run_exchange(receiver, *_):
+        if receiver.name not in down_names:
+            return b"", []
+        if not has_ended.wait(60):
+            timed_out_names.append(receiver.name)
+        raise TimeoutError
+
+    try:
+        with pytest.raises(LookupError):
+            options = {"down_names": down_names, "check_missing": mock.Mock(side_effect=LookupError)}
+            read_records(lambda: Membership(1, receivers), run_exchange, **options)
+        assert timed_out_names == []
+    finally:
+        has_ended.set()
+
+
+def test_holder_that_is_reported_as_down_is_read_while_the_registry_is_silent():
+    receivers, is_checking, has_ended = create_receivers(6), threading.Event(), threading.Event()
+
+    def run_exchange(receiver, *_):
+        return (pack_rows(ROWS), [b"frame"]) if receiver == receivers[0] and is_checking.wait(60) else (b"", [])
+
+    def check_missing(_rows):
+        is_checking.set()
+        assert has_ended.wait(60)
+
+    try:
+        options = {"down_names": {receivers[0].name}, "check_missing": check_missing}
+        assert read_records(lambda: Membership(1, receivers), run_exchange, **options) == [(0, b"frame")]
     finally:
         has_ended.set()
 
@@ -218,7 +260,7 @@ def test_read_reaches_a_slow_holder_behind_a_silent_failure_domain(
 
 
 def test_pass_omits_no_receiver_of_a_silent_failure_domain():
-    """No receiver has the frame, which `check_missing` may learn only after each was asked, and each only once."""
+    """No receiver has the frame, so the read ends with the error of `check_missing`, once each has been asked."""
     receivers, asked_names = create_receivers(96), []
 
     def run_exchange(receiver, *_):
@@ -227,8 +269,8 @@ def test_pass_omits_no_receiver_of_a_silent_failure_domain():
             raise TimeoutError
         return b"", []
 
-    down_names, check_missing = {each.name for each in receivers[5::12]}, mock.Mock(side_effect=LookupError)
-    with pytest.raises(LookupError):
+    down_names, check_missing = {each.name for each in receivers[5::12]}, fail_like_silent_registry
+    with pytest.raises(UnavailableError, match="the registry"):
         read_records(lambda: Membership(1, receivers), run_exchange, (), 300, down_names, check_missing=check_missing)
     assert Counter(asked_names) == Counter(receiver.name for receiver in receivers)
 
@@ -306,7 +348,9 @@ def test_one_pass_finds_every_copy_whatever_the_registry_reports(seed):
     )
     model.client.connections.run_exchange = run_exchange
     with contextlib.closing(model.client):
-        records = model.iter_records(generator.choice([1, 10, 1024]), timeout=600, check_missing=pytest.fail)
+        records = model.iter_records(
+            generator.choice([1, 10, 1024]), timeout=600, check_missing=fail_like_silent_registry
+        )
         assert list(records) == list(enumerate(model.payloads))
 
 
