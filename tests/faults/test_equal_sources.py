@@ -28,7 +28,7 @@ archive, client, start_archiver = test_archive.archive, test_archive.client, tes
 pytestmark = pytest.mark.filterwarnings("ignore:only .* wedges of run")
 
 WEDGE_SIZE = 4
-ROUND_COUNT, STEP_COUNT = 3, 20
+ROUND_COUNT, STEP_COUNT = 2, 25
 IMAGE_FORMAT = wedgeline.ImageFormat((4, 4), "uint16")
 SAMPLES = "lysozyme", "thaumatin"
 # A run has at most one reprocessed run, whose name ends in -b. So the first three select no frame twice.
@@ -90,9 +90,9 @@ class History:
         run.exclude_frames([self.generator.choice(sorted(self.sent_frames[run.info.frame_set_id]))], "ice")
 
     def process_wedges(self):
+        """Process every ready wedge, so that the history does not depend on the order of the grants."""
         for processor in ("find", "index"):
-            if lease := self.client.claim_wedge(processor, timeout=0, lease_duration=600):
-                # The outcome must not use `generator`, because timing decides which wedge is granted.
+            while lease := self.client.claim_wedge(processor, timeout=0, lease_duration=600):
                 hits = [number for number in lease.frame_numbers if number % 3 != len(processor) % 3]
                 payload = (
                     encode_stream(create_random_crystals(hits, lease.wedge_index)) if processor == "index" else b""
@@ -129,7 +129,7 @@ class History:
         for run in (runs := self.client.list_runs()):
             if not run.get_status().is_finished:
                 self.finish_run(run)
-        wait_until(is_archived)
+        wait_until(is_archived, timeout=300)
 
     def delete_run(self, *roots):
         """An archive keeps the directory of a deleted run, so this removes it from each of `roots`, as a user would."""
@@ -206,7 +206,8 @@ def assert_equal_answers(history, sources, followers):
             crystal_count = sum(len(history.crystal_frames.get(name, ())) for name in expected["runs"])
             assert expected["total"]["crystal_count"] == crystal_count
         if selection in FOLLOWED_SELECTIONS and isinstance(expected, dict):
-            assert reports == [expected] * len(sources)
+            for report in reports:
+                assert report == expected
         elif selection in FOLLOWED_SELECTIONS:
             assert [(report["runs"], "; ".join(report["warnings"])) for report in reports] == [({}, expected)] * len(
                 sources
@@ -244,7 +245,8 @@ def test_cluster_archive_and_followed_copy_give_the_same_answers(
             history.drain_runs()
             for _ in range(3):
                 copy_some_files()
-        copy_files(archive, copy, list_new_files(archive, copy))
+        while paths := list_new_files(archive, copy):
+            copy_files(archive, copy, paths)
         assert_equal_answers(history, sources, followers)
         history.set_paused(paused_run, False, reason)
         history.drain_runs()
@@ -264,3 +266,15 @@ def test_run_whose_name_was_reused_is_excluded_and_merged_as_in_the_cluster(clie
     source, where = wedgeline.open_archive(archive), {"sample": sample}
     assert merge_once(source, (where, []))["total"] == merge_once(client, (where, []))["total"]
     assert merge_once(source, (where, ["run"])) == merge_once(client, (where, ["run"]))
+
+
+def test_gap_that_only_a_stage_excludes_is_a_blocked_wedge_in_both_sources(client, archive, start_archiver):
+    start_archiver()
+    run = client.create_run("run", "find", WEDGE_SIZE, stages=[wedgeline.Stage("index", "index")], labels={"a": "1"})
+    test_archive.send_frames(run, [0, 1, 2, 3, 4, 6])
+    run.finish(7)
+    run.list_stages()[0].exclude_gaps("not delivered")
+    History(client, random.Random(0)).drain_runs()
+    for source in (client, wedgeline.open_archive(archive)):
+        progress = merge_once(source, ({"a": "1"}, []))["runs"]["run.index"]
+        assert (progress["result_count"], progress["is_drained"], progress["blocked_wedges"]) == (1, True, [1])

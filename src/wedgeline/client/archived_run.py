@@ -7,6 +7,7 @@ Rules:
 - A frame that the manifest lists as *pending* is not lost while no file has it. The run is then not drained.
 """
 
+import contextlib
 import functools
 import os
 import socket
@@ -156,7 +157,17 @@ class ArchivedRun(ReadableRun):
             return any(wedge.pending_frames for wedge in self._iter_wedges(snapshot, snapshot.pending_frames))
 
         results = self._get_results(snapshot)
-        return ArchivedRunStatus(self.name, snapshot.manifest, results, find_lost_frames, has_pending_frames)
+        return ArchivedRunStatus(
+            self.name, snapshot.manifest, results, find_lost_frames, has_pending_frames, self._read_parent_manifest
+        )
+
+    def _read_parent_manifest(self) -> Manifest | None:
+        """Return None unless this is a stage whose parent has a readable directory."""
+        with contextlib.suppress(StorageError, RunNotFoundError):
+            for run in self._list_runs(self.info.name.rpartition(".")[0]) if self.info.parent_run_id else ():
+                if (run.registry_id, run.info.run_id) == (self.registry_id, self.info.parent_run_id):
+                    return run._get_snapshot().manifest
+        return None
 
     def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
         return dict(self._get_snapshot().manifest.get_labels())

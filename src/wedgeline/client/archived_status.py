@@ -9,6 +9,7 @@ from pyroaring import BitMap
 from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_file import find_expected_wedges
+from wedgeline.formats.run_knowledge import assign_reasons, group_gaps
 from wedgeline.protocol.gaps import LATE_REASON, get_gap_frames, list_intervals
 from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import Gap
@@ -26,6 +27,7 @@ class ArchivedRunStatus:
         results: ArchivedResults,
         find_lost_frames: Callable[[], BitMap],
         has_pending_frames: Callable[[], bool],
+        read_parent_manifest: Callable[[], Manifest | None],
     ) -> None:
         descriptor, gap_frames = manifest.descriptor, get_gap_frames(manifest.gaps)
         excluded_frames = get_gap_frames(manifest.excluded_frames)
@@ -50,9 +52,6 @@ class ArchivedRunStatus:
         self.code_difference = manifest.code_difference or None
         self.missing_frame_count = len(gap_frames)
         self.saved_frame_count = manifest.frame_count - len(gap_frames)
-        self.blocking_frame_count = len(
-            get_gap_frames(gap for gap in self.gaps if not gap.is_pending) - excluded_frames
-        )
         self.wedge_count = -(-manifest.frame_count // descriptor.wedge_size)
         self.completed_wedge_count = len(results.entries) + len(results.lost_wedges)
         self.lost_result_count = len(results.lost_wedges)
@@ -63,7 +62,15 @@ class ArchivedRunStatus:
         self.counters = dict(counters)
         waiting_wedges = find_expected_wedges(self.processor, manifest.frame_count, excluded_frames, self.wedge_size)
         waiting_wedges -= BitMap(results.entries) | results.lost_wedges
-        waiting_wedges -= find_wedges(gap_frames - excluded_frames, self.wedge_size)
+        blocking_frames = gap_frames - excluded_frames
+        # A gap that only a stage excludes still blocks the wedge of its parent, and so its own.
+        if waiting_wedges and gap_frames & excluded_frames and (parent := read_parent_manifest()):
+            frames = gap_frames - get_gap_frames(parent.excluded_frames)
+            blocking_frames |= BitMap(number for number in frames if number // self.wedge_size in waiting_wedges)
+        waiting_wedges -= find_wedges(blocking_frames, self.wedge_size)
+        final_gaps = (gap for gap in self.gaps if not gap.is_pending)
+        self.blocking_frames = assign_reasons(blocking_frames, [group_gaps(final_gaps)])
+        self.blocking_frame_count = len(get_gap_frames(self.blocking_frames))
         has_pending_gaps = any(gap.is_pending for gap in self.gaps)
         self.is_drained = self.is_finished and not (waiting_wedges or has_pending_gaps or has_pending_frames())
 

@@ -103,16 +103,21 @@ class _RunCursor:
         return not self._is_drained or bool(self._lost_wedges)
 
     def _update_gaps(self, status: "RunStatus | ArchivedRunStatus") -> None:
-        """`status` lists no gap. A drained run gets no new gap, so its gaps are read only if their size has changed."""
+        """`status` lists no gap. A cluster's drained run gets no new gap, so those are read only if their size changes.
+
+        A copy of an archive can skip any state, but its status costs no request.
+        """
         self._is_frame_count_uncertain = status.is_frame_count_uncertain
         self._late_frame_count, self._pause_reason = status.late_frame_count, status.pause_reason
         self._code_difference = status.code_difference
+        has_same_count = status.blocking_frame_count == self._blocking_frame_count
         if not status.blocking_frame_count or status.processor is None:
             self._blocked_wedges, self._blocking_frame_count = BitMap(), 0
-        elif not self._is_drained or status.blocking_frame_count != self._blocking_frame_count:
+        elif not (self._is_drained and has_same_count and isinstance(self._source, Client)):
             status = self.run.get_status()
             frames = get_gap_frames(gap for gap in status.gaps if not gap.is_pending)
             frames -= get_gap_frames(status.excluded_frames)
+            frames |= get_gap_frames(status.blocking_frames)  # A gap that only a stage excludes blocks it too.
             self._blocked_wedges = find_wedges(frames, self.run.wedge_size)
             self._blocking_frame_count = status.blocking_frame_count
 
@@ -223,6 +228,7 @@ class _Merge:
                         f"{run.info.group_by!r}, so their groups cannot be merged; choose the keys with --group-by"
                     )
             self._cursors[_get_run_key(run)] = _RunCursor(self._source, run, grouper, self._follows, self._detector)
+        self._cursors = {key: self._cursors[key] for key in map(_get_run_key, runs)}  # A report has this order.
         if not (runs or self._follows):
             raise RunNotFoundError("; ".join(self._selection.warnings))
 
