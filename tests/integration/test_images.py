@@ -110,7 +110,7 @@ def test_concurrent_callers_store_the_bytes_of_the_serial_encoder(client, dtype,
 def test_encoding_error_is_raised_by_its_call_and_leaves_the_sender_usable(client, monkeypatch):
     with (run := create_run(client)).open_sender() as sender:
         with monkeypatch.context() as patch, pytest.raises(MemoryError, match="error code -1"):
-            patch.setattr(Job, "get_results", lambda job: [100] * job.call_count + [-1])
+            patch.setattr(Job, "get_results", lambda job: [-1] + [100] * (job.call_count - 1))
             sender.send_image(0, create_image(0))
         sender.send_image(0, create_image(1))
     np.testing.assert_array_equal(next(run.iter_frames([0])).to_array(), create_image(1))

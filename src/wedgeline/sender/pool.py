@@ -65,8 +65,7 @@ class FramePool:
         """Return `size` writable bytes, with arbitrary contents."""
         if os.getpid() != self._process_id:  # A fork shares the pages, and would overwrite its parent's frames.
             raise InvalidRequestError("this process is a fork of the one that opened the sender; connect again in it")
-        step = max(1 << max(size.bit_length() - SIZE_CLASS_BITS - 1, 0), mmap.PAGESIZE)
-        capacity = -(-size // step) * step
+        capacity = compute_capacity(size)
         with self._lock:
             free_slots = self._resident_slots[capacity]
             is_resident = bool(free_slots)
@@ -111,6 +110,12 @@ class FramePool:
             self._arena, self._arena_used_bytes = SharedMemory(ARENA_SIZE), 0
         self._arena_used_bytes += capacity
         return self._arena, self._arena_used_bytes - capacity
+
+
+def compute_capacity(size: int) -> int:
+    """Return the memory that a buffer of `size` bytes takes."""
+    step = max(1 << max(size.bit_length() - SIZE_CLASS_BITS - 1, 0), mmap.PAGESIZE)
+    return -(-size // step) * step
 
 
 def is_pooled(view: memoryview) -> bool:

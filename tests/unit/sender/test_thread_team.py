@@ -16,6 +16,7 @@ from tests.support import wait_until
 from wedgeline.formats.image_format import ImageFormat
 from wedgeline.sender import images
 from wedgeline.sender.native import thread_team
+from wedgeline.sender.native.primitives import get_function_address
 from wedgeline.sender.native.team_kernels import JobKind, Team
 from wedgeline.sender.native.thread_team import Job, ThreadTeam, copy_buffer, pin_memory, release_finished_jobs
 from wedgeline.sender.pool import FramePool
@@ -31,7 +32,8 @@ class Preemption:
     def __init__(self, function):
         self._wrapped, self._caller_id = function, threading.get_ident()
         self.is_blocked, self.may_continue, self._has_ended = (threading.Event() for _ in range(3))
-        self.function = TeamFunction(self._make_call)
+        self._function = TeamFunction(self._make_call)
+        self.address = get_function_address(self._function)
 
     def _make_call(self, *arguments):
         if threading.get_ident() == self._caller_id:
@@ -50,15 +52,14 @@ class Preemption:
         wait_until(lambda: release_finished_jobs() or not self.count_retained_jobs())
 
     def count_retained_jobs(self):
-        address = ctypes.cast(self.function, ctypes.c_void_p).value
-        return sum(job.words[0] == address for job, _ in thread_team._retained_jobs.copy().values())
+        return sum(self.address in job.words for job, _ in thread_team._retained_jobs.copy().values())
 
 
 @pytest.fixture
 def team(monkeypatch):
     """A team whose one thread sleeps, so that the next job wakes it."""
     team = ThreadTeam(2)
-    team.fields[Team.MEAN_CALL_TIME] = 10**12  # Such long calls deserve every thread.
+    team.fields[Team.MEAN_CALL_TIME] = 10**7  # Such long calls deserve every thread.
     for module in (thread_team, images):
         monkeypatch.setattr(module, "load_thread_team", lambda: team)
     wait_until(lambda: team.fields[Team.SLEEPING_COUNT] == 1)
@@ -103,8 +104,8 @@ def test_image_does_not_wait_for_a_preempted_thread_which_harms_no_later_image(t
     encode_piece = images.load_encoder(2, writer.encoder.version)
     preemption = Preemption(lambda *arguments: encode_piece(*arguments[:5]))
 
-    def create_job(_, call_count):
-        return Job(preemption.function, call_count)
+    def create_job(addresses):
+        return Job([preemption.address if address == addresses[0] else address for address in addresses])
 
     monkeypatch.setattr(images, "Job", create_job)
     image = create_image(0)
@@ -127,9 +128,31 @@ def test_image_does_not_wait_for_a_preempted_thread_which_harms_no_later_image(t
     assert reference() is None
 
 
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_images_of_changing_sizes_are_whole_and_fill_their_buffers(thread_count, monkeypatch):
+    team, generator = ThreadTeam(thread_count), np.random.default_rng(0)
+    monkeypatch.setattr(images, "load_thread_team", lambda: team)
+    writer, pool = images.ImageWriter(ImageFormat((1001, 1003), "u2")), FramePool()
+    bit_counts = [4, 4, 4, 5, 16, 16, 15, 8, 0, 0, 2, 2, 16]
+    sources = [generator.integers(0, 1 << bit_count, (1001, 1003), "u2") for bit_count in bit_counts] * 3
+    headers = [bytes(index % 7) for index in range(len(sources))]
+    payloads = [writer.create_payload(header, image, pool) for header, image in zip(headers, sources, strict=True)]
+    assert payloads == list(map(writer.encoder.create_message, headers, sources))
+    assert all(len(payload) >= 0.75 * len(payload.obj) for payload in payloads if isinstance(payload, memoryview))
+
+
+def test_image_like_the_previous_one_needs_no_second_job(monkeypatch):
+    team = ThreadTeam(1)
+    monkeypatch.setattr(images, "load_thread_team", lambda: team)
+    writer, pool = images.ImageWriter(ImageFormat((1024, 1024), "u2")), FramePool()
+    writer.create_payload(b"", create_image(0), pool)
+    monkeypatch.setattr(team, "copy_pieces", None)
+    assert writer.create_payload(b"", create_image(1), pool) == writer.encoder.create_message(b"", create_image(1))
+
+
 def test_late_copy_neither_reads_the_changed_source_into_its_frame_nor_writes_to_a_reused_buffer(team):
-    preemption = Preemption(team._copy_piece)
-    team._copy_piece, pool = preemption.function, FramePool()
+    preemption = Preemption(TeamFunction(team._copy_piece_address))
+    team._copy_piece_address, pool = preemption.address, FramePool()
     source = create_image(0)
     payload = pool.copy_payload(source.data.cast("B"))
     source[:] = 65535
@@ -147,7 +170,7 @@ def test_late_copy_neither_reads_the_changed_source_into_its_frame_nor_writes_to
 def test_caller_waits_for_a_preempted_thread_and_works_alone_until_the_loss_is_made_up(team, monkeypatch, owners):
     monkeypatch.setattr(thread_team, "MAX_RETAINED_CALL_COUNT", 1 if owners == () else 2)
     preemption = Preemption(lambda *_: threading.get_native_id())
-    job = Job(preemption.function, 2)
+    job = Job([preemption.address] * 2)
     threading.Timer(0.1, preemption.may_continue.set).start()
     assert team.run_job(job, owners) == []
     assert job.is_finished and set(job.get_results()) - {threading.get_native_id()}

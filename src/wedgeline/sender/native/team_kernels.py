@@ -25,7 +25,8 @@ from wedgeline.sender.native.primitives import (
 )
 
 ARGUMENT_COUNT = 5
-ROW_WORD_COUNT = ARGUMENT_COUNT + 1  # The row of a call has its arguments, and then its result.
+# The row of a call has its arguments, and then these.
+RESULT_COLUMN, FUNCTION_COLUMN, ROW_WORD_COUNT = range(ARGUMENT_COUNT, ARGUMENT_COUNT + 3)
 PENDING = -(1 << 63)  # A call's result is this until the call has finished, or has been declared `LATE`.
 LATE = PENDING + 1
 CALL_COUNT_BITS = 16  # An address has at most 48 bits.
@@ -73,10 +74,12 @@ class JobKind(IntEnum):
 
 
 class JobField(IntEnum):
-    FUNCTION = 0
-    CALL_COUNT = 1
-    MAY_BE_LATE = 2  # If this is 0, the caller waits for every call.
-    HAS_RETURNED = 3
+    CALL_COUNT = 0
+    MAY_BE_LATE = 1  # If this is 0, the caller waits for every call.
+    HAS_RETURNED = 2
+    JOIN_TARGET = 3  # This and the next two are for `join_output`.
+    JOIN_CAPACITY = 4  # A call that gives up sets it to 0, so that the others do not wait too.
+    JOIN_TIMEOUT = 5
     UNFINISHED_COUNT = 16
     ROWS = 24
 
@@ -118,8 +121,8 @@ def _make_unclaimed_calls(code: FunctionBuilder, team: Value) -> Value:
             job = claims >> CALL_COUNT_BITS
             row = _get_row(job, load_field(job, JobField.CALL_COUNT) - _count_unclaimed_calls(claims))
             arguments = [load_field(row, column) for column in range(ARGUMENT_COUNT)]
-            result = call_function(code, load_field(job, JobField.FUNCTION), *arguments, job)
-            replace_field(row, ARGUMENT_COUNT, PENDING, result)
+            result = call_function(code, load_field(row, FUNCTION_COLUMN), *arguments, job)
+            replace_field(row, RESULT_COLUMN, PENDING, result)
             is_awaited = load_field(job, JobField.MAY_BE_LATE) == 0
             with code.branch_if((update_field("sub", job, JobField.UNFINISHED_COUNT, 1) == 1) & is_awaited):
                 call_function(code, libc.sem_post, get_field_address(team, Team.JOB_FINISHED))
@@ -178,7 +181,7 @@ def _finish_job(code: FunctionBuilder, team: Value, job: Value, grace_end_time: 
         code.branch_if(load_field(job, JobField.UNFINISHED_COUNT) > 0),
         code.loop_range(0, load_field(job, JobField.CALL_COUNT), 1) as index,
     ):
-        late_count.increment(replace_field(_get_row(job, index), ARGUMENT_COUNT, PENDING, LATE).extend())
+        late_count.increment(replace_field(_get_row(job, index), RESULT_COLUMN, PENDING, LATE).extend())
     update_field("xchg", job, JobField.HAS_RETURNED, 1)
     return late_count
 
@@ -187,8 +190,9 @@ def run_job(code: FunctionBuilder, team: Value, job: Value, kind: Value) -> Valu
     """Return the number of late calls. `job` has at least one call, and its `UNFINISHED_COUNT` counts them all."""
     call_count, is_awaited = load_field(job, JobField.CALL_COUNT), load_field(job, JobField.MAY_BE_LATE) == 0
     store_field(job, JobField.HAS_RETURNED, 0)
+    store_field(job, JobField.JOIN_TIMEOUT, MIN_GRACE_NANOSECONDS + 4 * load_field(team, Team.MEAN_CALL_TIME))
     with code.loop_range(0, call_count, 1) as index:
-        store_field(_get_row(job, index), ARGUMENT_COUNT, PENDING)
+        store_field(_get_row(job, index), RESULT_COLUMN, PENDING)
     has_team = replace_field(team, Team.IS_RUNNING, 0, 1)
     is_alone = has_team ^ 1 | is_awaited & (load_field(team, Team.BALANCE) < 0)
     serving_team = code.select(is_alone, allocate_words(code, max(Team) + 1), team)
@@ -253,3 +257,25 @@ def copy_piece(
                 code.store(target + offset, byte)
                 offset.increment(1)
     return size
+
+
+def join_output(code: FunctionBuilder, index: Value, _1: Value, _2: Value, _3: Value, _4: Value, job: Value) -> Value:
+    """Copy the output of the call at `index` to `JOIN_TARGET`, after the outputs of all earlier calls.
+
+    Each of those calls has the address of its output as its second argument, and returns the size. Return that size,
+    or `LATE` if one of them has failed or takes too long, or if the output would exceed `JOIN_CAPACITY`.
+    """
+    deadline = _read_clock(code) + load_field(job, JobField.JOIN_TIMEOUT)
+    end_offset, size = code.create_variable(0), code.create_variable(0)
+    with code.loop_range(0, index + 1, 1) as other_index:
+        with code.loop_forever() as break_if:
+            code.return_if(load_field(job, JobField.JOIN_CAPACITY) == 0, LATE)
+            size.assign(load_field(_get_row(job, other_index), RESULT_COLUMN))
+            break_if(size != PENDING)
+            break_if(_read_clock(code) > deadline)
+        end_offset.increment(size)
+        with code.branch_if((size < 0) | (end_offset > load_field(job, JobField.JOIN_CAPACITY))):
+            store_field(job, JobField.JOIN_CAPACITY, 0)
+            code.return_value(LATE)
+    target = load_field(job, JobField.JOIN_TARGET) + end_offset - size
+    return copy_piece(code, target, load_field(_get_row(job, index), 1), size, _3, _4, job)

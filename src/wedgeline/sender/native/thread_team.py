@@ -25,7 +25,16 @@ from typing import Any
 from wedgeline.formats.kernels.compiler import Kernel, load_kernel
 from wedgeline.sender.native import team_kernels
 from wedgeline.sender.native.primitives import WORD_SIZE, get_function_address, get_read_address, keep_gil, libc
-from wedgeline.sender.native.team_kernels import ARGUMENT_COUNT, LATE, ROW_WORD_COUNT, JobField, JobKind, Team
+from wedgeline.sender.native.team_kernels import (
+    ARGUMENT_COUNT,
+    FUNCTION_COLUMN,
+    LATE,
+    RESULT_COLUMN,
+    ROW_WORD_COUNT,
+    JobField,
+    JobKind,
+    Team,
+)
 from wedgeline.transport.shared_memory import get_address
 
 MAX_THREAD_COUNT = 12  # The count includes the caller. A team has at most three quarters of the cores.
@@ -46,30 +55,32 @@ ctypes.pythonapi.Py_IncRef(ctypes.py_object(_retained_jobs))  # A late call may 
 
 
 class Job:
-    """Calls of a `ctypes` function whose arguments and result are integers or pointers.
+    """One call of each C function in `function_addresses`. Their arguments and results are integers or pointers.
 
-    A job can be changed and run again while it `is_finished`.
+    The calls start in their order. A job can be changed and run again while it `is_finished`.
     """
 
-    def __init__(self, function: Any, call_count: int) -> None:
-        self.call_count = call_count
-        self.words = array("q", bytes((_ROWS + call_count * ROW_WORD_COUNT) * WORD_SIZE))
-        self.words[JobField.FUNCTION], self.words[JobField.CALL_COUNT] = get_function_address(function), call_count
+    def __init__(self, function_addresses: Sequence[int]) -> None:
+        self.call_count = len(function_addresses)
+        self.words = array("q", bytes((_ROWS + self.call_count * ROW_WORD_COUNT) * WORD_SIZE))
+        self.words[JobField.CALL_COUNT] = self.call_count
+        self.set_column(FUNCTION_COLUMN, function_addresses)
         self.address = self.words.buffer_info()[0]
 
     @property
     def is_finished(self) -> bool:
         return not self.words[_UNFINISHED_COUNT]
 
-    def set_arguments(self, position: int, values: Iterable[int]) -> None:
-        """Set the argument at `position` in each call."""
-        self.words[_ROWS + position :: ROW_WORD_COUNT] = array("q", values)
+    def set_column(self, column: int, values: Iterable[int]) -> None:
+        """Set the argument at `column` in the first calls, one for each of `values`."""
+        words = array("q", values)
+        self.words[_ROWS + column : _ROWS + len(words) * ROW_WORD_COUNT : ROW_WORD_COUNT] = words
 
     def get_arguments(self, call_index: int) -> "array[int]":
         return self.words[(start := _ROWS + call_index * ROW_WORD_COUNT) : start + ARGUMENT_COUNT]
 
     def get_results(self) -> "array[int]":
-        return self.words[_ROWS + ARGUMENT_COUNT :: ROW_WORD_COUNT]
+        return self.words[_ROWS + RESULT_COLUMN :: ROW_WORD_COUNT]
 
 
 def load_team_kernels() -> tuple[Kernel, Kernel, Kernel]:
@@ -101,7 +112,8 @@ class ThreadTeam:
     """Thread-safe. Its threads and its state last as long as the process."""
 
     def __init__(self, thread_count: int) -> None:
-        self._run_job, serve_jobs, self._copy_piece = load_team_kernels()
+        self._run_job, serve_jobs, copy_piece = load_team_kernels()
+        self._copy_piece_address = get_function_address(copy_piece)
         self._run_job_with_gil = keep_gil(self._run_job)
         self._address: int = _calloc(max(Team) + 1, WORD_SIZE)
         for field in (Team.JOB_POSTED, Team.JOB_FINISHED):
@@ -132,7 +144,7 @@ class ThreadTeam:
         return [index for index, result in enumerate(job.get_results()) if result == LATE] if late_count else []
 
     def create_copy_job(self, piece_count: int) -> Job:
-        return Job(self._copy_piece, piece_count)
+        return Job([self._copy_piece_address] * piece_count)
 
     def copy_pieces(
         self,
@@ -144,9 +156,9 @@ class ThreadTeam:
         kind: JobKind = JobKind.FIRST,
     ) -> None:
         """Concatenate the pieces at `target_address`. The sources may change as soon as this has returned."""
-        job.set_arguments(0, itertools.accumulate(sizes[:-1], initial=target_address))
-        job.set_arguments(1, source_addresses)
-        job.set_arguments(2, sizes)
+        job.set_column(0, itertools.accumulate(sizes[:-1], initial=target_address))
+        job.set_column(1, source_addresses)
+        job.set_column(2, sizes)
         for index in self.run_job(job, owners, kind):
             _memcpy_with_gil(*job.get_arguments(index)[:3])
 
