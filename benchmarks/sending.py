@@ -78,6 +78,7 @@ class Trial:
     seconds: float
     rate: float = math.inf  # Without a rate, the sender stays a few wedges ahead of the workers, and blocks.
     has_workers: bool = True
+    frame_size: int = FRAME_SIZE
 
 
 def list_process_tree(pid):
@@ -120,8 +121,10 @@ def send_trial(config_path, role_pids, trial):
     is_image, is_open_loop, result_times = trial.interface == "send_image", trial.rate < math.inf, {}
     role_pids = role_pids | {"sender": [os.getpid()]}
     with wedgeline.connect(config_path) as client:
-        frame_count = round(min(trial.rate, MAX_PEAK_RATE) * trial.seconds)
-        stream = Stream.create(client, frame_count, rate=trial.rate, images="photons" if is_image else None)
+        frame_count = round(min(trial.rate, MAX_PEAK_RATE * min(FRAME_SIZE / trial.frame_size, 20)) * trial.seconds)
+        stream = Stream.create(
+            client, frame_count, trial.frame_size, trial.rate, images="photons" if is_image else None
+        )
         source = stream.detector.source = SOURCES[trial.interface](stream.detector.source.settings)
         if trial.has_workers:
             threading.Thread(target=record_result_times, args=(stream.run, result_times), daemon=True).start()

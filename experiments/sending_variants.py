@@ -2,8 +2,8 @@
 
 Usage: python -m experiments.sending_variants VARIANT...
 A VARIANT is `probe`, `probe-no-workers` or INTERFACE,SECONDS,RATE[,NAME=VALUE...], such as `bytes,5,1100`. The rate
-`inf` measures the peak. Each NAME=VALUE is an environment variable of the sending process. The cluster has workers
-unless the first argument is `--no-workers`.
+`inf` measures the peak. Each NAME=VALUE is an environment variable of the sending process, and `SIZE` sets the bytes of
+a frame. The cluster has workers unless the first argument is `--no-workers`.
 """
 
 import os
@@ -29,7 +29,9 @@ if __name__ == "__main__":
                 continue
             interface, seconds, rate, *assignments = variant.split(",")
             with mock.patch.dict(os.environ, [assignment.split("=") for assignment in assignments]):
-                figures = sending.run_trial(cluster, sending.Trial(interface, float(seconds), float(rate), has_workers))
+                size = int(os.environ.get("SIZE", FRAME_SIZE))
+                trial = sending.Trial(interface, float(seconds), float(rate), has_workers, size)
+                figures = sending.run_trial(cluster, trial)
             print(
                 variant, *(f"{value:.0f}" if value > 20 else f"{value:.2g}" for value in figures.values()), flush=True
             )
