@@ -73,11 +73,12 @@ class _Workspace:
         if self._expected_size >= max(MIN_POOLED_SIZE, prefix_size):
             buffer = pool.allocate_buffer(min(compute_capacity(int(self._expected_size * SIZE_MARGIN)), ARENA_SIZE))
             job.words[_JOIN_TARGET] = get_address(buffer) + prefix_size
-        job.words[_JOIN_CAPACITY] = max(len(buffer) - prefix_size, 0)
+            job.words[_JOIN_CAPACITY] = len(buffer) - prefix_size
+        job.call_count = self._piece_count * (2 if buffer else 1)
         late_indexes = self._team.run_job(job, pin and (pin, self._scratch, buffer.obj))
         results = job.get_results()
         sizes = results[: self._piece_count]
-        if min(results) >= 0:  # Every piece is encoded and joined.
+        if buffer and min(results) >= 0:  # Every piece is encoded and joined.
             self._expected_size = size = prefix_size + sum(sizes)
             if size >= max(MIN_BUFFER_USE * len(buffer), MIN_POOLED_SIZE):
                 buffer[:prefix_size] = self._encoder.create_prefix(header, size - prefix_size)

@@ -44,7 +44,8 @@ MAX_RETAINED_CALL_COUNT = 1024  # Jobs that may be late have at most this many c
 MIN_PARALLEL_COPY_SIZE = 2 << 20  # One core copies less in about the time that it takes to wake another.
 
 # A member of an enumeration is slow to look up.
-_MAY_BE_LATE, _UNFINISHED_COUNT, _ROWS = map(int, (JobField.MAY_BE_LATE, JobField.UNFINISHED_COUNT, JobField.ROWS))
+_CALL_COUNT, _MAY_BE_LATE = int(JobField.CALL_COUNT), int(JobField.MAY_BE_LATE)
+_UNFINISHED_COUNT, _ROWS = int(JobField.UNFINISHED_COUNT), int(JobField.ROWS)
 
 _calloc = ctypes.CFUNCTYPE(ctypes.c_size_t, ctypes.c_size_t, ctypes.c_size_t)(("calloc", libc))
 _memcpy_with_gil = ctypes.PYFUNCTYPE(*[ctypes.c_size_t] * 4)(("memcpy", libc))
@@ -61,9 +62,8 @@ class Job:
     """
 
     def __init__(self, function_addresses: Sequence[int]) -> None:
-        self.call_count = len(function_addresses)
+        self.call_count = len(function_addresses)  # Only this many calls are made, if it is lowered.
         self.words = array("q", bytes((_ROWS + self.call_count * ROW_WORD_COUNT) * WORD_SIZE))
-        self.words[JobField.CALL_COUNT] = self.call_count
         self.set_column(FUNCTION_COLUMN, function_addresses)
         self.address = self.words.buffer_info()[0]
 
@@ -80,7 +80,7 @@ class Job:
         return self.words[(start := _ROWS + call_index * ROW_WORD_COUNT) : start + ARGUMENT_COUNT]
 
     def get_results(self) -> "array[int]":
-        return self.words[_ROWS + RESULT_COLUMN :: ROW_WORD_COUNT]
+        return self.words[_ROWS + RESULT_COLUMN :: ROW_WORD_COUNT][: self.call_count]
 
 
 def load_team_kernels() -> tuple[Kernel, Kernel, Kernel]:
@@ -136,7 +136,7 @@ class ThreadTeam:
         key, words, run_job = object(), job.words, self._run_job_with_gil if kind is JobKind.BRIEF else self._run_job
         words[_MAY_BE_LATE] = owners is not None and retained_call_count <= MAX_RETAINED_CALL_COUNT
         # Python raises `KeyboardInterrupt` only after a call, so a job runs if and only if it has been retained.
-        words[_UNFINISHED_COUNT] = job.call_count
+        words[_CALL_COUNT] = words[_UNFINISHED_COUNT] = job.call_count
         _retained_jobs[key] = job, owners
         late_count = run_job(self._address, job.address, kind)
         if not words[_UNFINISHED_COUNT]:
