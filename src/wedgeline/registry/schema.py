@@ -346,7 +346,7 @@ class ChunkPageRecord(Record):
 
     KIND = "chunk-page"
     KEY_FIELD_COUNT = 2
-    PAGE_SIZE = 64
+    PAGE_SIZE = 4
     frame_set_id: int
     first_index: int
     entries: list[ChunkEntry]
@@ -356,7 +356,7 @@ class ChunkPageRecord(Record):
 class FrameLogRecord(Record):
     KIND = "frame-log"
     KEY_FIELD_COUNT = 2
-    PAGE_SIZE = 64
+    PAGE_SIZE = 16
     frame_set_id: int
     sequence: int
     tables: dict[int, bytes]  # The tables are keyed by session id, oldest first.
@@ -380,7 +380,7 @@ class SenderState(enum.IntEnum):
 class SessionRecord(Record):
     KIND = "session"
     KEY_FIELD_COUNT = 2
-    PAGE_SIZE = 10_000
+    PAGE_SIZE = 2000
     frame_set_id: int
     session_id: int
     client_id: str

@@ -213,7 +213,9 @@ class Run:
         indexes = bitmaps.create_range(first_frame // size, last_frame // size + 1)
         numbers = bitmaps.create_range(first_frame // size * size, (last_frame // size + 1) * size)
         omitted_frames = self._select_omitted_frames(numbers)
-        empty = frame_set.find_covered_wedges(omitted_frames, size) & indexes
+        # A completed wedge has a frame. Leaving those out spares a takeover the search in each stage's non-hits.
+        open_frames = omitted_frames and omitted_frames & bitmaps.expand_blocks(indexes - self.completed, size)
+        empty = frame_set.find_covered_wedges(open_frames, size) & indexes
         full = (frame_set.find_covered_wedges((numbers & frame_set.saved) | omitted_frames, size) & indexes) - empty
         if empty or self.empty.intersect(indexes):
             self.empty = (self.empty - indexes) | empty

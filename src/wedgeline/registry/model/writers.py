@@ -22,12 +22,14 @@ def _get_layout(record: SessionRecord) -> tuple[int, int]:
 
 def _iter_layers(frame_set: FrameSet, numbers: BitMap) -> Iterator[tuple[list[SessionRecord], BitMap]]:
     """Yield sessions with disjoint partitions, newest first, and the `numbers` that no later session holds."""
+    newest_records: dict[int, SessionRecord] = {}
     for _, records in itertools.groupby(reversed(frame_set.sessions.values()), _get_layout):
+        if partitions := [record.partition for record in newest_records.values()]:
+            numbers = numbers - bitmaps.select_partitions(numbers, partitions)
         if not numbers:
             return
         newest_records = {record.partition.index: record for record in reversed(list(records))}
         yield list(newest_records.values()), numbers
-        numbers = numbers - bitmaps.select_partitions(numbers, (each.partition for each in newest_records.values()))
 
 
 def _create_period(frame_set: FrameSet) -> BitMap:
@@ -74,8 +76,9 @@ def has_outdated_close(frame_set: FrameSet) -> bool:
     A saved frame past the extent of a closed sender, in that sender's partition, proves that a close was not the end
     of this run. A partition that ends before the others may then continue too.
     """
-    writers, unreported_gaps = list_last_writers(frame_set), frame_set.find_unreported_gaps()
-    if len(writers) < 2 or not unreported_gaps:
+    if not any(record.has_sent_all for record in frame_set.sessions.values()) or len(list_last_writers(frame_set)) < 2:
+        return False
+    if not (unreported_gaps := frame_set.find_unreported_gaps()):
         return False
 
     has_continued = any(
