@@ -152,3 +152,10 @@ def test_unreported_frame_with_one_copy_counts_at_once_although_the_budget_is_sp
     harness.receivers[0].stop()
     harness.advance_time(0.2)
     assert admin.get_cluster_status().under_replicated_record_count == 10
+
+
+def test_status_does_not_visit_each_of_many_dirty_series(monkeypatch):
+    monkeypatch.setattr(inventory, "MAX_COUNTED_SERIES_COUNT", SENDER_COUNT - 1)
+    locations = create_locations()
+    with mock.patch.object(locations._dirty, "estimate_marked_count", side_effect=AssertionError):
+        assert locations.count_unassessed_records() == RECEIVER_COUNT * SENDER_COUNT

@@ -28,7 +28,13 @@ from wedgeline.protocol.status import ReceiverHealth
 from wedgeline.registry import bitmaps
 from wedgeline.registry.clock import RateMeter
 from wedgeline.registry.model.assessment_queue import AssessmentQueue
-from wedgeline.registry.model.replica_policy import COPY_COUNT, METADATA_COPY_COUNT, Inventory, ReplicaPolicy
+from wedgeline.registry.model.replica_policy import (
+    COPY_COUNT,
+    METADATA_COPY_COUNT,
+    Inventory,
+    ReplicaPolicy,
+    count_records,
+)
 
 # An assessment costs 1 for each receiver, and as much again for each container of 65,536 numbers. This much takes up to
 # 30 ms. The timer spends it once in each tick, and requests share it once more until the next.
@@ -37,6 +43,7 @@ MAX_UNSETTLED_POSITION_COUNT = (
     4096  # Past this, the newest records settle together, with the latest of their positions.
 )
 MIN_CONTAINER_COST = 6  # Fewer receivers than this hold more numbers each, and cost no less.
+MAX_COUNTED_SERIES_COUNT = 2000  # With more series to assess, status gives all required records as their upper bound.
 LAST_POSITION = Position(1 << 63, 0)  # Without a live receiver, the records of every position settle.
 
 
@@ -487,6 +494,8 @@ class Locations(ReplicaPolicy):
 
     def count_unassessed_records(self, series_list: Iterable[Series] | None = None) -> int:
         """Return an upper bound for the required records that are unsettled or dirty. None stands for every series."""
+        if series_list is None and len(self.unsettled) + len(self._dirty.series) > MAX_COUNTED_SERIES_COUNT:
+            return count_records(self.required)
         candidates = self.unsettled.keys() | self._dirty.series if series_list is None else series_list
         return sum(
             min(

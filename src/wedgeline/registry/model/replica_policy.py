@@ -174,6 +174,5 @@ class ReplicaPolicy(ABC):
 
     def get_mean_size(self, series: Series) -> int:
         """Return 0 if `series` has no required record."""
-        if series not in self.required:
-            return 0
-        return self._byte_counts[series.collection_id][series] // len(self.required[series])
+        numbers = self.required.get(series)
+        return 0 if numbers is None else self._byte_counts[series.collection_id][series] // len(numbers)
