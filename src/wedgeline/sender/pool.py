@@ -7,11 +7,14 @@ computed before, so the receiver refuses it if the bytes have changed.
 
 import contextlib
 import ctypes
+import functools
 import mmap
+import operator
 import os
 import threading
 import weakref
 from collections import defaultdict, deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -33,7 +36,7 @@ class _Allocation(msgspec.Struct, eq=False):
 
     slot: _Slot
     capacity: int
-    free_slots: deque[_Slot]
+    free_slot: Callable[[], None]
 
     def create_view(self) -> memoryview:
         """Return a view of the whole slot, with an exporter of its own.
@@ -45,8 +48,8 @@ class _Allocation(msgspec.Struct, eq=False):
         exporter.__dict__.update(allocation=self, memory=arena)
         return memoryview(exporter).cast("B")
 
-    def __del__(self) -> None:
-        self.free_slots.append(self.slot)
+    # A finalizer in Python would swallow the `KeyboardInterrupt` of a caller that drops a buffer, and lose the slot.
+    __del__ = property(operator.attrgetter("free_slot"))
 
 
 class FramePool:
@@ -72,7 +75,7 @@ class FramePool:
             arena, offset = slot = free_slots.pop() if is_resident else self._create_slot(capacity)
         if not is_resident:
             arena.populate_pages(offset, capacity)  # Without the lock, because it can take longer than filling them.
-        return _Allocation(slot, capacity, free_slots).create_view()[:size]
+        return _Allocation(slot, capacity, functools.partial(free_slots.append, slot)).create_view()[:size]
 
     def take_buffer(self, view: memoryview) -> Payload:
         """Release the contiguous, pooled `view`, and return its bytes in a buffer that the caller cannot write to.

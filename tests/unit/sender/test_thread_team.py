@@ -223,3 +223,13 @@ if os.fork():
 assert copy_frame() == thread_count
 """
     subprocess.run([sys.executable, "-c", program], timeout=TIMEOUT, check=True)
+
+
+def test_buffer_returns_to_its_pool_without_python_code_that_would_swallow_an_interrupt():
+    pool, events = FramePool(), []
+    address = get_address(buffer := pool.allocate_buffer(1 << 20))
+    sys.setprofile(lambda _, event, __: events.append(event))
+    del buffer
+    sys.setprofile(None)
+    assert "call" not in events
+    assert get_address(pool.allocate_buffer(1 << 20)) == address
