@@ -4,15 +4,27 @@ Usage: python -m experiments.sending_variants VARIANT...
 A VARIANT is `probe`, `probe-no-workers` or INTERFACE,SECONDS,RATE[,NAME=VALUE...], such as `bytes,5,1100`. The rate
 `inf` measures the peak. Each NAME=VALUE is an environment variable of the sending process, and `SIZE` sets the bytes of
 a frame. The cluster has workers unless the first argument is `--no-workers`.
+`LOOP_PAUSE=0.004` makes the sender's loop pause for that many seconds before each pass, so that a pass handles more.
 """
 
 import os
 import sys
+import time
 from unittest import mock
 
 from benchmarks import discarding_receiver, sending
 from benchmarks.copy_path import FRAME_SIZE, measure_copy_path
 from benchmarks.suite import Settings
+from wedgeline.sender.driver import SenderLoop
+
+
+def run_calls_after_pause(loop, timeout, run_queued_calls=SenderLoop._run_queued_calls):
+    time.sleep(max(loop._monotonic_time + float(os.environ["LOOP_PAUSE"]) - time.monotonic(), 0))
+    run_queued_calls(loop, timeout)
+
+
+if "LOOP_PAUSE" in os.environ:  # The sending process imports this module too.
+    SenderLoop._run_queued_calls = run_calls_after_pause
 
 if __name__ == "__main__":
     has_workers, settings = sys.argv[1] != "--no-workers", Settings()
