@@ -14,6 +14,7 @@ from wedgeline.registry.model.inventory import Locations
 from wedgeline.registry.replicas import unreported
 from wedgeline.registry.replicas.trimming import Trimmer
 from wedgeline.registry.replicas.unreported import UnreportedFrames
+from wedgeline.registry.status.observer import RECOVERY_SECONDS, Observer
 
 RECEIVER_COUNT = 192
 
@@ -195,3 +196,17 @@ def test_new_copies_are_assessed_together_but_a_loss_at_once(harness, admin, run
     del harness.receivers[1].rows[Series(run.frame_set_id, session_id)][7]
     harness.receivers[1].sync()
     assert admin.get_status(run).under_replicated_frame_count == 1
+
+
+def test_statuses_share_a_measurement_of_the_storage_until_a_receiver_changes(harness, admin, run):
+    harness.advance_time(RECOVERY_SECONDS)
+    with record_calls(Observer, "_measure_storage") as measure_storage:
+        for _ in range(5):
+            admin.get_status(run)
+        assert measure_storage.call_count <= 1
+    free_bytes = admin.get_cluster_status().free_frame_bytes
+    harness.receivers[0].stop()
+    assert admin.get_cluster_status().free_frame_bytes == free_bytes - harness.receivers[0].free_bytes // 2
+    free_bytes = admin.get_cluster_status().free_frame_bytes
+    harness.receivers[1].free_bytes -= 1000
+    harness.wait_until(lambda: admin.get_cluster_status().free_frame_bytes == free_bytes - 500, timeout=1)

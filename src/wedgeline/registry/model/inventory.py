@@ -251,6 +251,7 @@ class Locations(ReplicaPolicy):
         self._first_intact_id = first_intact_epoch << ID_COUNTER_BITS
         self.receivers: dict[str, Receiver] = {}
         self._down_receivers: bytes | None = None  # The result of `encode_down_receivers`, until a receiver changes.
+        self.receiver_change_count = 0  # This counts the calls of `mark_receiver_dirty`.
         self.unsettled: Inventory = {}
         self._unsettled_by_position: deque[tuple[Position, Inventory]] = deque()
         self._dirty = AssessmentQueue()
@@ -375,7 +376,8 @@ class Locations(ReplicaPolicy):
         return [receiver for receiver in self.receivers.values() if receiver.is_writable]
 
     def list_draining_receivers(self) -> list[Receiver]:
-        return [receiver for receiver in self.receivers.values() if receiver.info.state == ReceiverState.DRAINING]
+        draining = ReceiverState.DRAINING  # Each tick calls this, and the lookup costs more than the comparison.
+        return [receiver for receiver in self.receivers.values() if receiver.info.state is draining]
 
     def encode_down_receivers(self) -> bytes:
         """Return `Answer.down_receivers`."""
@@ -422,6 +424,7 @@ class Locations(ReplicaPolicy):
         """Call after a change to the state, liveness or failure domain of `receiver`, and around a new inventory."""
         self._down_receivers = None
         self.may_have_lost_copies = True
+        self.receiver_change_count += 1
         self.updated_collection_ids.update(receiver.inventory.series_by_collection)
         for series, numbers in (*receiver.inventory.items(), *receiver.quarantined.items()):
             self._dirty.add_inventory(series, numbers)

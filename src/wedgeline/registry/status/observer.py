@@ -6,6 +6,7 @@ a node that does not answer is therefore not known to be down, and no rate or tr
 One sample covers at most `MAX_SAMPLED_RUN_COUNT` busy runs and as many idle ones. Any further runs take turns.
 """
 
+import dataclasses
 import heapq
 import itertools
 import math
@@ -98,6 +99,7 @@ class Observer:
         self._sealer = sealer
         self._archive = archive
         self._space_history = SpaceHistory()
+        self._recent_storage: tuple[float, tuple[int, bool], StorageStatus] | None = None  # See `_get_recent_storage`.
         self.defects: list[Finding] = []  # These defects occurred in the last sample.
         self._histories: dict[int, RunHistory] = {}  # This maps the id of each run that is not drained to its history.
         self._shared_loads: dict[str, SharedLoad] = {}  # The loads are keyed by processor, and last for one sample.
@@ -262,9 +264,24 @@ class Observer:
         ]
 
     def describe_storage(self, defects: list[Finding]) -> StorageStatus:
-        storage = self._measure_storage()
+        storage = self._get_recent_storage()
         with report_defects(defects):
             return self._space_history.add_forecast(storage)
+        return storage
+
+    def _get_recent_storage(self) -> StorageStatus:
+        """Return a measurement that is at most `pacing_delay` old, and that follows the last change of a receiver.
+
+        The receivers of a large cluster report their space less often than that, and a measurement visits them all.
+        """
+        locations, now = self._state.locations, self._state.clock.service
+        key = locations.receiver_change_count, self._store_status.quota.is_full
+        if self._recent_storage and not self.is_recovering:
+            deadline, recent_key, storage = self._recent_storage
+            if now < deadline and key == recent_key:
+                return dataclasses.replace(storage, archive=self._archive.describe_archive())
+        storage = self._measure_storage()
+        self._recent_storage = None if self.is_recovering else (now + locations.pacing_delay, key, storage)
         return storage
 
     def _measure_storage(self) -> StorageStatus:

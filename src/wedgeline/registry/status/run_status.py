@@ -172,6 +172,7 @@ class RunReporter:
             stored_reasons = CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
             losses = (each for each in gap_classes if not each.is_pending and each.reason not in stored_reasons)
             gateway_lost_frame_count = sum(len(each.frames) for each in losses)
+        has_hung_reads = any(receiver.has_hung_reads for receiver in locations.receivers.values())
         owner, late_frames = run.get_owner(), run.find_late_frames()
         group_counts, are_groups_lagging = get_group_counts(run)
         status = RunStatus(
@@ -191,7 +192,7 @@ class RunReporter:
             required_lost_frame_count=len(lost_frames - run.excluded),
             hung_record_count=sum(
                 len(locations.find_hung_records(series) - (run.excluded if series.holds_frames else BitMap()))
-                for series in series_list
+                for series in (series_list if has_hung_reads else ())
             ),
             is_packed=run.is_packed,
             finish_reason=frame_set.record.finish_reason,
