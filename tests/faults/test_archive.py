@@ -13,6 +13,7 @@ import pytest
 
 import wedgeline
 from tests.support import WEDGELINE_COMMAND, find_paths, run_cli, wait_until
+from wedgeline.archive.destination import UNCONFIRMED_NAME
 from wedgeline.formats.wedge_file import iter_intact_frames, read_contents, write_wedge_file
 
 FRAME_SIZE = 1_000_000
@@ -201,7 +202,14 @@ def test_unmounted_or_damaged_archive_loses_no_frame(client, archive, start_arch
     (unmounted / "run" / "run_data_000001.h5").unlink()
     unmounted.rename(archive)  # Fails unless the mount point has stayed empty.
     wait_for_release(client, run)
-    wait_until(lambda: run.get_status().released_frame_count == 10 and not find_warning(client))
+    assert run.get_status().released_frame_count == 10
+    # The archive began in an empty directory, and its absence has not confirmed that.
+    wait_until(lambda: "the archive began in" in find_warning(client))
+    (archive / UNCONFIRMED_NAME).unlink()
+    try:
+        wait_until(lambda: not find_warning(client))
+    except AssertionError:
+        pytest.fail(f"status still warns: {find_warning(client)}")
     assert restore_frames(archive / "run") == list(range(10)), "released without a new verification"
 
 

@@ -7,6 +7,7 @@ import secrets
 import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -149,12 +150,21 @@ class Destination:
             raise MarkerReplacedError(f"{self.path} has been mounted or replaced on {os.uname().nodename}")
         return marker_id
 
-    def describe_unconfirmed_mount(self) -> str:
-        """Return why the archive may be in an empty mount point, or an empty string if that is ruled out."""
+    def describe_unconfirmed_mount(self) -> str | None:
+        """Return why the archive may be in an empty mount point, or an empty string if that is ruled out.
+
+        Return None if the path does not lead to the archive now. With one descriptor, no mount comes between the reads.
+        """
         try:
-            mount_point = os.fsdecode((self.path / UNCONFIRMED_NAME).read_bytes())
+            with open_descriptor(self.path, os.O_PATH) as descriptor:
+                os.stat(MARKER_NAME, dir_fd=descriptor)
+                try:
+                    with open(UNCONFIRMED_NAME, "rb", opener=partial(os.open, dir_fd=descriptor)) as file:
+                        mount_point = os.fsdecode(file.read())
+                except FileNotFoundError:
+                    return ""
         except FileNotFoundError:
-            return ""
+            return None
         except OSError as error:
             return f"it is unknown whether the archive is mounted: {error}"
         return (
@@ -220,6 +230,9 @@ class ExportDestination(Destination):
 
     def validate_marker(self) -> str:
         return self.marker_id
+
+    def describe_unconfirmed_mount(self) -> str | None:
+        return ""
 
     def choose_directory(
         self,

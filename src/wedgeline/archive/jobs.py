@@ -68,14 +68,14 @@ class Slot:
 
     def iter_outcomes(self) -> Iterator[WedgeOutcome | None]:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
-        failure_count, has_done_job, unconfirmed_mount = 0, False, ""
+        failure_count, has_done_job, unconfirmed_mount, is_confirmed = 0, False, "", False
         while True:
             if failure_count:
                 time.sleep(compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF))
             # Otherwise only jobs read the marker, so that a mount which hangs shows as a stall.
             conflict = self._destination.find_marker_conflict() if failure_count or not has_done_job else ""
-            if unconfirmed_mount or not has_done_job:
-                unconfirmed_mount = _format_reason(self._destination.describe_unconfirmed_mount())
+            if not is_confirmed and (reason := self._destination.describe_unconfirmed_mount()) is not None:
+                unconfirmed_mount, is_confirmed = _format_reason(reason), not reason
             claim = control.ClaimArchiveJob(
                 self._settings, CLAIM_WAIT_SECONDS, _format_reason(conflict), unconfirmed_mount
             )

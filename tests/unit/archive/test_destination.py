@@ -97,6 +97,10 @@ def test_new_archive_in_an_empty_local_directory_is_unconfirmed(mount_point, mou
         parent / "beamtime", open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
     )
     assert destination.describe_unconfirmed_mount().startswith(f"the archive began in {parent},") == is_unconfirmed
+    unmounted_path = destination.path.rename(parent / "unmounted")
+    destination.path.mkdir()
+    assert destination.describe_unconfirmed_mount() is None
+    unmounted_path.rename(destination.path)
     (destination.path / UNCONFIRMED_NAME).unlink(missing_ok=True)
     assert destination.describe_unconfirmed_mount() == ""
 
