@@ -50,6 +50,8 @@ class Detector:
         self.context = zmq.Context()
         self.socket = self.context.socket(zmq.PUSH)
         self.socket.sndtimeo = 60_000
+        # Without a domain, libzmq takes any TCP client, such as one of another test, for a ZMTP 1.0 peer.
+        self.socket.zap_domain = b"detector"
         new_endpoints = (f"tcp://127.0.0.1:{port}" for port in iter(allocate_port, None))
         self.socket.bind(endpoint or next(each for each in new_endpoints if each not in self.used_endpoints))
         self.endpoint = self.socket.last_endpoint.decode()
