@@ -13,4 +13,4 @@
 
 **What remains.** In a manifest from before 0.4.3, an inherited value that no source has for the parent looks like the stage's own. A backup that is copied after the export corrects only its own directory, until the export is repeated.
 
-**Tests.** `test_each_run_has_the_newest_state_of_any_source` now expects each change that any related directory has. `test_stage_gets_a_label_correction_that_only_its_parent_has` and `test_stage_of_a_manifest_without_label_records_keeps_what_differs_from_its_parent` cover older manifests.
+**Tests.** `test_label_correction_in_one_directory_reaches_the_parent_and_its_stage` has both directions. `test_each_run_has_the_newest_state_of_any_source` now expects each change that any related directory has. `test_stage_gets_a_label_correction_that_only_its_parent_has` and `test_stage_of_a_manifest_without_label_records_keeps_what_differs_from_its_parent` cover older manifests.

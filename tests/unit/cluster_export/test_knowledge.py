@@ -191,3 +191,16 @@ def test_stage_of_a_manifest_without_label_records_keeps_what_differs_from_its_p
     for descriptor in (DESCRIPTOR, stage):
         known[descriptor.run_id].append(knowledge.infer_knowledge(descriptor, known))
     assert create_manifest(stage, known[3], known[1] + known[3], FoundFrames()).labels == {"sample": "new"} | own_labels
+
+
+@pytest.mark.parametrize("newer_run_id", [1, 3])
+def test_label_correction_in_one_directory_reaches_the_parent_and_its_stage(newer_run_id):
+    descriptors = {1: DESCRIPTOR, 3: msgspec.structs.replace(DESCRIPTOR, run_id=3, parent_run_id=1)}
+    own_records, known = {1: [], 3: [LabelRecord(3, 2, 1, {"program": "own"})]}, {}
+    for run_id, descriptor in descriptors.items():
+        version, labels = (9, {"sample": "new"}) if run_id == newer_run_id else (5, {"sample": "old"})
+        records = [*own_records[run_id], LabelRecord(1, version, None, labels)]
+        known[run_id] = [RunKnowledge(labels=labels | records[0].changes, label_version=version, label_records=records)]
+        known[run_id].append(knowledge.infer_knowledge(descriptor, known))
+    manifests = [create_manifest(descriptors[key], known[key], known[1] + known[3], FoundFrames()) for key in known]
+    assert [manifest.labels for manifest in manifests] == [{"sample": "new"}, {"sample": "new", "program": "own"}]
