@@ -17,7 +17,7 @@ from wedgeline.storage.index import pack_table
 COMMAND = [sys.executable, "-m", "experiments.page_cache_receiver"]
 
 
-def serve_records(context, connection, request, rows, operation=None):
+def serve_records(context, connection, request, rows, operation=None, **_):
     locations = context.store.locate(request.collection_id, request.origin, rows)
     connection.send_message(data.Records(pack_table(locations)))
     for _, size, _, segment_id, offset in locations.tolist():

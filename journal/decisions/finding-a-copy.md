@@ -62,3 +62,5 @@ stripes below 64 KiB in one batch, which the main job never has. The stripes of 
 - For about 2 s, until the registry reports it, a silent receiver costs each reader that meets it 1 s, and an upload 0.25 s. One that only a reader's host cannot reach costs that reader the same, once.
 - A holder that keeps sending slowly is not replaced by the other copy.
 - A stored result needs two durable answers of the registry. In a run at full size, the median commit took 0.12 s for an inline result and 0.19 s for a stored one while the coordinator kept up.
+- A healthy read of 100 frames of 5 kB first cost 9% to 30% more CPU time in the client, and 12% to 39% more on the receiver, which looked its rows up twice. With one lookup and a short path for one stripe, three alternating runs
+  gave 553, 441 and 407 us in the client of 0.4.1, and 535, 509 and 424 now. The receivers took 567, 510 and 417, and 545, 632 and 400, at a load average of 220.

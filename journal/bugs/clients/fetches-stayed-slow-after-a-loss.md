@@ -8,6 +8,6 @@
 
 **Fix.** The registry's answers name the receivers that are down, and the search is concurrent. [The decision](../../decisions/finding-a-copy.md) has the options, the numbers and the wrong guesses.
 
-**Cost.** Up to 400 bytes in each answer while 192 receivers are down, a second lookup on the receiver for each read, and up to 64 short-lived threads for a search. Two holders may both start a reply, of which the later is cancelled.
+**Cost.** Up to 400 bytes in each answer while 192 receivers are down, a second lookup on the receiver for each read that waits, and up to 64 short-lived threads for a search. Two holders may both start a reply, of which the later is cancelled.
 
 **Tests.** `tests/unit/rpc/test_record_client.py`, `tests/unit/receiver/test_read_scheduling.py`, and `test_down_receivers.py` in `tests/unit/registry` and `tests/faults`.

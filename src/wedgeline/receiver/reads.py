@@ -55,11 +55,12 @@ def schedule_read(context: ReceiverContext, connection: Connection, request: dat
     A miss moves no payload, so it never waits: a reader may have to ask every receiver.
     """
     traffic_class = _CLASSES_BY_PRIORITY.get(request.priority, TrafficClass.WORKER)
-    rows, _ = parse_table(request.table)
+    rows, size = parse_table(request.table)
     if not len(locations := context.store.locate(request.collection_id, request.origin, rows)):
         connection.send_message(data.Records(b""))
         return
-    size = int(locations["size"].sum())
+    if len(locations) < len(rows):
+        size = int(locations["size"].sum())
     for resources in ((Resource.OUTBOUND_LINK,), (Resource.DISK, Resource.OUTBOUND_LINK)):
         operation = ScheduledOperation(
             TrafficClass.REPAIR if request.is_repair else traffic_class,
@@ -69,7 +70,9 @@ def schedule_read(context: ReceiverContext, connection: Connection, request: dat
             tcp_socket=connection.socket,
         )
         with context.scheduler.start_operation(operation, lambda: connection.send_message(data.Queued())):
-            if serve_records(context, connection, request, rows, operation):
+            if operation.has_waited:  # Records may have been dropped meanwhile.
+                locations = context.store.locate(request.collection_id, request.origin, rows)
+            if serve_records(context, connection, request, rows, operation, locations=locations):
                 return
 
 
@@ -80,12 +83,15 @@ def serve_records(
     rows: RecordArray,
     operation: ScheduledOperation | None = None,
     on_read: Callable[[], object] = int,
+    locations: RecordArray | None = None,
 ) -> bool:
     """Return False, having sent nothing, if a record is not in the cache and `operation` may not use the disk.
 
     `rows` is the parsed table of `request`. `on_read` is called when the records are in memory, before they are sent.
+    A caller that has just located `rows` passes the `locations`.
     """
-    locations = context.store.locate(request.collection_id, request.origin, rows)
+    if locations is None:
+        locations = context.store.locate(request.collection_id, request.origin, rows)
     spans, bounds = _split_into_spans(locations)
     pinned: set[Buffer] = set()
     buffer = None

@@ -52,6 +52,10 @@ class ScheduledOperation(Operation):
     # The connection had waited this long for its reader's window when the operation started.
     earlier_limited_seconds: float = 0.0
 
+    @property
+    def has_waited(self) -> bool:
+        return self.started is not _STARTED
+
 
 def _read_tcp_info(operation: ScheduledOperation) -> tuple[int, float | None, float]:
     """Return the acknowledged bytes, the seconds that queues add to a round trip, and those limited by the reader."""
@@ -118,7 +122,7 @@ class SchedulerDriver:
     def start_operation(self, operation: ScheduledOperation, send_keepalive: Callable[[], object]) -> Iterator[None]:
         self.add_operation(operation)
         try:
-            while operation.started is not _STARTED and not wait([operation.started], KEEPALIVE_INTERVAL).done:
+            while operation.has_waited and not wait([operation.started], KEEPALIVE_INTERVAL).done:
                 send_keepalive()
             yield
         finally:
@@ -176,7 +180,7 @@ class SchedulerDriver:
                 operation.acknowledged_bytes, _, operation.earlier_limited_seconds = _read_tcp_info(operation)
                 operation.final_bytes = operation.acknowledged_bytes + operation.size
                 self._replies.add(operation)
-            if operation.started is not _STARTED:
+            if operation.has_waited:
                 operation.started.set_result(None)
 
     def _expire_operations(self, now: float) -> None:

@@ -143,6 +143,9 @@ class BlockFetch:
         return [stripe_index for number, stripe_index in pairs if number not in self._payloads]
 
     def _group_by_first_choice(self, preference_lists: dict[int, list[ReceiverInfo]]) -> dict[ReceiverInfo, bytes]:
+        if len(preference_lists) == 1:
+            (preference_list,) = preference_lists.values()
+            return dict.fromkeys(self._health.sort_receivers(preference_list)[:1], self.missing_table)
         tables: dict[ReceiverInfo, bytes] = defaultdict(bytes)
         start = 0
         for stripe_index, group in itertools.groupby(self._list_missing_stripes()):

@@ -1,6 +1,8 @@
 """A read waits in the scheduler only for the bytes that its receiver has."""
 
+import contextlib
 import socket
+from concurrent.futures import Future
 from types import SimpleNamespace
 from unittest import mock
 
@@ -39,3 +41,17 @@ def test_partial_reply_is_scheduled_with_its_own_size(context):
     with pytest.raises(SuspendedError):
         schedule_read(context, mock.Mock(), REQUEST)
     assert context.scheduler.start_operation.call_args.args[0].size == 1000
+
+
+def test_read_that_has_waited_locates_its_records_again(context, monkeypatch):
+    @contextlib.contextmanager
+    def store_record_while_waiting(operation, _):
+        operation.started = Future()
+        context.store.write_records(FRAMES, {4: RECORDS[4]})
+        yield
+
+    context.store.write_records(FRAMES, {3: RECORDS[3]})
+    context.scheduler.start_operation = store_record_while_waiting
+    monkeypatch.setattr("wedgeline.receiver.reads.serve_records", serve_records := mock.Mock())
+    schedule_read(context, mock.Mock(), REQUEST)
+    assert serve_records.call_args.kwargs["locations"]["number"].tolist() == [3, 4]
