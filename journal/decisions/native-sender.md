@@ -2,6 +2,8 @@
 
 ## The problem
 
+[Late pieces](late-pieces.md) has since replaced the rules by which the team waits, shrinks and polls.
+
 The detector needs 1,100 frames/s of 9 MB, which leaves a sending program 0.9 ms for each. With default settings `send_image` carried 500 to 560 a
 second, and a sender of `bytes` had 41 to 47% of its frames refused. Only `allocate_frame` kept up, through a helper process
 ([past-the-gil](past-the-gil.md)). A faster codec alone had not raised the rate of images.

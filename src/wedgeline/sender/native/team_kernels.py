@@ -68,9 +68,7 @@ class Team(IntEnum):
 class JobKind(IntEnum):
     FIRST = 0  # The first job after a pause of the caller.
     FOLLOW_UP = 1  # It gets as many threads as the previous job.
-    BRIEF = (
-        2  # It is shorter than a wait for the GIL or for a sleeping thread, so it keeps the one, and wakes no other.
-    )
+    BRIEF = 2  # It keeps the GIL and wakes no thread, because it is shorter than a wait for either.
 
 
 class JobField(IntEnum):
