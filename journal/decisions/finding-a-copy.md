@@ -43,6 +43,23 @@ The report removes the rise of the median, and the concurrent search most of the
 
 With six receivers (`--receiver-count 6 --frame-rate 300 --phase-seconds 12`), a running reader had already paid only once. A new reader's median after the loss fell from 1.16, 1.25 and 1.15 to 0.19, 0.23 and 0.17.
 
+## At full size
+
+The main job ran once before these changes (01c51ec2) and once after them (cd1f95bb), with the loss at about 305 s. The later run also has changes to the coordinator, repair and failover, and its hypervisors took 7% of the receivers' time, not 11%.
+So only the step within each run can be attributed to the readers.
+
+| Seconds for a fetch: median, p99, maximum | Earlier | Now |
+|---|---|---|
+| 190 to 303 s, with all workers | 0.79, 2.8, 4.5 | 0.60, 1.9, 4.7 |
+| 303 to 400 s | 1.27, 24, 36 | 0.71, 2.6, 6.7 |
+| From 400 s | 1.06, 7.1, 75 | 0.53, 1.8, 5.7 |
+| Failed attempts | 8 | 0 |
+
+From 400 s on, a wedge cost 10.0 replies, and under 0.01 misses and failures. Its requests spent 3.8 s in transfers and 0.3 s waiting, six at a time, so the transfers now set the time of a fetch.
+The longest fetch, 8.7 s, belongs to the 150 workers that join at once.
+
+The p99 of commits was 0.43 s, which misses the target of 0.25 s. Inline results, which need no receiver, had 0.16 to 0.42 s in the phases of the run, and stored ones 0.31 to 0.57. So the registry's answers take most of it.
+
 ## The other options
 
 | Option | Outcome |
@@ -61,6 +78,6 @@ stripes below 64 KiB in one batch, which the main job never has. The stripes of 
 
 - For about 2 s, until the registry reports it, a silent receiver costs each reader that meets it 1 s, and an upload 0.25 s. One that only a reader's host cannot reach costs that reader the same, once.
 - A holder that keeps sending slowly is not replaced by the other copy.
-- A stored result needs two durable answers of the registry. In a run at full size, the median commit took 0.12 s for an inline result and 0.19 s for a stored one while the coordinator kept up.
+- A stored result needs two durable answers of the registry. At full size, the median commit takes 0.04 s for an inline result and 0.08 s for a stored one.
 - A healthy read of 100 frames of 5 kB first cost 9% to 30% more CPU time in the client, and 12% to 39% more on the receiver, which looked its rows up twice. With one lookup and a short path for one stripe, three alternating runs
   gave 553, 441 and 407 us in the client of 0.4.1, and 535, 509 and 424 now. The receivers took 567, 510 and 417, and 545, 632 and 400, at a load average of 220.
