@@ -20,7 +20,7 @@ Three alternating runs of 20 s, on a 32-core VM at a load average of 85 to 175. 
 
 | Change, each on top of the previous ones | Syncs/s | Reports/s | Coordinator's cores |
 |---|---|---|---|
-| Before | 824, 620 | 522, 237 | 0.74, 0.51; the third run failed an assertion of the benchmark |
+| Before | 824, 620 | 522, 237 | 0.74, 0.51; another run failed an assertion of the benchmark |
 | Routine syncs are deferrable, and all receivers together send 240 a second. New records are assessed once, in groups. An open session's surplus copies are trimmed together | 214 to 223 | 460 to 505 | 0.51, 0.48, 0.45 |
 | A partitioned sender reports when its share of a wedge is saved, and otherwise less often | 220 to 231 | 175 | 0.46, 0.42, 0.39 |
 | It uses only the interval while wedges wait for workers. Trims are planned from the holders of each stripe. Statuses share a measurement of the storage | 204 to 233 | 71 to 80 | 0.32, 0.36, 0.31 |
@@ -52,3 +52,6 @@ Three remain over 0.1 s: the tick that seals 4,096 senders at once (0.4 to 0.5 s
 `python -m benchmarks.scale kept-runs-takeover` kills the coordinator of 1,000 processed runs of the main job with their stages. There was one takeover each time, and no answer for 3.7, 4.5 and 4.7 s at a load average of about 75.
 Before completed wedges were left out of the search for empty ones, that was 7.6, 15 and 5.6 s at about 150, so the two cannot be compared; the standbys' CPU time was 2.5 to 3.1 s before, and 2.3 to 2.6 s after.
 The aim of 3 s still needs a load that leaves the 172 kB of each stage's non-hits in etcd.
+
+A drain among 10,000 real runs with a stage and an attachment each still has a step of 1.4 CPU seconds, without a takeover, and no call waited over 1.6 s. That step was not identified. Without attachments, sockets or garbage collection,
+the longest were the start of the drain and a cluster's status, which summed over every dirty series and no longer does.
