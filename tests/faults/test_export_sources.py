@@ -328,3 +328,16 @@ def test_pause_that_a_gateway_has_stored_only_on_the_receivers_is_exported(creat
     runs = export_cluster(cluster, tmp_path / "export", "--dump", tmp_path / "old.dump")["runs"]
     expected_reasons = {"doubted": MARKER_REASON, "doubted.index": MARKER_REASON, "other": None}
     assert {name: run["pause_reason"] for name, run in runs.items()} == expected_reasons
+
+
+def test_pause_with_which_a_gateway_has_created_a_run_is_exported_unless_the_dump_has_the_run(create_cluster, tmp_path):
+    cluster, metadata = create_cluster(receiver_count=2), {"source": "sls", "initial_pause_reason": "numbers repeat"}
+    with wedgeline.connect(cluster.config_path) as client:
+        send_frames(client.create_run("resumed", "resumed", metadata=metadata), range(2))
+        run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
+        stages = [wedgeline.Stage("index", "index")]
+        send_frames(client.create_run("doubted", "doubted", metadata=metadata, stages=stages), range(2))
+    destroy_registry(cluster)
+    runs = export_cluster(cluster, tmp_path / "export", "--dump", tmp_path / "old.dump")["runs"]
+    expected_reasons = {"resumed": None, "doubted": "numbers repeat", "doubted.index": "numbers repeat"}
+    assert {name: run["pause_reason"] for name, run in runs.items()} == expected_reasons

@@ -58,6 +58,7 @@ from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, find_wedges
 from wedgeline.protocol.tables import RecordArray, get_numbers
 from wedgeline.registry.frame_sets.pauses import MARKER_REASON
+from wedgeline.registry.model.acquisition_facts import decode_acquisition_facts
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 NO_VERSION_REASON = "it has no further version"
@@ -192,6 +193,14 @@ def _iter_frames(directory: RunDirectory, numbers: BitMap) -> Iterator[tuple[int
         yield from (frame for frame in directory.iter_frames(wedge_index) if frame[0] in numbers)
 
 
+def _list_initial_doubts(descriptor: RunDescriptor, knowledge: Sequence[RunKnowledge]) -> list[RunKnowledge]:
+    """Return the pause with which a gateway has created the run, unless `knowledge` has a later state of the run."""
+    if any(each.status_positions for each in knowledge):
+        return []
+    reason = decode_acquisition_facts(descriptor.to_run_info().metadata_json).initial_pause_reason
+    return [RunKnowledge(pause_reason=reason)] if reason else []
+
+
 def _describe_version_run(run: RunDescriptor, version_number: int) -> RunDescriptor:
     """Return a run that only stores frames, and has the metadata and the attachments of `run`."""
     suffix = f"{VERSION_INFIX}{version_number}"
@@ -266,6 +275,7 @@ class _RegistryExporter:
             with self._record_error(descriptor):
                 directory = self._claim_directory(entry, descriptor)
                 knowledge[descriptor.run_id] = self._collect_knowledge(directory) + doubts
+                knowledge[descriptor.run_id] += _list_initial_doubts(descriptor, knowledge[descriptor.run_id])
                 knowledge[descriptor.run_id].append(infer_knowledge(descriptor, knowledge))
                 directories.append(directory)
                 self._export_objects(directory)
