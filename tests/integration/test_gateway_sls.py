@@ -22,12 +22,12 @@ from wedgeline.errors import InvalidRequestError, PreconditionError
 from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
-from wedgeline.gateway.overlap import DUPLICATE_REASON
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
 from wedgeline.gateway.sls.doubts import REPEAT_REASON
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
 from wedgeline.jungfrau.detector import ReadoutMode
+from wedgeline.protocol.duplicates import DUPLICATE_REASON
 from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
 from wedgeline.synthetic.jungfrau import JungfrauModel, JungfrauSettings
 
@@ -707,9 +707,11 @@ def test_successor_that_overlaps_with_its_predecessor_continues_the_run(start_ga
         ports.send_frames(range(505, 507), origin=500)
         ports.send_ends()
         wait_until(lambda: sum(each.get_status().saved_frame_count for each in successor.list_runs(client)) >= 7)
+        wait_until(lambda: run.get_status().incomplete_frame_count >= 2)
         successor.stop()
     assert [each.name for each in successor.list_runs(client)] == [run.name] and not run.get_status().is_paused
     assert [metadata["missing_row_count"] for _, metadata in read_images(run).values()] == [0] * 5 + [256] * 2
+    assert run.get_status().incomplete_frame_count == 2
 
 
 def test_converted_frames_that_their_run_refuses_keep_their_format_and_calibration(start_gateway, client, tmp_path):
@@ -750,8 +752,8 @@ def start_two_gateways(start_gateway, monkeypatch):
     """The successor waits for its predecessor without a timeout, and takes any two arrival times for equal."""
     monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", UNLIMITED_OVERLAP_PROGRAM])
 
-    def start_both(ports, *successor_arguments):
-        (gateway := start_gateway(ports, *LONG_TIMEOUT)).wait_for_events("granted")
+    def start_both(ports, *successor_arguments, predecessor_arguments=LONG_TIMEOUT):
+        (gateway := start_gateway(ports, *predecessor_arguments)).wait_for_events("granted")
         ports.send_acquisition([499])
         gateway.wait_for_events("run_finished")
         return gateway, start_gateway(ports, *LONG_TIMEOUT, *successor_arguments, prefix=gateway.prefix)
@@ -802,3 +804,37 @@ def test_successor_that_cannot_resume_the_running_acquisition_pauses_its_run(sta
         ports.send_frames([3, 4], origin=1)
         other = client.get_run(successor.wait_for_events("run_created")[0]["run"])
     assert (run.get_status().pause_reason, other.get_status().pause_reason) == (None, DUPLICATE_REASON.format(run.name))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The stopping gateway stores its partial frames")
+def test_hand_over_stores_no_partial_frame_that_the_successor_has_whole(start_two_gateways, client):
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway, successor = start_two_gateways(ports, predecessor_arguments=("--reorder-timeout", "3s"))
+        # Frame 501 is saved once port 0 is past it, which shows that the predecessor has a piece of frame 502.
+        ports.send_frames(range(500, 504), origin=500, omitted={(0, 501), (1, 502), (1, 503)})
+        successor.wait_for_events("run_shared")
+        run = client.get_run(f"{gateway.prefix}-500")
+        wait_until(lambda: run.get_status().saved_frame_count >= 2)
+        gateway.stop()
+        ports.send_frames([502, 503], [1], origin=500)
+        ports.send_ends()
+        wait_until(lambda: run.get_status().saved_frame_count == 4)
+    assert [metadata["missing_row_count"] for _, metadata in read_images(run).values()] == [0, 256, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A successor does not learn of the shifted ports")
+def test_rest_of_an_acquisition_with_a_missed_trigger_is_paused_after_a_restart(start_gateway, client):
+    def send_frames(numbers):
+        for number, index in itertools.product(numbers, range(2)):
+            ports.send_image(index, number, origin=1, timestamp=1000 * (number + (index == 1 and number >= 5)))
+
+    with ScriptedPorts((1, 2), 512) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        send_frames(range(1, 9))
+        gateway.wait_for_events("ambiguous_series")
+        gateway.stop()
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        send_frames(range(9, 13))
+        run = client.get_run(successor.wait_for_events("run_created")[0]["run"])
+        wait_until(lambda: run.get_status().saved_frame_count == 4)
+    assert run.get_status().is_paused

@@ -12,6 +12,8 @@ Rules:
 - Otherwise nothing proves that the run has the frames, or it has another format or other settings. The acquisition then
   gets its own run, which is created paused, unless the other run has ended before this gateway's first frame.
 - A predecessor's run that appears after the wait has ended is paused instead.
+- A gateway without a connection to the registry is not awaited. `registry/runs/recent_acquisitions.py` then finds the
+  later of the two runs, and the registry pauses it.
 """
 
 import json
@@ -27,15 +29,11 @@ from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.user_data import describe_user_data
 from wedgeline.protocol import control
+from wedgeline.protocol.duplicates import DUPLICATE_REASON, MAX_ARRIVAL_DIFFERENCE
 from wedgeline.rpc.registry_waits import record_registry_wait
 
 PREDECESSOR_TIMEOUT = timedelta(seconds=10)  # It counts from the first image of the acquisition.
-MAX_ARRIVAL_DIFFERENCE = timedelta(seconds=2)  # The first image has reached both gateways within this time.
 POLL_INTERVAL = 0.1
-DUPLICATE_REASON = (
-    "two gateways were running, and the other one's run {} has the same first frameNumber and rx_jsonpara values; if "
-    "that is the same acquisition, delete one of the two runs, or exclude the frames that both have"
-)
 
 
 def is_same_acquisition(run: Run, start: SeriesStart) -> bool:

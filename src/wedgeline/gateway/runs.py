@@ -54,11 +54,12 @@ from wedgeline.gateway.earlier_runs import (
 )
 from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.gateway.granted_run import GrantedRun
-from wedgeline.gateway.overlap import DUPLICATE_REASON, is_same_acquisition
+from wedgeline.gateway.overlap import is_same_acquisition
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
+from wedgeline.protocol.duplicates import DUPLICATE_REASON
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import RunStatus
@@ -95,7 +96,7 @@ class _Destination:
     # The run had these `series_dates` when it was resumed. None means that they were neither recorded nor readable.
     stored_dates: list[str] | None = field(default_factory=list)
     recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
-    stored_incomplete_count: int = 0  # The run had this many incomplete frames when it was resumed.
+    stored_incomplete_count: int = 0  # Earlier gateways have stored this many incomplete frames in the run.
     recorded_incomplete_count: int = 0  # This writer has reported this many more.
     overload_call: "Future[control.Reply] | None" = None  # This is the latest report of overloaded readers.
     is_resumed: bool = False
@@ -259,7 +260,9 @@ class SeriesRuns:
         if self._main is None or self.get_duplicate_ids() is None:
             return False
         previous_ids = self._series.stored_ids
-        self._series.stored_ids = get_saved_ids(self._main.run.get_status(None, NO_TIMEOUT))
+        self._series.stored_ids = get_saved_ids(status := self._main.run.get_status(None, NO_TIMEOUT))
+        earlier_count = status.incomplete_frame_count - self._main.recorded_incomplete_count
+        self._main.stored_incomplete_count = max(self._main.stored_incomplete_count, earlier_count)
         if self._series.stored_ids == previous_ids:  # The receivers have yet to report that frame.
             time.sleep(MARK_TIMEOUT)
         return True
@@ -296,9 +299,9 @@ class SeriesRuns:
             main.recorded_dates = values
             self.client.registry.start_call(control.RecordSeriesFacts(main.run.info.run_id, series_dates=values))
 
-    def record_incomplete_frames(self) -> None:
-        """Request the record without waiting, once the registry knows the run."""
-        main, count = self._main, self._series.incomplete_frame_count
+    def record_incomplete_frames(self, count: int) -> None:
+        """Request the record without waiting, once the registry knows the run. `count` covers only this writer."""
+        main = self._main
         if main and count > main.recorded_incomplete_count and not self.get_binding_run():
             main.recorded_incomplete_count, total_count = count, main.stored_incomplete_count + count
             request = control.RecordSeriesFacts(main.run.info.run_id, incomplete_frame_count=total_count)
@@ -401,7 +404,7 @@ class SeriesRuns:
         for destination in self._list_destinations():
             self._finish_destination(destination, finish)
 
-    def store_finish(self, finish: Finish, saved_ids: AbstractBitMap, timeout: float) -> None:
+    def store_finish(self, finish: Finish, saved_ids: AbstractBitMap, incomplete_count: int, timeout: float) -> None:
         """Store on the receivers what `finish_runs` would send for the main run, whose images all have an outcome."""
         series, main = self._series, self._main
         if main is None or main.finish_object is None or main.finish_object.is_stored:
@@ -413,7 +416,7 @@ class SeriesRuns:
             replace(
                 description,
                 has_unordered_frames=self._is_unordered(),
-                incomplete_frame_count=main.stored_incomplete_count + series.incomplete_frame_count,
+                incomplete_frame_count=main.stored_incomplete_count + incomplete_count,
             ),
             timeout,
         )

@@ -215,6 +215,20 @@ def test_port_that_loses_part_of_the_first_two_acquisitions_of_a_scan_mixes_no_f
     assert all(run.is_paused and not run.mixed_ids & run.unpaused_ids for run in runs)
 
 
+@pytest.mark.parametrize(("first_number", "end_count"), [(5001, 1), (1, 0)])
+def test_first_run_of_a_scan_is_paused_as_soon_as_a_port_begins_the_second(first_number, end_count):
+    """Port 1 misses the first acquisition, and is two frames ahead of port 0."""
+    dropped = {(1, index) for index in range(20)}
+    first = TrueAcquisition(first_number, 20, 3, 0.05, dropped=dropped, end_counts={0: end_count, 1: 0})
+    simulation = Simulation(2)
+    simulation.lags = [0.1, 0]
+    simulation.add_acquisitions([first, TrueAcquisition(first_number, 20, 0.3, 0.05)])
+    runs = simulation.run()
+    assert_every_piece_is_stored(simulation)
+    assert all(run.is_paused for run in runs)
+    assert len(runs[0].mixed_ids) == 20 and runs[0].unpaused_ids <= {0, 1, 2}
+
+
 @pytest.mark.parametrize("kills_reader", [False, True])
 def test_port_that_begins_after_the_others_have_ended_pauses_nothing_unless_they_repeat(kills_reader):
     simulation = Simulation(3)

@@ -13,6 +13,7 @@ from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.formats.series_finish import SeriesFinish, encode_finish
 from wedgeline.gateway.grant_stock import GrantStock
 from wedgeline.protocol import control
+from wedgeline.protocol.duplicates import DUPLICATE_REASON
 from wedgeline.protocol.limits import MAX_SPARE_GRANT_COUNT
 from wedgeline.protocol.records import DESCRIPTOR_ORIGIN, ObjectPointer, Series
 from wedgeline.registry import schema
@@ -33,7 +34,7 @@ class ModelGateway:
         self.stock.apply_reply(request, reply)
         return reply
 
-    def store_series(self, name="series", numbers=range(3), holders=(0, 1), labels=None):
+    def store_series(self, name="series", numbers=range(3), holders=(0, 1), labels=None, metadata=None):
         """Store its objects and frames on `holders`, and return the request that binds it."""
 
         def write_object(collection_id, object_id, payload, *_):
@@ -45,7 +46,8 @@ class ModelGateway:
 
         self.grant = grant = self.stock.take_grant()
         ids = control.RunReservation(grant.run_id, grant.attachment_ids, [], grant.frame_set_id, "registry", 1.0)
-        request, attachments = build_run_request(name, "processor", 10, {}, None, labels=labels), {"start": b"start"}
+        request = build_run_request(name, "processor", 10, metadata or {}, None, labels=labels)
+        attachments = {"start": b"start"}
         stages = build_stage_requests(request, attachments, [Stage("index", "index")])
         records = SimpleNamespace(write_object=write_object)
         creation = store_granted_objects(records, ids, grant.stage_run_ids, request, attachments, stages, 1.0)
@@ -262,3 +264,52 @@ def test_unacknowledged_frame_of_an_ended_grant_is_deleted(harness, admin, monke
         admin.call(control.DeleteRun(admin.create_run("later").run_id, force=True))
     harness.advance_time(100)
     assert harness.list_holders(Series(grant.frame_set_id, grant.session_id), 0) == []
+
+
+ACQUISITION_METADATA = {
+    "source": "sls",
+    "endpoints": ["tcp://receiver:30001", "tcp://receiver:30002"],
+    "series_id": 500,
+    "acquisition_time": "2027-01-10T12:00:01.900+00:00",
+    "user_data": {"point": "3"},
+}
+
+
+def list_pause_reasons(harness):
+    runs = harness.active_node.core.machine.state.runs.values()
+    return {run.info.name: run.record.pause_reason for run in runs if run.record.is_paused}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "is_duplicate"),
+    [
+        ({}, True),
+        ({"acquisition_time": "2027-01-10T12:00:02.100+00:00"}, True),
+        ({"endpoints": ACQUISITION_METADATA["endpoints"][::-1]}, True),
+        ({"acquisition_time": "2027-01-10T12:00:03.950+00:00"}, False),
+        ({"endpoints": ["tcp://other:30001"]}, False),
+        ({"series_id": 505}, False),
+        ({"user_data": {"point": "4"}}, False),
+        ({"first_received_image_id": 7}, False),
+        ({"unconverted_part_of": "other"}, False),
+        ({"source": "sls-side"}, False),
+    ],
+)
+def test_later_run_of_an_acquisition_that_two_gateways_have_stored_is_paused(
+    harness, changes, is_duplicate, is_restarted
+):
+    first, second = ModelGateway(harness), ModelGateway(harness)
+    first.client.call(first.store_series("first", metadata=ACQUISITION_METADATA))
+    if is_restarted:
+        harness.restart_coordinator()
+    second.client.call(second.store_series("second", metadata=ACQUISITION_METADATA | changes))
+    expected_names = ["second", "second.index"] if is_duplicate else []
+    assert list_pause_reasons(harness) == dict.fromkeys(expected_names, DUPLICATE_REASON.format("first"))
+
+
+def test_acquisitions_of_one_gateway_are_no_duplicates(harness):
+    gateway = ModelGateway(harness)
+    for name in ("first", "second"):
+        gateway.client.call(gateway.store_series(name, metadata=ACQUISITION_METADATA))
+    assert list_pause_reasons(harness) == {}

@@ -18,9 +18,9 @@ CONFLICT_REASON = (
     "missed every trigger of an acquisition, so frames probably have pieces of two acquisitions; do not resume this run"
 )
 SHIFT_REASON = (
-    "the timestamps of the ports {} disagree with those of the others, as after a missed trigger, so frames that name "
-    "a port in other_exposure_ports may have pieces of two exposures; if the first of them follows a loss of thousands "
-    "of frames, the drift of the clocks may be the cause; otherwise exclude those frames"
+    "the timestamps of the ports {} disagree with those of the others, as after a missed trigger, so the first frame "
+    "that names a port in other_exposure_ports and every later frame may have pieces of two exposures; if it follows a "
+    "loss of thousands of frames, the drift of the clocks may be the cause; otherwise exclude it and every later frame"
 )
 OFFSET_REASON = (
     "the ports {} have started at another frameNumber than the others, so they have lost their first frames or count "

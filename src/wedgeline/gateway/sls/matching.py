@@ -158,6 +158,7 @@ class SequenceMatcher:
         port.pending.append(sequence)
         self._extend_sequence(sequence, start, now)
         _record_restart(sequence)
+        self._history.record_sequence(sequence)
 
     def _get_attachment_reads(self, port: Port, start: SegmentStarted) -> AttachmentReads:
         """The ports of one acquisition share the reads of the first one, so that each file is read once."""

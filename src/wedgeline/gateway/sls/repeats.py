@@ -12,6 +12,7 @@ Rules:
 - A port's first image, and one after a skip, may already be of a later acquisition. So before such an image joins a
   frame, its acquisition is marked if another port has begun a later one that the image fits too. If another port was
   idle when the image arrived, and the numbers can repeat, it first waits up to `MAX_RESTART_WAIT` for the next one.
+- An open acquisition is also marked as soon as one port begins a later one that fits a port which still delivers it.
 - Marked acquisitions without a long pause between them are a *scan*. If one of them closes without a port that another
   has, the ports' counts of acquisitions differ. That marks the later ones, and the earlier ones since the last time
   when every port was idle.
@@ -85,6 +86,19 @@ class AcquisitionHistory:
                 if any(_may_repeat(other, member, sequence) for other in others):
                     self._mark_acquisitions([acquisition])
                     return
+
+    def record_sequence(self, sequence: Sequence) -> None:
+        """Mark the open acquisition of the port of `sequence` if that begins to repeat it. Call when it arrives.
+
+        Only a header with the `frameIndex` 0 counts, because a wrong `frameNumber` gives a lower origin too.
+        """
+        acquisition, is_first_image = (
+            sequence.port.acquisition,
+            sequence.start.first_frame_number == sequence.start.origin,
+        )
+        if acquisition and not acquisition.is_closed and sequence.has_restarted and is_first_image:
+            for other in (each for each in acquisition.members.values() if not each.is_over):
+                self.mark_if_ambiguous(other, acquisition)
 
     def awaits_restart(self, sequence: Sequence, acquisition: Acquisition, now: float) -> bool:
         """Return whether the latest segment of `sequence` must wait, because another port may be about to repeat it."""

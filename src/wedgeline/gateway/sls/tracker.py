@@ -236,7 +236,8 @@ class AcquisitionTracker:
             return
         tracked.set_finish(None)
         series.received_ids.add(image_id)
-        series.incomplete_frame_count += bool(missing_row_count)
+        if missing_row_count:
+            series.incomplete_ids.add(image_id)
         batch = ImageBatch([image_id], [image])
         self.received_frame_count += 1
         self.received_bytes += batch.size
@@ -480,7 +481,7 @@ class AcquisitionTracker:
             tracked.acquisition.doubts.record_end(*tracked.acquisition.compare_counters())
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
-        tracked.series.incomplete_frame_count = len(tracked.kept_incomplete_ids)
+        tracked.series.incomplete_ids = tracked.kept_incomplete_ids
         tracked.set_finish(finish)
         for series in tracked.list_series():
             series.is_closed = True

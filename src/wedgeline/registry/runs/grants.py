@@ -25,11 +25,13 @@ from msgspec.structs import replace
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.formats.series_finish import SeriesFinish
 from wedgeline.protocol import control
+from wedgeline.protocol.duplicates import DUPLICATE_REASON
 from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.pauses import store_pause
 from wedgeline.registry.frame_sets.sessions import Sessions
 from wedgeline.registry.parking import PendingCall
+from wedgeline.registry.runs.recent_acquisitions import RecentAcquisitions
 from wedgeline.registry.runs.requests import RunRequests
 from wedgeline.registry.schema import Finish, FrameSetRecord, GatewayRecord, GrantRecord, SessionRecord
 from wedgeline.registry.state import State
@@ -63,6 +65,7 @@ class GrantIssuer:
         self._grants = state.grants
         self._sessions = sessions
         self._run_requests = run_requests
+        self._acquisitions = RecentAcquisitions(state)
         self._renewal_times: dict[str, float] = {}  # This maps the client id of each holder to a service time.
 
     def renew_grants(self, call: PendingCall, request: control.RenewGrants) -> control.Reply:
@@ -158,6 +161,8 @@ class GrantIssuer:
         info = self._run_requests.add_runs(replace(creation, name=name), primaries)
         frame_set = state.frame_sets[record.frame_set_id]
         pause_reason = state.runs[info.run_id].acquisition_facts.initial_pause_reason
+        if earlier_run := self._acquisitions.add_run(state.runs[info.run_id], record.client_id):
+            pause_reason = pause_reason or DUPLICATE_REASON.format(earlier_run.info.name)
         for run in state.list_runs(frame_set):
             if pause_reason:
                 store_pause(state, run, True, pause_reason[:MAX_TEXT_LENGTH])
