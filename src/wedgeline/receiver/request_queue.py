@@ -3,11 +3,12 @@
 import asyncio
 import socket
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import TypeVar
 
 from wedgeline.protocol import data
 from wedgeline.protocol.codec import encode_message
+from wedgeline.receiver.elastic_executor import ElasticExecutor
 
 KEEPALIVE_INTERVAL = 0.3
 
@@ -26,7 +27,7 @@ class RequestQueue:
     """First in, first out."""
 
     def __init__(self, name: str, thread_count: int) -> None:
-        self._executor = ThreadPoolExecutor(thread_count, name)
+        self._executor = ElasticExecutor(name)
         self._idle_thread_count = thread_count
         self._waiters: dict[Future[None], None] = {}  # The oldest waiter is first.
 
@@ -42,7 +43,7 @@ class RequestQueue:
         try:
             await _wait_with_keepalives(tcp_socket, started)
             tcp_socket.setblocking(True)
-            return await asyncio.get_running_loop().run_in_executor(self._executor, serve)
+            return await asyncio.wrap_future(self._executor.start_call(serve))
         finally:
             tcp_socket.setblocking(False)
             self._waiters.pop(started, None)
