@@ -9,6 +9,6 @@
 
 **A wrong guess.** The review also named the tasks for a hung disk. The periodic ones already skip such a disk, and its other tasks are bounded by its segments.
 
-**What remains.** The growth of a receiver by 20 MB an hour was not examined again, and these queues do not explain it.
+The growth of a receiver by 20 MB an hour had [another cause](idle-threads-were-kept.md).
 
 **Tests.** `test_repeats_during_a_registry_outage_share_one_entry_and_stay_protected` and `test_link_backlog.py`.
