@@ -82,7 +82,7 @@ Of all cores of a role, until 90% of the worker hosts had finished, from the ker
 | Share | 66.6% | 17.5% | 11.3% | 2.7% | 2.0% |
 | Earlier run | 77.7% | 1.2% | 7.5% | 1.6% | 12.0% |
 
-![Ingest rate, latency, backlog, watermark and worker count](../../docs/full-run.png)
+![Ingest rate, latency, backlog, watermark and worker count](main-job-repeated.png)
 
 ## What stands in the way
 

@@ -13,7 +13,7 @@ The links set the limit, at 1.1 GB/s of frames. The user's 1,100 images/s need 1
 ## The set-up
 
 Six receivers of eight cores, each with one virtual disk of 24 GB, four senders of eight cores, six worker hosts of four cores, and three registry hosts. Modelled images of 9 MB go through `send_image`, and shrink to 1.58 MB.
-Workers decode and hash every image, and sleep for 1 s a wedge. About 20 s into each trial (30 s in the first), one receiver is cut off and loses power. The trial lasts until the five others' disks are nearly full, and repair runs meanwhile.
+Workers decode and hash every image, and sleep for 1 s a wedge. About 18 s into each trial (29 s in the first), one receiver is cut off and loses power. The trial lasts until the five others' disks are nearly full, and repair runs meanwhile.
 
 | Limit | Frames, MB/s | How it was measured |
 |---|---|---|
