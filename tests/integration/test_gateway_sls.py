@@ -40,10 +40,16 @@ service.LOOKUP_TIMEOUT = float("inf")
 main()
 """
 UNLIMITED_OVERLAP_PROGRAM = """
+import logging
 from datetime import timedelta
 from wedgeline.__main__ import main
 from wedgeline.gateway import overlap
 
+def update_and_log_runs(*arguments, update_runs=overlap.PredecessorRuns.update_runs):
+    update_runs(*arguments)
+    logging.getLogger("wedgeline").info("the runs of the predecessors are listed", extra={"event": "runs_listed"})
+
+overlap.PredecessorRuns.update_runs = update_and_log_runs
 overlap.PREDECESSOR_TIMEOUT = overlap.MAX_ARRIVAL_DIFFERENCE = timedelta(hours=1)
 main()
 """
@@ -756,7 +762,9 @@ def start_two_gateways(start_gateway, monkeypatch):
         (gateway := start_gateway(ports, *predecessor_arguments)).wait_for_events("granted")
         ports.send_acquisition([499])
         gateway.wait_for_events("run_finished")
-        return gateway, start_gateway(ports, *LONG_TIMEOUT, *successor_arguments, prefix=gateway.prefix)
+        successor = start_gateway(ports, *LONG_TIMEOUT, *successor_arguments, prefix=gateway.prefix)
+        successor.wait_for_events("runs_listed")  # It takes each run of its first listing for an earlier one.
+        return gateway, successor
 
     return start_both
 

@@ -143,6 +143,13 @@ def test_lag_without_a_full_queue_starts_shedding():
     assert whole_count >= 11_000  # The slowest reader can receive every image, and encode 11,780.
 
 
+def test_one_reader_with_a_slow_network_costs_only_its_share_of_the_frames():
+    simulation = SlowReceiveSimulation([0.8, 1.05], receive_share=1)
+    whole_count, _ = simulation.count_frames(10_000)
+    assert whole_count >= 8065  # A reader that sheds only one prefix saves this many.
+    assert simulation.shed_counts[1] == 0
+
+
 def test_slow_network_costs_about_its_share_of_the_frames():
     simulation = SlowReceiveSimulation([0.8, 0.82, 1.05], receive_share=1)
     whole_count, incomplete_count = simulation.count_frames(10_000)

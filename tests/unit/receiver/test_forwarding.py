@@ -26,4 +26,5 @@ def test_unreachable_peer_is_dialed_only_for_a_copy():
             assert "primary could not forward to lost-peer" in str(failures.get(timeout=60).to_error())
         wait_until(lambda: not any(peer.name in thread.name for thread in threading.enumerate()))
     assert failures.empty()
-    assert entry.buffer.release.call_count == entry.buffer.retain.call_count
+    # Several threads release the buffer, and `call_count` is not thread-safe.
+    assert len(entry.buffer.release.call_args_list) == len(entry.buffer.retain.call_args_list)

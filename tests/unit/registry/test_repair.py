@@ -378,8 +378,21 @@ def test_drain_verifies_the_other_copies_of_a_record_that_is_reported_late(harne
     assert harness.list_holders(series, 0) == [0, 1, 2]
 
 
-@pytest.mark.parametrize("cause", ["cancelled drain", "late inventory", "late frame report"])
-def test_drain_verifies_other_copies_that_count_only_after_its_start(cause):
+@pytest.mark.parametrize(
+    ("cause", "is_corrupt_before_drain"),
+    [
+        ("cancelled drain", False),
+        ("cancelled drain", True),
+        ("late inventory", False),
+        ("late inventory", True),
+        ("late frame report", True),  # The drain verifies the copies of an unreported frame at its start.
+    ],
+)
+def test_drain_verifies_other_copies_that_count_only_after_its_start(cause, is_corrupt_before_drain):
+    def corrupt_copies():
+        for receiver in harness.receivers[1:3]:
+            receiver.corrupt[series] = BitMap([0])
+
     harness = Harness(domains="abcd")
     admin = harness.create_client()
     run = admin.create_run()
@@ -390,12 +403,14 @@ def test_drain_verifies_other_copies_that_count_only_after_its_start(cause):
     harness.advance_time(1)
     for receiver in harness.receivers:
         receiver.accepts_repair = False
-    for receiver in harness.receivers[1:3]:
-        receiver.corrupt[series] = BitMap([0])
+    if is_corrupt_before_drain:
+        corrupt_copies()
     if cause == "cancelled drain":
         admin.call(control.DrainReceiver("receiver-2", is_dead=False))
     admin.call(control.DrainReceiver("receiver-0", is_dead=False))
     harness.advance_time(1)
+    if not is_corrupt_before_drain:
+        corrupt_copies()
     if cause == "cancelled drain":
         admin.call(control.DrainReceiver("receiver-2", is_dead=False, cancel=True))
     elif cause == "late inventory":

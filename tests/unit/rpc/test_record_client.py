@@ -275,6 +275,23 @@ def test_pass_omits_no_receiver_of_a_silent_failure_domain():
     assert Counter(asked_names) == Counter(receiver.name for receiver in receivers)
 
 
+def test_first_pass_reads_the_only_responsive_receiver_of_a_silent_failure_domain():
+    """The holder is the last receiver of its domain in the preference list. A second pass would repeat a request."""
+    receivers, asked_names = create_receivers(96), []
+    holder = [each for each in list_preferred(receivers) if each.failure_domain == "rack-5"][-1]
+
+    def run_exchange(receiver, *_):
+        asked_names.append(receiver.name)
+        if receiver == holder:
+            return pack_rows(ROWS), [b"frame"]
+        if receiver == receivers[0] or receiver.failure_domain == "rack-5":
+            raise TimeoutError
+        return b"", []
+
+    assert read_records(lambda: Membership(1, receivers), run_exchange, timeout=300) == [(0, b"frame")]
+    assert set(Counter(asked_names).values()) == {1}
+
+
 class ModelReceivers:
     """Six receivers. Each frame is on the first two of the preference list of `get_stripe_index(number)`."""
 
