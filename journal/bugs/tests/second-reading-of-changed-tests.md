@@ -56,3 +56,25 @@ A row counts if the fact cannot be known, *and* the outcome is refused or marked
 | Repeated headers | It does not count as written: it omits the regression above |
 | A doubtful run while the registry is silent for 10 s | It does not count. The gateway has the doubt, and chooses to save the frames before the pause. That is a trade-off, without a proof. It has [since been fixed](../gateway/doubt-during-an-outage.md) |
 | Markers that a wedge's frames share | It does not count for a wedge of one frame, which has no evidence of dead pixels and could be unclassified |
+
+## The changes after 01c51ec2
+
+**Read by** a second reader (a model), who wrote none of them. Nobody else has read the restorations, and the product passes each.
+
+| Check | It had lost | Now |
+|---|---|---|
+| `test_drain_verifies_other_copies_that_count_only_after_its_start` | Corruption that begins during the drain | It is back for two causes. With a late frame report it follows the verification, and the old case passed only through a fault of the model |
+| `test_pass_omits_no_receiver_of_a_silent_failure_domain` | A holder in a domain whose other receivers are silent | `test_first_pass_reads_the_only_responsive_receiver_of_a_silent_failure_domain` |
+| `test_reader_that_shedding_cannot_help_sheds_few_pieces` | Its workload, with its rule | That workload must save the 8,065 whole frames of the old rule. It saves 8,307 |
+
+**Looser, and accepted.** The batch simulation has up to 200 seeds for its coverage, but checks the promises on at least the same 50. The read tests' default timeout is 60 s instead of 5 s; the two that test a timeout set their own.
+
+**They follow a replaced rule or a fixed bug:** the retry budget, the team's shrinking and polling, the serial search, the retention of spliced payloads, the peakfinder's second frame, `read_nothing`, and the warning after an unmount.
+The other changes are as strict or stricter. That includes the five restorations of the third reader.
+
+**Races in new tests, both removed.** The tests of two gateways sent an acquisition before the successor's first listing of runs, and all three cases failed once that was delayed by 3 s. `test_unreachable_peer_is_dialed_only_for_a_copy` read a mock's `call_count`, which several threads update.
+
+| Claimed limit | Verdict |
+|---|---|
+| An archive on a mount point that holds files | **It does not count.** The fact cannot be known, but frames are released with the health ok until a mount hides them. That a mark would cover each new local archive is a cost, of one `rm`, and no proof |
+| Outdated files on every receiver, after a reset without a dump | **It counts in part.** The fact cannot be known. Each count that no archive has is marked as uncertain, and an import warns of that run. Nothing marks a run that only the hidden disks have. A warning would have to cover only the exports without a dump, not every export |
