@@ -23,7 +23,7 @@ delay to give that median, and frames with a stripe each took 0.05 s on the real
 
 ## The rule
 
-A timeout has two effects, which are now separate. Passing a receiver over costs no byte, and still happens at the base timeout. The resend waits for up to eight base timeouts, as `ResendBudget` says: late answers are charged to 0.5% of the
+A timeout has two effects, which are now separate. Passing a receiver over costs no byte, and still happens at the base timeout. The resend waits longer, as `ResendBudget` says: late answers are charged to 0.5% of the
 acknowledged bytes, and a debt doubles the timeout that caused it. Its docstring has the bound. A quiet cluster has no debt, and so has the timeouts that it had.
 
 Each row adds one change. The figure is the extra bytes sent, in the model.
@@ -46,6 +46,22 @@ With real processes, alternately, on one machine at a load average of 200 to 300
 | After | 2.1%, 1.9%, 2.1% | 0.42, 0.41, 0.45 | 1.3, 1.3, 0.71 |
 
 These trials sent 1.7 GB, so the initial balance of 16 MiB is one point of the 2%.
+
+In the main job at full size, on cd1f95bb, senders then resent 0.65% of the frames' bytes. The p99 of the acknowledgments was 0.57 s, and the worst took 2.9 s.
+
+## The limit of the timeout
+
+That version, which has every other figure of this page, doubled the whole base timeout up to three times. An independent tester (a model) found that frames then waited 1.8 to 2.0 s for a receiver that hung after several stalls, where they had waited 0.7 s
+and the promise is a fraction of a second. The same stalls had lengthened the base timeout, and the two adaptations multiplied.
+
+| Remedy | The tester's case, s | Extra bytes in `many-busy`; with pauses twice as long |
+|---|---|---|
+| None | 1.8, 2.0 | 1.1%; 1.4% |
+| Do not double the part that comes from the receiver's own pauses | 1.6, because the others' pauses were long too | 1.2%; 1.5% |
+| Also stop doubling at 0.875 s, or at three times the common timeout | 1.2, 0.76 | 1.4%; 2.4% |
+| **Also limit the receiver's own part to that** | 0.80, 0.73, 0.79 | 1.4%; 2.4% |
+
+So the promise costs bytes on hosts whose pauses often exceed 0.875 s. The main job was not repeated with the limit. In its last run, only 0.15% of the acknowledgments took longer than that.
 
 ## Options
 
@@ -81,10 +97,13 @@ One trial each of `benchmarks.scale_model` with links of 10 to 25 MB/s, at a loa
 | Three senders at 200%, and a kill | 1,996 and 2,033 of 4,500 | 3.9%, 5.4% | 3.5, 7.0 |
 | Three of 18 receivers hang at 70% | 0, 0 | 4.1%, 2.8% | 1.3, 1.2 |
 
+With a hang at 90% of the remaining links and a buffer of 1 s, neither rule had a gap in 11 trials each. The first seven pairs suggested a longer worst acknowledgment with the new rule. Four more pairs in the other order, and eight
+seeds of the model, showed no difference. The worst acknowledgments of `failover-700mb` were not measured on a quiet machine; at a load average of 100 they were 0.17 to 0.55 s with both rules.
+
 ## What it costs, and what remains
 
-- **The tail is longer on busy hosts**, because the needless resends did shorten it. In the model the p99 rises from 0.57 to 0.8 s, and the worst acknowledgment at the loss of a domain from 2.8 s to between 3.5 and 4.5.
-- The bound does not hold while the buffer is nearly full, nor for silences of more than eight base timeouts.
+- **The tail is longer on busy hosts**, because the needless resends did shorten it. In the model the p99 rises from 0.57 to 0.8 s, and the worst acknowledgment at the loss of a domain was 2.8 s before, 3.5 to 4.5 s without the limit, and 2.7 s with it.
+- The bound does not hold while the buffer is nearly full, nor for silences beyond the limit of the timeout.
 - Each sender finds each dead receiver by itself, at the cost of two or three frames. That is 0.1% of the main job.
 - If a receiver's credit holds only one frame, most batches leave their preferred receivers at four times the main job's rate: 87% in the model, before and after.
 - A sender still has two threads for each receiver, and sends each a heartbeat twice a second.

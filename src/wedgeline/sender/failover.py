@@ -9,8 +9,9 @@ Rules:
 - A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route is
   *overdue* when its storing receiver confirms nothing, on any route, for the *base timeout*, which is much longer than
   the others usually pause. An overdue route is passed over.
-- An overdue route is *stalled* after the base timeout, which `ResendBudget` doubles while too many resends have proved
-  needless. Its attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered
+- The *common timeout* is the base timeout without regard to the receiver's own pauses. `ResendBudget` doubles it while
+  too many resends have proved needless. A route is *stalled* once it is past both timeouts.
+  Its attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered
   them all. An abandoned attempt still counts if it succeeds. All copies of a batch share the sender's link, so each
   timeout of a batch doubles its next one, whatever the budget and the buffer.
 - After a forwarded route has stalled, its storing receiver gets copies only directly, until it answers. If it is the
@@ -40,6 +41,10 @@ BATCH_OVERHEAD_BYTES = 64 << 10
 PAUSE_HALF_LIFE = 2.0
 MIN_BACKLOG_AGE = 0.05  # A receiver whose attempts are all younger than this is not behind.
 OVERSIZE_RETRY_DELAY = 1.0
+# No timeout of a pause exceeds the larger of these multiples of the minimum and of the common timeout. The first keeps
+# the wait for a hung receiver below 1 s. The second applies on a cluster whose usual pauses are longer than 0.1 s.
+MAX_MINIMUM_TIMEOUT_FACTOR = 7
+MAX_COMMON_TIMEOUT_FACTOR = 3
 
 ResendCause = Literal["timeout", "forward_timeout", "disconnect", "refusal"]
 
@@ -65,7 +70,8 @@ class Send(NamedTuple):
 
 class _Timer(NamedTuple):
     elapsed_time: float
-    base_timeout: float
+    common_timeout: float  # The part of the base timeout that does not depend on the pauses of this receiver.
+    longest_timeout: float
 
 
 @dataclass(slots=True, eq=False)
@@ -353,28 +359,29 @@ class FailoverPolicy:
         batches = {attempt.batch for route in timers for attempt in route.attempts.values()}
         overdue_bytes = sum(batch.size for batch in batches if batch.batch_id in self._batches)
         doubling_count = self._budget.doubling_count if overdue_bytes <= free_buffer_bytes / 2 else 0
-        for route, (elapsed_time, base_timeout) in timers.items():
+        for route, (elapsed_time, common_timeout, longest_timeout) in timers.items():
             if not route.attempts:  # The stall of another route has abandoned them.
                 continue
-            backoff_count = min(route.get_oldest_batch().timeout_count, MAX_DOUBLING_COUNT)
-            if elapsed_time > base_timeout * 2 ** max(doubling_count, backoff_count):
-                spurious_deadline = now - elapsed_time + base_timeout * 2**MAX_DOUBLING_COUNT
+            factor = 2 ** max(doubling_count, min(route.get_oldest_batch().timeout_count, MAX_DOUBLING_COUNT))
+            if elapsed_time > min(common_timeout * factor, longest_timeout):
+                spurious_deadline = now - elapsed_time + longest_timeout
                 self._stall_route(route, _Stall(route.get_pause(now), doubling_count, spurious_deadline))
 
     def _find_expired_timer(
         self, route: _Route, median_pause: _Median, median_latency: _Median, now: float
     ) -> _Timer | None:
-        """Return the timer of the route's pause or that of its age, whichever is further past its base timeout."""
+        """Return the timer of the route's age if that exceeds its limit, or else that of an overdue pause."""
         settings, peer = self._settings, route.target
         if (age := route.get_age(now)) <= settings.minimum_stall_timeout:
             return None
-        usual_pause = max(median_pause.get_value(excluded=peer), peer.longest_pause * 2 / 3)
-        size_factor = max(route.get_oldest_batch().size / MAX_STRIPE_BYTES, 1)
-        timeout = max(settings.minimum_stall_timeout * size_factor, settings.pause_factor * usual_pause)
-        age_limit = settings.slow_attempt_factor * max(timeout, peer.latency, median_latency.get_value(excluded=peer))
-        timers = _Timer(route.get_pause(now), timeout), _Timer(age, age_limit)
-        timer = max(timers, key=lambda timer: timer.elapsed_time / timer.base_timeout)
-        return timer if timer.elapsed_time > timer.base_timeout else None
+        minimum_timeout = settings.minimum_stall_timeout * max(route.get_oldest_batch().size / MAX_STRIPE_BYTES, 1)
+        common_timeout = max(minimum_timeout, settings.pause_factor * median_pause.get_value(excluded=peer))
+        longest_timeout = max(MAX_MINIMUM_TIMEOUT_FACTOR * minimum_timeout, MAX_COMMON_TIMEOUT_FACTOR * common_timeout)
+        timeout = min(max(common_timeout, settings.pause_factor * peer.longest_pause * 2 / 3), longest_timeout)
+        if age > settings.slow_attempt_factor * max(timeout, peer.latency, median_latency.get_value(excluded=peer)):
+            return _Timer(age, common_timeout, longest_timeout)
+        pause = route.get_pause(now)
+        return _Timer(pause, common_timeout, longest_timeout) if pause > timeout else None
 
     def _stall_route(self, stalled: _Route, stall: _Stall) -> None:
         stalled.stall, stalled.target.has_answered_since_stall = stall, False

@@ -13,7 +13,7 @@ See journal/decisions/spurious-failovers.md.
 """
 
 SPURIOUS_RESEND_SHARE = 0.005
-MAX_DOUBLING_COUNT = 3  # The shortest stall timeout then becomes 1 s.
+MAX_DOUBLING_COUNT = 3
 INITIAL_BALANCE = 16 << 20
 MAX_BALANCE = 256 << 20
 MIN_EARNINGS_PER_SECOND = 50e3  # A sender with few frames would otherwise keep long timeouts for hours.

@@ -233,10 +233,10 @@ def test_retry_goes_before_batches_that_wait_for_credit():
     assert driver.disconnect_receiver("a") == [Send(0, "c", "b")]
 
 
-def measure_timeout(driver, batch_id, silence_seconds, size=INITIAL_BALANCE):
+def measure_timeout(driver, batch_id, silence_seconds, size=INITIAL_BALANCE, idle_seconds=40):
     """Receiver a answers a batch after `silence_seconds`. Return the ticks until it was resent, or None if it was not.
 
-    Forty seconds pass afterwards, so that the pause of a no longer lengthens its base timeout.
+    After the default `idle_seconds`, the pause of a no longer lengthens its base timeout.
     """
     assert driver.submit_batch(batch_id, "abcd", size) == [Send(batch_id, "a", "b")]
     resend_tick_count = None
@@ -247,7 +247,7 @@ def measure_timeout(driver, batch_id, silence_seconds, size=INITIAL_BALANCE):
             driver.report_copy(batch_id, "d", via="c")
     driver.report_copy(batch_id, "a")
     driver.report_copy(batch_id, "b", via="a")
-    driver.advance_time(40)
+    driver.advance_time(idle_seconds)
     return resend_tick_count
 
 
@@ -262,7 +262,7 @@ def indebted_driver():
 def test_timeout_doubles_until_it_exceeds_the_pauses(indebted_driver):
     tick_counts = [measure_timeout(indebted_driver, batch_id, 0.8) for batch_id in range(1, 5)]
     assert tick_counts == [11, 21, None, None]
-    assert measure_timeout(indebted_driver, 5, 3) == 42
+    assert measure_timeout(indebted_driver, 5, 3) == 37
 
 
 def test_acknowledged_bytes_restore_the_base_timeout(indebted_driver):
@@ -484,4 +484,20 @@ def test_each_timeout_of_a_batch_doubles_its_next_one():
     """All copies share the sender's link, so each further one delays those that are on their way."""
     driver = Driver("abcdefghijklmnop", minimum_stall_timeout=0.13)
     driver.submit_batch(0)
-    assert list_resend_ticks(driver, 125) == [6, 6 + 11, 6 + 11 + 21, 6 + 11 + 21 + 42, 6 + 11 + 21 + 42 + 42]
+    assert list_resend_ticks(driver, 125) == [6, 6 + 11, 6 + 11 + 21, 6 + 11 + 21 + 37, 6 + 11 + 21 + 37 + 37]
+
+
+@pytest.mark.parametrize("stall_seconds", [0.4, 0.8, 0.9])
+@pytest.mark.parametrize("usual_pause", [0, 0.075])
+def test_hang_after_repeated_stalls_is_found_within_a_second(stall_seconds, usual_pause):
+    """The budget's doubling must not multiply a timeout that pauses have lengthened."""
+    driver = Driver("abcd")
+    for batch_id in range(8):
+        measure_timeout(driver, batch_id, stall_seconds, idle_seconds=0.5)
+    for batch_id, names in enumerate(("bc", "cd", "db"), 10):
+        driver.submit_batch(batch_id, names)
+    driver.advance_time(usual_pause)
+    for batch_id, names in enumerate(("bc", "cd", "db"), 10):
+        for name in names:
+            driver.report_copy(batch_id, name, via=names[0])
+    assert measure_timeout(driver, 8, 5) * TICK_INTERVAL < 1
