@@ -23,6 +23,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [code-identity-cost](decisions/code-identity-cost.md): The cost of code identity for each attempt
 - [code-identity](decisions/code-identity.md): Code identity from what was really loaded
 - [congestion-control](decisions/congestion-control.md): Keeping background traffic from refusing frames
+- [coordinator-with-many-receivers](decisions/coordinator-with-many-receivers.md): The coordinator's load with 192 receivers and 16 senders
 - [cost-of-a-stored-result](decisions/cost-of-a-stored-result.md): The cost of a result that is stored on the receivers
 - [cost-of-small-frames-in-receivers](decisions/cost-of-small-frames-in-receivers.md): The cost of small frames in the receivers and the read path
 - [dashboard](decisions/dashboard.md): Status and dashboard
@@ -38,7 +39,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [exclusion](decisions/exclusion.md): Excluded frames
 - [export](decisions/export.md): Export
 - [external-programs](decisions/external-programs.md): CrystFEL and DIALS
+- [finding-a-copy](decisions/finding-a-copy.md): How a reader finds a copy
 - [finishing](decisions/finishing.md): Finishing, and reads of frames that are not reported yet
+- [forked-export-slots](decisions/forked-export-slots.md): The processes of an export are forked from one
 - [frames-that-wait-for-the-registry](decisions/frames-that-wait-for-the-registry.md): Frames that wait for the registry
 - [gateway-backlog](decisions/gateway-backlog.md): A backlog of series in the gateway
 - [gateway-connections](decisions/gateway-connections.md): Link outages, several connections, and when a missing image is final
@@ -64,6 +67,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [jungfrau-gateway](decisions/jungfrau-gateway.md): A JUNGFRAU's ports through readers and assemblers
 - [jungfrau-matching](decisions/jungfrau-matching.md): A JUNGFRAU's pieces: join by number, mark every doubt, and keep the rest
 - [jungfrau-shedding](decisions/jungfrau-shedding.md): Overloaded JUNGFRAU readers shed a prefix of each period
+- [late-pieces](decisions/late-pieces.md): A sender on a busy host: repeating late pieces
 - [logs-of-two-histories](decisions/logs-of-two-histories.md): The guards compare histories, not only Raft positions
 - [manual-and-upgrade](decisions/manual-and-upgrade.md): The manual, and the upgrade to 0.2.0
 - [master-file-guards](decisions/master-file-guards.md): Each source of the master file has a guard
@@ -91,6 +95,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [registry-loss-on-separate-hosts](decisions/registry-loss-on-separate-hosts.md): Recovery, reset, export and purge on separate hosts
 - [registry](decisions/registry.md): The registry
 - [relay](decisions/relay.md): The relay, and one registry client
+- [repair-rate](decisions/repair-rate.md): Repair at the spare rate
 - [repair-reservation](decisions/repair-reservation.md): Repair reserves a declared amount, for a fixed time
 - [replica-reconciler](decisions/replica-reconciler.md): The replica reconciler
 - [restarted-voter-cannot-prove-its-disk](decisions/restarted-voter-cannot-prove-its-disk.md): A restarted voter cannot prove that its disk is current
@@ -113,6 +118,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [slow-receiver-trials](decisions/slow-receiver-trials.md): Beside a slow receiver, the others yield in trials
 - [slow-uploads](decisions/slow-uploads.md): A slow uploader costs only itself
 - [small-frames](decisions/small-frames.md): Small frames
+- [spurious-failovers](decisions/spurious-failovers.md): Bounding the resends to receivers that were only slow
 - [stages](decisions/stages.md): Stages
 - [synthetic-jungfrau](decisions/synthetic-jungfrau.md): The synthetic JUNGFRAU has known photons, and the real receiver's messages
 - [transfers](decisions/transfers.md): Fewer transfers
@@ -148,6 +154,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
 - [jungfrau-hosts](measurements/jungfrau-hosts.md): A JUNGFRAU on separate hosts
 - [jungfrau-rate](measurements/jungfrau-rate.md): A JUNGFRAU 4M from its streams to hits, on one VM
+- [main-job-on-busy-hosts](measurements/main-job-on-busy-hosts.md): The main job on busy hosts
 - [main-job-repeated](measurements/main-job-repeated.md): The main job, repeated
 - [main-job](measurements/main-job.md): Where the time goes in the main job
 - [merge-validation](measurements/merge-validation.md): Checking the merge against known intensities, CrystFEL and DIALS
@@ -157,6 +164,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [rare-seeds](measurements/rare-seeds.md): Rare simulation seeds
 - [rsync-backups](measurements/rsync-backups.md): Backups with real rsync
 - [scale](measurements/scale.md): Scale
+- [shift-with-disk-errors](measurements/shift-with-disk-errors.md): A shift with `--keep hits --release`, disk errors and kills
+- [six-receivers](measurements/six-receivers.md): Six receivers on their own hosts
 - [tail-latency](measurements/tail-latency.md): The slowest 1% of wedges, through failures and a storm of workers
 - [tcp-tuning](measurements/tcp-tuning.md): From 5 to 10 GB/s without a disk
 - [ten-thousand-workers](measurements/ten-thousand-workers.md): Ten thousand workers
@@ -265,6 +274,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [two-unexplained-refusals](bugs/archive/two-unexplained-refusals.md): A refused deletion and refused drafts, which a soak test of 0.3.3 left unexplained
 - [unclassified-frame-counted-as-a-hit](bugs/archive/unclassified-frame-counted-as-a-hit.md): One unclassified frame got a run without hits discarded
 - [unexamined-frames-discarded](bugs/archive/unexamined-frames-discarded.md): Frames that no processor had examined were discarded
+- [unmounted-archive-counted-as-confirmed](bugs/archive/unmounted-archive-counted-as-confirmed.md): A brief unmount ended the warning that an archive may be unmounted
 - [unreported-repeat-counts-as-discarded](bugs/archive/unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
 - [unverified-hdf5-metadata](bugs/archive/unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bugs/archive/upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
@@ -295,6 +305,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [destructor-at-exit-times-out](bugs/clients/destructor-at-exit-times-out.md): A call after the last exit handler timed out
 - [documented-signatures](bugs/clients/documented-signatures.md): The manual gave `commit` another order of parameters
 - [exist-ok-fails-after-stage-deletion](bugs/clients/exist-ok-fails-after-stage-deletion.md): `create_run(exist_ok=True)` failed after a stage was deleted
+- [fetches-stayed-slow-after-a-loss](bugs/clients/fetches-stayed-slow-after-a-loss.md): Fetches stayed slow after the loss of a failure domain
 - [fork-during-first-send](bugs/clients/fork-during-first-send.md): A child that was forked during another thread's first `send_image` hung
 - [frame-table-differs-from-groups](bugs/clients/frame-table-differs-from-groups.md): The frame table and the groups disagreed about a frame's value
 - [halt-shown-as-closed-port](bugs/clients/halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
@@ -312,6 +323,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [open-archive-omits-runs](bugs/clients/open-archive-omits-runs.md): `open_archive` omitted a nested archive, and failed for a run named like a manifest directory
 - [oversize-frame-blocks-retries](bugs/clients/oversize-frame-blocks-retries.md): One frame that fitted on no disk blocked the smaller ones
 - [pools-exceed-memory-limit](bugs/clients/pools-exceed-memory-limit.md): Pools exceeded the memory of the machine or the process
+- [preempted-thread-stalls-send-image](bugs/clients/preempted-thread-stalls-send-image.md): One preempted thread stalled `send_image`
 - [read-error-counts-as-final-loss](bugs/clients/read-error-counts-as-final-loss.md): A passing read error counted as a final loss
 - [read-of-added-metadata-after-a-takeover](bugs/clients/read-of-added-metadata-after-a-takeover.md): A read of added metadata failed if the registry learned of a loss only after the listing
 - [read-waits-for-each-receiver-of-a-dead-domain](bugs/clients/read-waits-for-each-receiver-of-a-dead-domain.md): A read waited for each receiver of a dead failure domain in turn
@@ -320,6 +332,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repeats-fill-the-sender-buffer](bugs/clients/repeats-fill-the-sender-buffer.md): Duplicates fill a sender's buffer during a registry outage
 - [replaced-sender-returns](bugs/clients/replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
 - [reprocess-restores-excluded-frames](bugs/clients/reprocess-restores-excluded-frames.md): `run reprocess` took back the frames that an operator had excluded
+- [resends-to-slow-receivers](bugs/clients/resends-to-slow-receivers.md): Senders resent a tenth of their bytes to receivers that were only slow
 - [reservation-expires-during-stage-uploads](bugs/clients/reservation-expires-during-stage-uploads.md): A run's reservation expired while the attachments of its stages were stored
 - [retries-keep-a-stale-membership](bugs/clients/retries-keep-a-stale-membership.md): A client that retried a write never learned of new receivers
 - [run-metadata-changed-silently](bugs/clients/run-metadata-changed-silently.md): `create_run` changed metadata that is not JSON data
@@ -422,18 +435,23 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deleted-part-loses-start](bugs/gateway/deleted-part-loses-start.md): The deletion of a series' first part left later images without their start message
 - [deletion-without-the-shared-calibration](bugs/gateway/deletion-without-the-shared-calibration.md): `run delete` accepted an export that lacked a short run's calibration
 - [detector-link-outage](bugs/gateway/detector-link-outage.md): An outage of the detector's link lost its queued images
+- [disconnected-predecessor-duplicates-runs](bugs/gateway/disconnected-predecessor-duplicates-runs.md): Two gateways processed each acquisition twice if the first had no connection to the registry
+- [doubt-during-an-outage](bugs/gateway/doubt-during-an-outage.md): A doubt during an outage of the registry was lost with its gateway
 - [doubt-is-lost](bugs/gateway/doubt-is-lost.md): A gateway's doubt of a run can be lost (open)
 - [early-stop-after-silence-or-restart](bugs/gateway/early-stop-after-silence-or-restart.md): An early stop got a false gap if its series had been silent or resumed
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
 - [excluded-losses-were-green](bugs/gateway/excluded-losses-were-green.md): Half of a JUNGFRAU run was lost, and status, log, metrics and exit status showed nothing
 - [first-faults-of-the-new-matching](bugs/gateway/first-faults-of-the-new-matching.md): Faults that a tester found in the new matching
+- [first-repeat-paused-late](bugs/gateway/first-repeat-paused-late.md): The first run of a repeated scan was paused one timeout after the second had begun
+- [first-run-of-a-scan-mixes-before-its-pause](bugs/gateway/first-run-of-a-scan-mixes-before-its-pause.md): The first run of a scan with equal headers got mixed frames before it was paused
 - [foreign-image-format](bugs/gateway/foreign-image-format.md): A foreign `image_format` in a start message lost its series
 - [frames-wait-for-the-calibration](bugs/gateway/frames-wait-for-the-calibration.md): No frame was saved until a large calibration was
 - [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series (open)
 - [gateway-drops-too-many](bugs/gateway/gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bugs/gateway/gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [green-after-lost-acquisitions](bugs/gateway/green-after-lost-acquisitions.md): Status stayed green after whole JUNGFRAU acquisitions were lost
+- [hand-over-miscounts-incomplete-frames](bugs/gateway/hand-over-miscounts-incomplete-frames.md): A successor counted incomplete frames that it had not stored
 - [header-that-other-fields-contradict](bugs/gateway/header-that-other-fields-contradict.md): Wrong JUNGFRAU headers were believed although other fields contradicted them
 - [high-gain-converted-with-g0](bugs/gateway/high-gain-converted-with-g0.md): High-gain frames were converted with G0
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
@@ -451,10 +469,13 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [new-assembler-lacks-watermarks](bugs/gateway/new-assembler-lacks-watermarks.md): An assembler that joined after a port's end delayed the finish of its run
 - [next-run-ready-without-subscription](bugs/gateway/next-run-ready-without-subscription.md): `PUT /next-run` reported a JUNGFRAU's gateway as ready before it had subscribed
 - [outlying-frame-number](bugs/gateway/outlying-frame-number.md): One wrong JUNGFRAU header created a run, or cost its port's later pieces
+- [overlap-stores-acquisitions-twice](bugs/gateway/overlap-stores-acquisitions-twice.md): An acquisition that began while two gateways ran was processed twice
 - [overlapping-gateways-split-run](bugs/gateway/overlapping-gateways-split-run.md): A successor that overlapped with its predecessor paused and split a JUNGFRAU's run
+- [overload-costs-more-than-its-share](bugs/gateway/overload-costs-more-than-its-share.md): An overloaded JUNGFRAU gateway lost far more than its share
 - [padded-piece-taken-for-data](bugs/gateway/padded-piece-taken-for-data.md): slsReceiver's padded pieces were taken for the detector's data
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
+- [pause-belonged-to-one-run](bugs/gateway/pause-belonged-to-one-run.md): A pause for a check held only one of the runs over the doubted frames
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
 - [pieces-queued-for-a-lost-host](bugs/gateway/pieces-queued-for-a-lost-host.md): Readers kept the pieces for a lost host's assemblers for five minutes
 - [rebooted-module-takes-settings](bugs/gateway/rebooted-module-takes-settings.md): A rebooted module's run took a scan point's settings
@@ -462,6 +483,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
+- [restart-loses-shifted-ports](bugs/gateway/restart-loses-shifted-ports.md): The advice of a pause was wrong after a restart of the gateway
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restarted-numbers-join-acquisitions](bugs/gateway/restarted-numbers-join-acquisitions.md): With restarted numbers, the pieces of two acquisitions were joined
@@ -490,6 +512,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [blocked-wedges-omitted-silently](bugs/merging/blocked-wedges-omitted-silently.md): `merge` silently omitted the wedges that a gap blocks
 - [exclude-keeps-stage](bugs/merging/exclude-keeps-stage.md): `merge --where ... --exclude RUN` merged that run's stage
 - [follow-skips-reordered-batch](bugs/merging/follow-skips-reordered-batch.md): `merge --follow --archive` skipped a batch that was copied after a later one
+- [followed-copy-differed-from-the-cluster](bugs/merging/followed-copy-differed-from-the-cluster.md): A cluster, its archive and a followed copy gave different answers
 - [import-merged-twice-without-pixels](bugs/merging/import-merged-twice-without-pixels.md): A run and its import were merged twice from an archive without pixels
 - [late-frames-omitted-silently](bugs/merging/late-frames-omitted-silently.md): `merge` and the frame table omitted late frames without a warning
 - [merge-counts-import-twice](bugs/merging/merge-counts-import-twice.md): `merge` counted a run and its import twice
@@ -518,8 +541,10 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [hung-disk-delays-frames](bugs/receivers/hung-disk-delays-frames.md): One hung disk delayed frames by 20 s with two failure domains
 - [hung-disk-holds-buffer-pool](bugs/receivers/hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
 - [hung-disk-starves-repair](bugs/receivers/hung-disk-starves-repair.md): Records on a hung disk stalled the repair of the receiver's other disks
+- [idle-threads-were-kept](bugs/receivers/idle-threads-were-kept.md): A receiver grew by 20 MB an hour
 - [late-mount-after-disk-migration](bugs/receivers/late-mount-after-disk-migration.md): After a move to a drive, frames were written below its late mount
 - [late-mounts-erase-repeat](bugs/receivers/late-mounts-erase-repeat.md): Late mounts erased frames that were sent again
+- [lost-peers-are-dialed-for-ever](bugs/receivers/lost-peers-are-dialed-for-ever.md): A receiver dialed each lost peer for ever
 - [old-absent-disk-blocks](bugs/receivers/old-absent-disk-blocks.md): A disk that had left long before blocked seals, deletions and adoption
 - [old-drive-hides-accepted-copy](bugs/receivers/old-drive-hides-accepted-copy.md): An old drive hid its accepted copy
 - [path-drops-large-packets](bugs/receivers/path-drops-large-packets.md): No wedge completed over a path that dropped only large packets
@@ -544,9 +569,11 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [added-registry-nodes-unknown](bugs/registry/added-registry-nodes-unknown.md): Running receivers never connected to added registry nodes
 - [blocked-log](bugs/registry/blocked-log.md): A blocked or closed log stopped workers, the gateway and the registry
 - [buffered-frames-called-missing](bugs/registry/buffered-frames-called-missing.md): After `finish`, a live sender's buffered frames were missing, and the run was drained
+- [busy-coordinator-causes-a-storm-of-routes](bugs/registry/busy-coordinator-causes-a-storm-of-routes.md): A busy coordinator made its clients change routes, until it answered nobody
 - [claims-depose-coordinator](bugs/registry/claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [corrupt-database-blocks-restart](bugs/registry/corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
 - [drain-passes-over-every-series](bugs/registry/drain-passes-over-every-series.md): A drain blocked a coordinator that kept 10,000 runs
+- [dropped-copy-counts-as-a-loss](bugs/registry/dropped-copy-counts-as-a-loss.md): A healthy stream warned "Counting copies"
 - [empty-member-list-ends-guard](bugs/registry/empty-member-list-ends-guard.md): An empty member list ended a registry node
 - [empty-voter-omits-learner](bugs/registry/empty-voter-omits-learner.md): The registry stayed down after a power loss during a rejoin, plus one lost disk
 - [exclusions-split-from-their-run](bugs/registry/exclusions-split-from-their-run.md): A takeover could start a reprocessed run without its non-hits
@@ -584,6 +611,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [unbounded-queues-of-the-coordinator](bugs/registry/unbounded-queues-of-the-coordinator.md): The coordinator's queues had limits only for each connection
 - [unchecked-message-headers](bugs/registry/unchecked-message-headers.md): One flipped bit in a message lost an acknowledged frame
 - [unchecked-registry-records](bugs/registry/unchecked-registry-records.md): One flipped bit in one etcd database gave a wedge a second result
+- [unreported-frames-counted-for-each-sync](bugs/registry/unreported-frames-counted-for-each-sync.md): Each sync counted the unreported frames of every silent sender
 - [wedges-wait-for-operator](bugs/registry/wedges-wait-for-operator.md): Three kinds of wedge with saved frames wait for an operator
 
 ## Bugs: restore
@@ -602,6 +630,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deleted-run-takes-the-name](bugs/restore/deleted-run-takes-the-name.md): A deleted stage or reprocessed run took the live run's directory
 - [deletion-hides-unadopted-run](bugs/restore/deletion-hides-unadopted-run.md): The deletion of a later run kept an unadopted run from returning
 - [export-drops-exclusions](bugs/restore/export-drops-exclusions.md): The export dropped exclusions, and kept a pause that had ended
+- [export-drops-initial-pause](bugs/restore/export-drops-initial-pause.md): `export cluster` dropped the pause with which a gateway had created a run
 - [export-fails-for-good](bugs/restore/export-fails-for-good.md): `export cluster` failed for good, and could export a refused call
 - [export-hides-failed-disks](bugs/restore/export-hides-failed-disks.md): A disk that failed during an export or a purge counted as empty
 - [export-skips-added-receivers](bugs/restore/export-skips-added-receivers.md): `export cluster` skipped receivers that its cluster file lacked
@@ -611,6 +640,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [forgotten-run-reported-as-deleted](bugs/restore/forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
 - [import-hides-what-a-migration-could-not-know](bugs/restore/import-hides-what-a-migration-could-not-know.md): An import said nothing of what a migration could not know
 - [import-takes-stage-from-older-export](bugs/restore/import-takes-stage-from-older-export.md): An import took a stage from an older export
+- [inherited-label-stayed-outdated](bugs/restore/inherited-label-stayed-outdated.md): A recovered stage kept a label that its parent had corrected
 - [interrupted-restore](bugs/restore/interrupted-restore.md): An interrupted restore left an empty registry in service
 - [merge-keeps-forgotten-results](bugs/restore/merge-keeps-forgotten-results.md): `merge --follow` ended with results that a restore had forgotten
 - [newer-dump-excludes-later-frames](bugs/restore/newer-dump-excludes-later-frames.md): A newer dump erased or hid frames that were sent after the restore of an older one
@@ -620,6 +650,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [older-state-replaces-newer-manifest](bugs/restore/older-state-replaces-newer-manifest.md): An older state replaced a newer manifest
 - [only-record-of-a-registry-hidden](bugs/restore/only-record-of-a-registry-hidden.md): Three commands hid or destroyed the only record of a registry
 - [outdated-disk-passes-after-reset](bugs/restore/outdated-disk-passes-after-reset.md): After a reset, outdated files passed for a receiver's disk
+- [pause-on-the-receivers-was-not-exported](bugs/restore/pause-on-the-receivers-was-not-exported.md): `export cluster` ignored a pause that a gateway had stored on the receivers
 - [purge-accepts-unnamed-directory](bugs/restore/purge-accepts-unnamed-directory.md): The purge took `unnamed-ID/` for the copy of a named run
 - [recorded-loss-erased](bugs/restore/recorded-loss-erased.md): The export and the import erased a recorded loss
 - [recovered-run-attachments](bugs/restore/recovered-run-attachments.md): A recovered run got another run's geometry
@@ -628,6 +659,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repeated-deletion-of-a-partly-archived-run](bugs/restore/repeated-deletion-of-a-partly-archived-run.md): Repeating the deletion of a partly archived run removed the frames that the archive lacked
 - [repeated-deletion-removes-shared-frames](bugs/restore/repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
 - [repeated-deletion-trusts-the-dump](bugs/restore/repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory
+- [reprocessed-run-lost-its-exclusions](bugs/restore/reprocessed-run-lost-its-exclusions.md): A run that was reprocessed after the dump was recovered without its exclusions
 - [restore-after-directory-change](bugs/restore/restore-after-directory-change.md): A restore soon after a change of `DIR` omitted what the old archive held
 - [restore-awaits-moved-disks](bugs/restore/restore-awaits-moved-disks.md): A restore awaits disks whose replacements were accepted before the dump
 - [restore-denied-released-frames](bugs/restore/restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
@@ -687,6 +719,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: tests
 
+- [foreign-client-takes-detector-messages](bugs/tests/foreign-client-takes-detector-messages.md): Any TCP client could take half of a test detector's messages
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
 - [mutation-needs-hundreds-of-seeds](bugs/tests/mutation-needs-hundreds-of-seeds.md): Two mutations of the simulation took hundreds of seeds to show
@@ -714,6 +747,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [example-marks-no-hits](bugs/workers/example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
 - [failure-hides-no-workers](bugs/workers/failure-hides-no-workers.md): One failure hid that a run had no workers
 - [generated-script-marks-run](bugs/workers/generated-script-marks-run.md): A job script that a Python processor wrote for each wedge marked every run as mixed code
+- [hits-from-a-list-selected-nothing](bugs/workers/hits-from-a-list-selected-nothing.md): Hits that a processor marked without reading a frame selected nothing
 - [hung-scratch-disk](bugs/workers/hung-scratch-disk.md): A worker with a hung scratch disk renewed its lease for ever
 - [idle-claims-starve-other-fingerprint](bugs/workers/idle-claims-starve-other-fingerprint.md): Expiring claims of one fingerprint starved the claims of another
 - [idle-claims-starve-other-processor](bugs/workers/idle-claims-starve-other-processor.md): Expiring claims of one processor starved the claims of another
@@ -728,6 +762,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [packages-and-programs-mixed-results](bugs/workers/packages-and-programs-mixed-results.md): Two versions of a package or program mixed unnoticed, and two kinds of program were refused for ever
 - [peakfinder-calls-spots-non-hits](bugs/workers/peakfinder-calls-spots-non-hits.md): `peakfinder` took saturated, dense and faint spots for blank frames
 - [peakfinder-false-peaks](bugs/workers/peakfinder-false-peaks.md): Hot pixels and cut spots made false hits
+- [peakfinder-guessed-defects](bugs/workers/peakfinder-guessed-defects.md): `peakfinder` took spots for defects without evidence, and an offset for photons
 - [prefetch-timeout-under-gil](bugs/workers/prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
 - [program-failures-counted-as-non-hits](bugs/workers/program-failures-counted-as-non-hits.md): Some failures of CrystFEL and DIALS counted as non-hits or as unindexable
 - [removed-scratch-directory](bugs/workers/removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
