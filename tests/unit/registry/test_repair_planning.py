@@ -3,6 +3,8 @@
 import statistics
 
 from tests.unit.registry.repair_model import RepairModel
+from wedgeline.protocol import control
+from wedgeline.protocol.records import ObjectPointer
 from wedgeline.registry.replicas import copying
 
 FRAME_SIZE = 1_600_000
@@ -43,3 +45,19 @@ def test_slowest_source_is_busy_throughout_and_is_not_flooded_at_the_end():
     limit_seconds, finish_seconds = run_repair(model, count_tasks_of_slowest_source)
     assert max(finish_seconds) < 1.1 * limit_seconds
     assert max(task_counts) <= copying.MAX_SOURCE_TASK_COUNT
+
+
+def test_metadata_that_waits_for_a_full_receiver_does_not_slow_second_copies():
+    model = RepairModel([100e6] * 6, 3000, FRAME_SIZE, sender_count=1)
+    model.harness.receivers[5].free_bytes = 0
+    for index in range(300):
+        reservation = model.admin.call(control.ReserveRun(f"short-{index}", 1))
+        pointer = ObjectPointer.create(reservation.run_id, reservation.object_ids[0], b"geometry")
+        for receiver in model.harness.receivers[:5]:
+            receiver.store_rows(pointer.series, [pointer.row])
+        model.admin.call(control.CreateRun(reservation.run_id, f"short-{index}", None, 10, b"{}", {"a": pointer}))
+    while model.locations.count_unassessed_records():
+        model.advance_time()
+    limit_seconds, finish_seconds = run_repair(model)
+    assert len(model.locations.metadata_below_target) >= 300
+    assert max(finish_seconds) < 1.25 * limit_seconds + 4

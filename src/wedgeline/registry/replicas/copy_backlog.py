@@ -19,9 +19,10 @@ MAX_SCAN_SERIES_COUNT = 128
 
 
 class CopyBacklog:
-    def __init__(self, locations: Locations, assigned: Inventory) -> None:
-        """`assigned` holds the records of the running tasks."""
+    def __init__(self, locations: Locations, records: Inventory, assigned: Inventory) -> None:
+        """`records` is one of the assessments of `locations`, and `assigned` holds the records of the running tasks."""
         self._locations = locations
+        self._records = records
         self._assigned = assigned
         self.series_by_source: dict[Receiver, OrderedDict[Series, None]] = {}  # No value is empty.
         self._unscanned_series: list[Series] = []
@@ -34,7 +35,7 @@ class CopyBacklog:
         self._scan_time, locations = now + SCAN_INTERVAL, self._locations
         remaining_count = min(max(SCAN_BUDGET // len(locations.receivers), 1), MAX_SCAN_SERIES_COUNT)
         if not self._unscanned_series:
-            self._unscanned_series = [*locations.repairable, *locations.metadata_below_target][::-1]
+            self._unscanned_series = list(reversed(self._records))
         while self._unscanned_series and remaining_count:
             series, remaining_count = self._unscanned_series.pop(), remaining_count - 1
             if numbers := self._select_unassigned(series, None):
@@ -49,26 +50,25 @@ class CopyBacklog:
             queue[series] = None
             queue.move_to_end(series, last=series.holds_frames)
 
-    def take_entry(self, source: Receiver) -> tuple[Series, BitMap]:
+    def find_next_records(self, source: Receiver) -> tuple[Series, BitMap]:
         """Return the next series of `source`, and its records there that need a task.
 
-        The entry is removed if there are none, and otherwise goes last.
+        The entry is removed if there are none. Otherwise it stays first until `postpone_entry`.
         """
         queue = self.series_by_source[source]
         series = next(iter(queue))
         if source.is_up and (numbers := self._select_unassigned(series, source.inventory.get(series, BitMap()))):
-            queue.move_to_end(series)
             return series, numbers
         del queue[series]
         if not (queue and source.is_up):
             del self.series_by_source[source]
         return series, BitMap()
 
+    def postpone_entry(self, source: Receiver, series: Series) -> None:
+        self.series_by_source[source].move_to_end(series)
+
     def _select_unassigned(self, series: Series, held: BitMap | None) -> BitMap:
-        """Return the records of `series` below their target that have no task. None for `held` selects all of them."""
-        locations, numbers = self._locations, BitMap()
-        for inventory in (locations.repairable, locations.metadata_below_target):
-            if series in inventory:
-                numbers |= inventory[series] if held is None else inventory[series] & held
-        numbers -= self._assigned.get(series, BitMap())
-        return locations.select_assessed(series, numbers) if numbers else numbers
+        """Return the records of `series` that have no task. None for `held` selects all of them."""
+        numbers = self._records.get(series, BitMap())
+        numbers = (numbers if held is None else numbers & held) - self._assigned.get(series, BitMap())
+        return self._locations.select_assessed(series, numbers) if numbers else numbers

@@ -85,7 +85,11 @@ class CopyPlanner:
         self._source_loads: Counter[str] = Counter()
         # This maps a source and a target to the end time of their backoff and their failure count.
         self._backoffs: dict[tuple[str, str], tuple[float, int]] = {}
-        self._backlog = CopyBacklog(state.locations, self._assigned)
+        # Further copies of metadata can wait for a full receiver for ever, so second copies have their own queues.
+        self._backlogs = [
+            CopyBacklog(state.locations, records, self._assigned)
+            for records in (state.locations.repairable, state.locations.metadata_below_target)
+        ]
         self._random = random.Random(0)
         self._target_rates: defaultdict[str, RateMeter] = defaultdict(RateMeter)
         # This maps the name of each target that runs a copy to its latest progress.
@@ -113,7 +117,7 @@ class CopyPlanner:
                 self._target_rates[target.info.name].add_amount(clock.monotonic, task.byte_count)
                 self._backoffs.pop(pair, None)
                 continue
-            self._backlog.add_entry(task.source, task.series)
+            self._backlogs[0].add_entry(task.source, task.series)
             if end_time <= clock.service:
                 backoff = compute_backoff(failure_count + 1, INITIAL_BACKOFF, MAX_BACKOFF)
                 self._backoffs[pair] = (clock.service + backoff, failure_count + 1)
@@ -150,8 +154,10 @@ class CopyPlanner:
         if not target.is_writable or self._is_stalled(target):
             return []
         locations, clock = self._state.locations, self._state.clock
-        self._backlog.advance_scan(clock.service)
-        if not (self._backlog.series_by_source or any(unclaimed_records)):
+        for backlog in self._backlogs:
+            backlog.advance_scan(clock.service)
+        backlogs = [backlog for backlog in self._backlogs if backlog.series_by_source]
+        if not (backlogs or any(unclaimed_records)):
             return []
         self.tasks.setdefault(target.info.name, {})
         rate = self._target_rates[target.info.name].get_rate(clock.monotonic)
@@ -162,8 +168,9 @@ class CopyPlanner:
             if unassigned := numbers - self._assigned.get(series, BitMap()):
                 sources = [source for source in locations.receivers.values() if series in source.inventory]
                 self._plan_unclaimed(plan, series, unassigned, sources)
-        if self._accepts_task(plan) and not self._is_inventory_awaited():
-            self._plan_backlog(plan)
+        for backlog in backlogs:
+            if self._accepts_task(plan) and not self._is_inventory_awaited():
+                self._plan_backlog(plan, backlog)
         return plan.copies
 
     def _is_inventory_awaited(self) -> bool:
@@ -200,23 +207,26 @@ class CopyPlanner:
             if not (self._is_available(source, plan.target) and self._plan_task(plan, source, series, unassigned)):
                 sources.remove(source)
 
-    def _plan_backlog(self, plan: TargetPlan) -> None:
+    def _plan_backlog(self, plan: TargetPlan, backlog: CopyBacklog) -> None:
         """The sample and the number of attempts are random, so that no entry that `plan` cannot use hides another."""
-        backlog = self._backlog.series_by_source
-        candidates = list(backlog)
+        queues = backlog.series_by_source
+        candidates = list(queues)
         sources: list[Receiver] = []
         while candidates and len(sources) < SOURCE_SAMPLE_SIZE:
             if self._is_available(source := candidates.pop(self._random.randrange(len(candidates))), plan.target):
                 sources.append(source)
         attempt_limit = ATTEMPT_BUDGET // len(self._state.locations.receivers) // SOURCE_SAMPLE_SIZE
         attempt_counts = {
-            source: min(len(backlog[source]), attempt_limit + self._random.randint(1, 2)) for source in sources
+            source: min(len(queues[source]), attempt_limit + self._random.randint(1, 2)) for source in sources
         }
         while attempt_counts and self._accepts_task(plan):
             source = min(attempt_counts, key=self._rank_source)
-            series, numbers = self._backlog.take_entry(source)
-            attempt_counts[source] -= not (numbers and self._plan_task(plan, source, series, numbers))
-            if not (attempt_counts[source] and source in backlog and self._is_available(source, plan.target)):
+            series, numbers = backlog.find_next_records(source)
+            if not (numbers and self._plan_task(plan, source, series, numbers)):
+                attempt_counts[source] -= 1
+                if numbers:
+                    backlog.postpone_entry(source, series)
+            if not (attempt_counts[source] and source in queues and self._is_available(source, plan.target)):
                 del attempt_counts[source]
 
     def _plan_task(self, plan: TargetPlan, source: Receiver, series: Series, numbers: BitMap) -> bool:
