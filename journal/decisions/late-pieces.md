@@ -86,3 +86,39 @@ On VM 2, an image takes 750 microseconds at the peak: 325 to encode, 75 to join,
 The copy into the socket was the third pass over memory. `vmsplice` had [lost earlier](../measurements/tcp-tuning.md) because each call released the GIL, but a stream's thread no longer has it. With splicing, on VM 2, 1,011 frames/s became the 1,097 that were offered,
 and the sender's 0.73 core-s/GB became 0.36. The socket now refers to the caller's pages, so a payload stays alive until its receiver has answered, and a connection that ends earlier discards its unsent bytes. Where pipes or `vmsplice` are unavailable, the thread copies as before.
 
+## Final figures
+
+Runs alternate with version 0.4.2. VM 6 was slower than the earlier ones. Its virtual CPUs waited for the host for 112 s in the first run of 0.4.2, and for 24 s in the first run of the new code, so that pair favors the new code.
+
+| VM 6, images/s | Version 0.4.2 | Now | Aim |
+|---|---|---|---|
+| 1,100 offered | 812; 1,041; 1,070, for 30 s. None held | 1,096; 1,100; 1,100; 1,100; 1,100, for 60 s. All held | Five of five: met |
+| The peak for 5 s | 783; 1,005; 1,037 | 1,026; 1,174; 1,234 | |
+| The peak with a tenth taken | 356; 529; 422 | 914; 1,026; 1,010 | |
+| That loss; the probe's loss in the same runs | 55%, 47%, 59%; 7%, 6%, 2% | 11%, 13%, 18%; -5%, 3%, 9% | At most 5 points more: **missed** |
+| 1,250 offered | | 1,069; 1,137; 1,191. None held | 2,200 hold: **missed** |
+
+| VM 5, no workers, per second | Version 0.4.2 | Now |
+|---|---|---|
+| 1,100 `bytes` of 9 MB offered for 10 s, and the number refused | 1,024, 310; 960, 963; 994, 605 | 1,098; 1,099; 1,098, and none refused |
+| 1,100 arrays offered for 6 s | 588; 773; 798 | 778; 832; 741: **missed** |
+| Images of 8 kB | 9,464; 11,061; 11,220 | 9,397; 11,472; 9,629 |
+| Images of 131 kB | 3,647; 3,978; 4,214 | 3,757; 3,863; 3,959 |
+| Images of 524 kB | 2,735; 2,943; 3,252 | 2,714; 3,052; 2,937 |
+| Images of 2.1 MB | 2,056; 2,593; 2,653 | 2,745; 3,271; 3,012 |
+
+| VM 6, `experiments.late_pieces`, one run: milliseconds for each image, and of CPU time | Quiet | A tenth taken | Half taken |
+|---|---|---|---|
+| Repeating | 0.33, 4.0 | 0.46, 5.0 | 1.29, 7.1 |
+| Waiting | 0.32, 3.8 | 0.57, 5.6 | 2.07, 9.7 |
+| Encoding copies on eight Python threads | 0.78, 11.4 | 0.87, 10.4 | 1.38, 7.5 |
+
+In that one run, without a cluster, repeating lost 28% for a tenth, far more than on machine L before the join moved into the encoding job. A late piece now costs the timeout of the join and a second job. The two joins were compared
+only with a cluster, on VM 4, where with a tenth taken they gave 1,012; 1,077; 1,021 apart and 1,056; 1,110; 973 together.
+
+## What stands in the way
+
+- **The loss for a tenth.** The caller is one serial thread, so it loses the whole tenth, and also the time for which the GIL's holder is preempted. The probe is bound by memory, has idle cores, and loses less than the tenth.
+- **2,200 images/s** leave 0.45 ms for each. The caller must have read the array before it returns, which takes 0.3 ms at the 30 GB/s of these VMs, and Python and the GIL take 0.35 ms more.
+- **Arrays.** The copy takes 0.35 ms, and the sender's loop needs the GIL for 0.5 to 0.6 ms for each frame of 9 MB, since each is a batch. A profile shows that time spread over the whole interpreter. Larger batches, or a loop without the GIL, would be needed.
+- **Memory that Python does not own** still makes the caller wait.
