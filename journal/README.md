@@ -290,6 +290,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 - [bluesky-labels-and-waits](bugs/clients/bluesky-labels-and-waits.md): The Bluesky device labelled runs with offsets, and withdrew settings in transit
 - [bluesky-prepare-fails-the-plan](bugs/clients/bluesky-prepare-fails-the-plan.md): The Bluesky device failed plans that it should have continued
+- [bursts-cause-resends](bugs/clients/bursts-cause-resends.md): Bursts of uneven frames cause resends without a fault
 - [calls-after-main-thread](bugs/clients/calls-after-main-thread.md): Reads and commits failed once the main thread had ended
 - [close-during-finalization-hangs](bugs/clients/close-during-finalization-hangs.md): Closing a sender during the interpreter's exit blocked for ever
 - [close-in-handler-during-image-copy](bugs/clients/close-in-handler-during-image-copy.md): `close` in a signal handler waited for ever during `send_image`
@@ -583,6 +584,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [forced-finish-exceeds-transaction](bugs/registry/forced-finish-exceeds-transaction.md): `finish --force` with 4,096 partitions exceeded etcd's limit on operations
 - [full-assessment-causes-takeovers](bugs/registry/full-assessment-causes-takeovers.md): With 192 receivers and 16 senders, each takeover caused the next
 - [full-directory-blocks-registry-state](bugs/registry/full-directory-blocks-registry-state.md): One full directory kept the registry's state from a receiver's other directories
+- [full-receiver-starved-repair](bugs/registry/full-receiver-starved-repair.md): Metadata that waited for a full receiver slowed every repair
 - [hidden-errors-and-growth](bugs/registry/hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [high-frame-numbers-cause-takeovers](bugs/registry/high-frame-numbers-cause-takeovers.md): Frame numbers near 2^28 and one absent sender caused takeovers
 - [hits-only-runs-block-takeover](bugs/registry/hits-only-runs-block-takeover.md): Kept hits-only runs of one-frame wedges stopped the registry for good

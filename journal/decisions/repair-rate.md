@@ -83,3 +83,12 @@ on a real disk, for source and target together. No single waste showed, and noth
 - On busy hosts, repair gets half of the spare link. The outbound window is at its minimum there, because bursts of frames raise the round trip by more than its target of 20 ms.
 - A reader that has a backlog from a sender's first frame on keeps the unloaded delay from being measured. The trials of the gate then apply, as before.
 - Targets can end up to 5 s apart, which shows in a repair of a few seconds.
+
+## The cost for small frames
+
+`benchmarks.write_read worker wedgeline --gigabytes 1.5`, four alternating runs on a fresh VM, with every change since 01c51ec2. The host was contended during the last pair. There is no difference beyond the noise.
+
+| Frames/s of 20 kB | 01c51ec2 | 59632af4 |
+|---|---|---|
+| `wedgeline worker` | 71,300; 71,400; 78,700; 78,100 | 80,200; 76,900; 69,700; 52,000 |
+| `claim_wedge` | 42,400; 40,000; 37,300; 27,400 | 40,900; 40,800; 39,900; 30,600 |

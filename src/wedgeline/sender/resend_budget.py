@@ -8,6 +8,7 @@ So a timeout of a given length can add a debt only while it has none, apart from
 its first late answer came. The spurious resends therefore exceed the earnings by at most `INITIAL_BALANCE` and one
 window of batches for each doubling, whatever the distribution of the delays. A receiver that has died never answers,
 so it costs nothing here. Neither does a silence that is longer than the longest timeout: that resend was needed.
+The bound does not hold while the failover policy suspends the doubling because the sender's buffer is short.
 
 See journal/decisions/spurious-failovers.md.
 """

@@ -105,6 +105,15 @@ def test_new_archive_in_an_empty_local_directory_is_unconfirmed(mount_point, mou
     assert destination.describe_unconfirmed_mount() == ""
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file makes a mount point pass for a local archive")
+def test_new_archive_on_a_mount_point_that_holds_a_file_is_unconfirmed(mount_point):
+    mounts.MOUNTS_PATH.write_text("")
+    (parent := mount_point.with_name("unmounted")).mkdir()
+    (parent / "NOT_MOUNTED").touch()
+    marker_id = open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
+    assert Destination(parent / "beamtime", marker_id).describe_unconfirmed_mount()
+
+
 def test_job_notices_that_the_path_leads_to_a_copy(tmp_path):
     options = open_archive(CLIENT, path := tmp_path / "archive", False, True).options
     destination = Destination(path, options.marker_id, marker_inode=options.marker_inode)

@@ -24,3 +24,21 @@ def test_fault_at_ninety_percent_of_the_remaining_links_causes_no_gap(fault):
     figures = Model(dataclasses.replace(SHAPES["six-busy"], fault=fault, fault_seconds=5, seconds=10)).measure_figures()
     assert figures["gaps"] == 0
     assert figures["extra_sent_share"] < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst that fills the sender's link causes timeouts")
+def test_bursts_of_uneven_frames_cost_less_than_two_percent_of_resent_bytes():
+    shape = dataclasses.replace(
+        SHAPES["many-busy"],
+        sender_count=2,
+        receiver_count=24,
+        frame_rate=137.5,
+        frame_size=2_900_000,
+        size_sigma=1.3,
+        burst_size=275,
+        stripe_size=1,
+        buffer_seconds=5.0,
+        sender_link_rate=0.45e9,
+        seconds=20.0,
+    )
+    assert Model(shape).measure_figures()["extra_sent_share"] < 0.02
