@@ -166,6 +166,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [scale](measurements/scale.md): Scale
 - [shift-with-disk-errors](measurements/shift-with-disk-errors.md): A shift with `--keep hits --release`, disk errors and kills
 - [six-receivers](measurements/six-receivers.md): Six receivers on their own hosts
+- [small-frames-after-the-failover-changes](measurements/small-frames-after-the-failover-changes.md): Small frames became 7% slower to send
 - [tail-latency](measurements/tail-latency.md): The slowest 1% of wedges, through failures and a storm of workers
 - [tcp-tuning](measurements/tcp-tuning.md): From 5 to 10 GB/s without a disk
 - [ten-thousand-workers](measurements/ten-thousand-workers.md): Ten thousand workers
