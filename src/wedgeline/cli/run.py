@@ -157,7 +157,8 @@ def finish_run(
     Parameters
     ----------
     frame_count
-        The number of frames that the detector took. It cannot be changed later.
+        The number of frames that the detector took. It is final, except that it grows to cover the frames of
+        partitions whose senders are still open.
         Default: one more than the highest frame that was sent, or the expected frame count if that is higher.
     stopped_early
         The expected frames after the highest one that was sent were never taken, so they are not gaps.
