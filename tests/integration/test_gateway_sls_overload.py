@@ -13,13 +13,27 @@ import pytest
 from tests.support import allocate_port, run_cli, wait_until
 from tests.support.gateway import manage_gateways
 from tests.support.sls import ScriptedPorts
-from wedgeline.gateway.sls.header import END_PREFIXES, parse_header
+from wedgeline.gateway.sls.header import parse_header
 from wedgeline.gateway.source import Source
-from wedgeline.gateway.zmtp import SUBSCRIBE, encode_subscription_change
+from wedgeline.gateway.zmtp import ALL_PREFIXES, SUBSCRIBE, encode_subscription_change
 from wedgeline.sender.pool import FramePool
+from wedgeline.synthetic.sls_stream import END_HEADER
 
 ORIGIN = 1001
 PIXELS = np.random.default_rng(0).integers(0, 0xFFFF, (512, 1024), "<u2")  # These 1 MiB are incompressible.
+# slsReceiver 10.1.0 has sent these two headers.
+IMAGE_HEADER = (
+    b'{"jsonversion":5, "bitmode":16, "fileIndex":0, "detshape":[1, 2], "shape":[1024, 512], "size":1048576, '
+    b'"acqIndex":%d, "frameIndex":0, "progress":1, "fname":"run", "data":1, "completeImage":1, "frameNumber":%d, '
+    b'"expLength":0, "packetNumber":128, "detSpec1":0, "timestamp":0, "modId":1234, "row":0, "column":0, "detSpec2":0, '
+    b'"detSpec3":0, "detSpec4":0, "detType":3, "version":2, "flipRows":0, "quad":0, "rx_roi":[0, 1023, 0, 511]}\n'
+)
+END_HEADER_OF_VERSION_10_1 = (
+    b'{"jsonversion":5, "bitmode":16, "fileIndex":0, "detshape":[1, 2], "shape":[1024, 512], "size":1048576, '
+    b'"acqIndex":0, "frameIndex":0, "progress":0, "fname":"run", "data":0, "completeImage":0, "frameNumber":0, '
+    b'"expLength":0, "packetNumber":0, "detSpec1":0, "timestamp":0, "modId":0, "row":0, "column":0, "detSpec2":0, '
+    b'"detSpec3":0, "detSpec4":0, "detType":0, "version":0, "flipRows":0, "quad":0, "rx_roi":[0, 1023, 0, 511]}\n'
+)
 
 
 class GatewayFixture:
@@ -108,8 +122,10 @@ def test_pieces_that_are_queued_for_a_paused_assembler_are_saved_when_it_resumes
     assert fixture.finish_acquisition(120).incomplete_frame_count == 0
 
 
-def test_suspended_reader_gets_only_end_messages_from_a_real_socket():
+@pytest.mark.parametrize("end_message", [END_HEADER, END_HEADER_OF_VERSION_10_1], ids=["10.0.1", "10.1.0"])
+def test_suspended_reader_gets_only_end_messages_from_a_real_socket(end_message):
     parts = queue.SimpleQueue()
+    end_prefixes = parse_header(IMAGE_HEADER % (1, 1)).list_end_prefixes()
     with ScriptedPorts((1, 1), 512) as ports:
         source = Source(
             ports.endpoints[0], FramePool(), lambda each: list(map(parts.put, each)), print, bool, SUBSCRIBE
@@ -117,11 +133,12 @@ def test_suspended_reader_gets_only_end_messages_from_a_real_socket():
         source.start()
         ports.wait_for_subscriptions(ports.endpoints)
         wait_until(lambda: source.is_connected)
-        for number, added, removed in ((1, END_PREFIXES, [b""]), (2, [b""], END_PREFIXES)):
-            source.send_bytes(encode_subscription_change(added, removed))
-            while ports.sockets[0].recv() != b"\0" + removed[-1]:
+        for number, old, new in ((1, ALL_PREFIXES, end_prefixes), (2, end_prefixes, ALL_PREFIXES)):
+            source.send_bytes(encode_subscription_change(old, new))
+            while ports.sockets[0].recv() != b"\0" + old[-1]:
                 pass
-            ports.send_acquisition([number])
+            ports.sockets[0].send_multipart([IMAGE_HEADER % (number, number), PIXELS])
+            ports.sockets[0].send(end_message)
         headers = [parse_header(parts.get(timeout=60)) for _ in range(2)]
         source.close()
     assert [header and header.frame_number for header in headers] == [None, 2]

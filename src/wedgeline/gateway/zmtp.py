@@ -51,11 +51,13 @@ PULL = Pattern(READY, ("PUSH",), 1 << 20, MAX_HEADER_SIZE)
 SUBSCRIBE = Pattern(
     _encode_command(b"READY", b"\x0bSocket-Type\0\0\0\x03SUB") + b"\0\x01\x01", ("PUB", "XPUB"), 1024, 1024
 )
+ALL_PREFIXES = (b"",)
 
 
-def encode_subscription_change(added_prefixes: Sequence[bytes], removed_prefixes: Sequence[bytes]) -> bytes:
+def encode_subscription_change(old_prefixes: Sequence[bytes], new_prefixes: Sequence[bytes]) -> bytes:
     """A PUB socket sends only the messages that begin with a subscribed prefix. Each has fewer than 255 bytes."""
-    bodies = [*(b"\x01" + prefix for prefix in added_prefixes), *(b"\0" + prefix for prefix in removed_prefixes)]
+    bodies = [b"\x01" + prefix for prefix in new_prefixes if prefix not in old_prefixes]
+    bodies += [b"\0" + prefix for prefix in old_prefixes if prefix not in new_prefixes]
     return b"".join(bytes([0, len(body)]) + body for body in bodies)
 
 

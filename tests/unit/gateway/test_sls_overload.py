@@ -21,7 +21,7 @@ READER_SIZE_LIMIT = 40  # This is 20 images, because `pixels` is a pair in the s
 class OverloadSimulation(Simulation):
     """`capacities` has each reader's highest rate, as a fraction of the frame rate.
 
-    Like a PUB socket, a port's queue drops images from when it is full until it is half empty.
+    A port's queue drops images from when it is full until it is half empty, unless `use_batched_credit` was called.
     """
 
     def __init__(self, capacities, high_water_mark=HIGH_WATER_MARK, reader_size_limit=READER_SIZE_LIMIT, **options):
@@ -30,9 +30,17 @@ class OverloadSimulation(Simulation):
         self._disconnected_ports = set()
         self.stalls = {}  # The reader of each of these ports encodes nothing between two times.
         self._backlogs, self._full_ports = [deque() for _ in capacities], set()
+        self._uncredited_counts = None
         for port, capacity in enumerate(capacities):
             self._readers[port].size_limit = reader_size_limit
             self.schedule(0, self._encode_image, port, PERIOD / capacity)
+
+    def use_batched_credit(self, high_water_mark):
+        """As in slsReceiver, a queue then regains the space of the images that were read only once per half of it."""
+        self._high_water_mark, port_count = high_water_mark, len(self._backlogs)
+        # After an earlier overload, the ports have read unequal numbers of images. That is the worst case.
+        self._uncredited_counts = [port * (high_water_mark // 2 // port_count) for port in range(port_count)]
+        return self
 
     def disconnect_port(self, port):
         self._disconnected_ports.add(port)
@@ -41,9 +49,10 @@ class OverloadSimulation(Simulation):
     def _receive_message(self, port, index, header):
         if port in self._disconnected_ports or (header and self._readers[port].shedder.is_suspended(self.now)):
             return
-        if len(backlog := self._backlogs[port]) >= self._high_water_mark:
+        backlog, counts = self._backlogs[port], self._uncredited_counts
+        if len(backlog) + (counts[port] if counts else 0) >= self._high_water_mark:
             self._full_ports.add(port)
-        elif 2 * len(backlog) <= self._high_water_mark:
+        elif counts or 2 * len(backlog) <= self._high_water_mark:
             self._full_ports.discard(port)
         if header is None or port not in self._full_ports:
             backlog.append((index, header))
@@ -53,6 +62,8 @@ class OverloadSimulation(Simulation):
 
     def _read_message(self, port):
         index, header = self._backlogs[port].popleft()
+        if counts := self._uncredited_counts:
+            counts[port] = (counts[port] + 1) % (self._high_water_mark // 2)
         if header:
             self._readers[port].shedder.lag_meter.record_arrival(header, self.now)
         super()._receive_message(port, index, header)
@@ -77,7 +88,8 @@ class OverloadSimulation(Simulation):
             for message in reader.shedder.collect_messages(reader.occupancy, self.now):
                 if isinstance(message, StartShedding):
                     for other_port, other in self._readers.items():
-                        self._send(("leader", other_port), other.shedder.start_shedding, has_time=True)
+                        arguments = self.now, message.queue_capacity
+                        self._send(("leader", other_port), other.shedder.start_shedding, *arguments)
                 else:
                     self.shed_counts[port] += message.shed_count
 
@@ -270,7 +282,55 @@ def test_shortage_of_cpu_time_costs_about_its_share_of_the_frames():
     assert whole_count >= 12_000  # Readers that did not receive the shed pieces could take 12,750.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The overflows before the shedding differ between ports")
 def test_brief_overload_costs_only_its_share_of_the_frames():
     whole_count, _ = SlowReceiveSimulation([0.8, 0.84, 0.88], receive_share=1).count_frames(6000)
     assert whole_count >= 4800
+
+
+def create_simulation(bottleneck, capacities):
+    if bottleneck == "network":
+        return SlowReceiveSimulation(capacities, receive_share=1)
+    return OverloadSimulation(capacities, reader_size_limit=256)
+
+
+@pytest.mark.parametrize("bottleneck", ["network", "encoders"])
+@pytest.mark.parametrize(("high_water_mark", "frame_count"), [(1000, 4000), (2000, 7000)])
+def test_backlog_that_stays_queued_offsets_the_overflows_before_the_shedding(bottleneck, high_water_mark, frame_count):
+    simulation = create_simulation(bottleneck, [0.7, 0.71, 0.72]).use_batched_credit(high_water_mark)
+    whole_count, _ = simulation.count_frames(frame_count)
+    assert whole_count >= 0.7 * frame_count - 150  # Without that backlog, 320 to 430 of the share are lost.
+
+
+@pytest.mark.parametrize("bottleneck", ["network", "encoders"])
+def test_overload_that_the_queues_absorb_loses_no_frame(bottleneck):
+    simulation = create_simulation(bottleneck, [0.6, 0.7]).use_batched_credit(4000)
+    assert simulation.count_frames(3000) == (3000, 0)
+
+
+def test_overflow_during_a_stall_starts_no_shedding_if_the_readers_are_fast_enough():
+    simulation = create_simulation("encoders", [1.05] * 2).use_batched_credit(1000)
+    simulation.stalls = dict.fromkeys(range(2), (0.5, 3.5))
+    whole_count, _ = simulation.count_frames(4000)
+    assert whole_count < 4000
+    assert simulation.shed_counts == [0, 0]
+
+
+def test_late_pieces_make_the_readers_give_up_the_backlog_that_they_keep():
+    shedder = LoadShedder()
+    shedder.start_shedding(0.0, queue_capacity=2000)
+    shedder.record_late_pieces()
+    assert shedder.collect_messages(0.5, 0.1) == [StartShedding(queue_capacity=0)]
+    shedder.record_late_pieces()
+    assert shedder.collect_messages(0.5, 0.2) == []
+
+
+@pytest.mark.parametrize(("gap_interval", "is_overflow"), [(500, True), (300, False), (800, False)])
+def test_short_gaps_start_shedding_only_if_one_queue_length_is_between_them(gap_interval, is_overflow):
+    """The reader is 1% slower than the detector, and its lag is 500 frames from its second image on."""
+    port, number = PortState(lambda event: None), 0
+    for index in range(2000):
+        number += 1 + (gap_interval // 100 if index % gap_interval == 0 else 0)
+        header = parse_header(encode_header(Layout(1, 1, 512), 0, number, 1, timestamp=number * 10_000))
+        port.shedder.lag_meter.record_arrival(header, now := 0.5 + index * 0.00101 if index else number / 1000)
+        port.add_image(ImageReceived(header, b""))
+    assert any(isinstance(each, StartShedding) for each in port.shedder.collect_messages(0.0, now)) == is_overflow

@@ -1,7 +1,7 @@
 """Parses the messages of one port of slsReceiver. No I/O.
 
 An image is a JSON header and then the pixels of that port, which are one *piece* of a frame. The end of an acquisition
-is a header alone, with `data` 0 and no other information.
+is a header alone, with `data` 0 and no frame count.
 """
 
 import contextlib
@@ -28,8 +28,8 @@ ROWS_PER_PACKET = 4
 MAX_MODULE_COUNT = 64
 MAX_HEADER_SIZE = 64 << 10
 PROGRESS_DIGIT_COUNT = 6
-# An end message begins with one of these, in slsDetectorPackage 6 to 10. No image's header does.
-END_PREFIXES = (b'{"jsonversion":4, "bitmode":0', b'{"jsonversion":5, "bitmode":0')
+# An end message begins with one of these, in slsDetectorPackage 6 to 10.0. No image's header does.
+_BLANK_END_PREFIXES = (b'{"jsonversion":4, "bitmode":0', b'{"jsonversion":5, "bitmode":0')
 # slsReceiver does not escape these texts, which users choose, so they are not JSON.
 _FILE_NAME = re.compile(rb'"fname":".*?", (?="data":)', re.DOTALL)
 _PARAMETERS = re.compile(rb', "addJsonHeader": \{"(.*)" \} (?=, "rx_roi"|\}\s*$)', re.DOTALL)
@@ -98,6 +98,17 @@ class Header(msgspec.Struct, rename="camel", kw_only=True):
     @property
     def port_index(self) -> int:
         return self.column * self.detshape[1] + self.row
+
+    def list_end_prefixes(self) -> tuple[bytes, ...]:
+        """Return the prefixes of which one matches the end message of this image's acquisition, and none an image.
+
+        From slsDetectorPackage 10.1 on, the first field in which that message differs from an image is `acqIndex`.
+        """
+        prefix = (
+            f'{{"jsonversion":5, "bitmode":{self.bitmode}, "fileIndex":{self.file_index}, '
+            f'"detshape":{list(self.detshape)}, "shape":{list(self.shape)}, "size":{self.size}, "acqIndex":0,'
+        )
+        return *_BLANK_END_PREFIXES, prefix.encode()
 
     def find_armed_counts(self) -> tuple[int, int] | None:
         """Return the lowest and the highest armed number of frames that agree with the rounded `progress`."""

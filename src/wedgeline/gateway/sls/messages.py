@@ -15,7 +15,7 @@ from wedgeline.gateway.sls.header import Layout
 from wedgeline.protocol.messages import Failure, Message
 
 STRIPE_SIZE = 10  # This many consecutive frames go to one assembler.
-MIN_OVERFLOW_FRAME_COUNT = 10  # A full queue of slsReceiver drops images until it is half empty.
+MIN_OVERFLOW_FRAME_COUNT = 10  # A shorter gap in a port's frame numbers may be due to lost packets.
 SIDE_NUMBER = -1  # This acquisition number has the route of the pieces that join no frame.
 LATE_REASON = "it arrived after its frame was complete"
 
@@ -103,6 +103,8 @@ class PortsLate(link.ReplaceableMessage, frozen=True):
 
 class StartShedding(link.ReplaceableMessage, frozen=True):
     """A reader sends it, and the leader forwards it to all. `shedding.py` has the rules."""
+
+    queue_capacity: int = 0  # slsReceiver always has space for this many images. With 0, the readers keep no backlog.
 
 
 class JoinAsAssembler(Message, frozen=True):

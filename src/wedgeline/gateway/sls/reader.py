@@ -20,7 +20,7 @@ from wedgeline.gateway.probe_reporter import ProbeReporter
 from wedgeline.gateway.processes import RESTART_DELAY, LeaderAddress, connect_to_leader
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.encoding import MAX_BLOCKS_SIZE, PieceEncoder
-from wedgeline.gateway.sls.header import END_PREFIXES, EndReceived, ImageReceived, PortParser
+from wedgeline.gateway.sls.header import EndReceived, ImageReceived, PortParser
 from wedgeline.gateway.sls.port import AssignedImage, PortState, Segment
 from wedgeline.gateway.source import Source, drain_sources
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -84,7 +84,8 @@ class Reader:
         # An assembler that joins later needs these latest watermarks of the open acquisitions, to raise its floors.
         self._watermarks: dict[int, messages.Watermark] = {}
         self._watermark_delay = self._status_time = self._next_warning_time = 0.0
-        self._is_stopping = self._is_suspended = False
+        self._is_stopping = False
+        self._subscribed_prefixes: tuple[bytes, ...] = zmtp.ALL_PREFIXES
 
     def stop(self) -> None:
         self._is_stopping = True
@@ -152,7 +153,7 @@ class Reader:
                 case messages.PortsLate():
                     self._port.shedder.record_late_pieces()
                 case messages.StartShedding():
-                    self._port.shedder.start_shedding(time.monotonic())
+                    self._port.shedder.start_shedding(time.monotonic(), message.queue_capacity)
                     fields = {"event": "shedding_started", "endpoint": self._source.endpoint}
                     logger.warning("a port loses images: this reader sheds pieces while it is behind", extra=fields)
                 case link.ProbeQueue(number):
@@ -179,10 +180,12 @@ class Reader:
 
     def _update_subscription(self, now: float) -> None:
         """The caller holds the lock. A suspended reader still gets the end messages."""
-        if (is_suspended := self._port.shedder.is_suspended(now)) != self._is_suspended:
-            self._is_suspended = is_suspended
-            added, removed = (END_PREFIXES, (b"",)) if is_suspended else ((b"",), END_PREFIXES)
-            self._source.send_bytes(zmtp.encode_subscription_change(added, removed))
+        shedder, subscribed = self._port.shedder, self._subscribed_prefixes
+        header = shedder.lag_meter.latest_header
+        prefixes = header.list_end_prefixes() if header and shedder.is_suspended(now) else zmtp.ALL_PREFIXES
+        if prefixes != subscribed:
+            self._subscribed_prefixes = prefixes
+            self._source.send_bytes(zmtp.encode_subscription_change(subscribed, prefixes))
 
     def _handle_loss(self, size: int, error: str) -> None:
         self._parser.reset()

@@ -11,14 +11,19 @@ Rules:
   arrive until that is no longer so.
 - It is also behind while its lag exceeds `MAX_LAG`. It then lacks the CPU time or the bandwidth even to receive the
   images, so it *suspends* its subscription when the detector begins a period, and slsReceiver does not send them. The
-  suspension covers `CATCH_UP_SHARE` of the backlog beyond `MAX_LAG`, and ends well before the armed count. If no image
-  arrives for half of it, there was no backlog, whatever the timestamps say, and the lag is measured anew.
-- No reader sheds before one that is behind has lost pieces, because the queues can absorb a stall, and a sender that
-  waits for its reader loses nothing. That takes two overflows in slsReceiver, since one stall can cause one, or a piece
-  that has arrived after an assembler evicted its frame.
-- That reader requests shedding from all readers, so that those with a backlog discard it at the same frames.
+  suspension covers `CATCH_UP_SHARE` of the excess backlog, and ends well before the armed count. If no image arrives
+  for half of it, there was no backlog, whatever the timestamps say, and the lag is measured anew.
+- No reader sheds before one that is behind has lost pieces, because the queues can absorb a stall or a burst of a size
+  that the gateway does not know. That reader requests shedding from all readers.
+- The image after an overflow shows the *queue capacity*: the number of images that slsReceiver always has space for. If
+  the reader has read these more slowly than the detector took frames, shedding starts at once, within the period. The
+  readers that lag then only suspend, and keep a backlog of up to one period less than that capacity.
+- Otherwise the overflow may be that of a stall, so shedding starts at the second one. It also starts at a piece that
+  has arrived after an assembler evicted its frame. In both cases, the readers keep no backlog beyond `MAX_LAG`.
 - A reader stops shedding when it has not been behind for `RECOVERY_SECONDS`.
 """
+
+import math
 
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.lag import LagMeter
@@ -29,6 +34,8 @@ BACKLOG_SHARE = 1 / 4  # A reader is behind while its queue exceeds this share o
 OVERFLOW_SHARE = 3 / 4
 MIN_OVERFLOW_COUNT = 2
 MAX_LAG = 100  # Frames.
+MIN_QUEUE_CAPACITY = 2 * MAX_LAG  # A gap after a shorter queue is no evidence of an overflow by itself.
+QUEUE_LENGTH_TOLERANCE = 1 / 10  # A queue length also counts the few images in the buffers of the TCP connection.
 # A share below 1 averages the readers' backlogs over several periods, so that their prefixes differ less.
 CATCH_UP_SHARE = 1 / 2
 MAX_SUSPENDED_SHARE = 3 / 4  # A suspension covers at most this share of a period.
@@ -54,11 +61,14 @@ class LoadShedder:
         # Each has a start time and a stop time. No image that was published after it has arrived yet.
         self._suspensions: list[tuple[float, float]] = []
         self._overflow_count = 0
+        self._images_since_gap = math.inf
+        self._queue_capacity = 0  # The shedding relies on this capacity. It is 0 if the readers must keep no backlog.
+        self._is_suspension_due = False
         self._previous_lag = 0.0
         self._recovery_time = 0.0
-        # The next four fields cover the time since the last call of `collect_messages`.
+        # The next five fields cover the time since the last call of `collect_messages`.
         self._has_images = self._has_late_pieces = self._has_blocked = False
-        self._shed_count = 0
+        self._shed_count = self._measured_capacity = 0
 
     @property
     def has_unconfirmed_suspension(self) -> bool:
@@ -78,6 +88,13 @@ class LoadShedder:
         self._overflow_count += has_overflowed
         self._has_blocked |= has_overflowed or occupancy > 1
         self._previous_lag = lag
+        self._images_since_gap += 1
+        if skipped_count > 0:
+            # A slight overload causes gaps as short as those of lost packets, but with one queue length between them.
+            length, interval, self._images_since_gap = self.lag_meter.queue_length, self._images_since_gap, 0
+            is_periodic = abs(interval - length) < QUEUE_LENGTH_TOLERANCE * length
+            if (has_overflowed or is_periodic) and lag > length >= MIN_QUEUE_CAPACITY:
+                self._measured_capacity = length
         if self._suspensions:
             self._shed_count += max(skipped_count, 0)
             # The first image of another measurement seems to have no lag, so it confirms nothing.
@@ -89,29 +106,38 @@ class LoadShedder:
     def record_late_pieces(self) -> None:
         self._has_late_pieces = True
 
-    def start_shedding(self, now: float) -> None:
+    def start_shedding(self, now: float, queue_capacity: int = 0) -> None:
+        """Of several requests during one overload, the one with the lowest `queue_capacity` applies."""
+        self._is_suspension_due |= queue_capacity > 0 and not self._is_shedding
+        self._queue_capacity = min(queue_capacity, self._queue_capacity) if self._is_shedding else queue_capacity
         self._is_shedding, self._recovery_time = True, now + RECOVERY_SECONDS
 
     def shed_piece(self, acquisition_number: int, image_id: int, occupancy: float) -> bool:
         """Return whether the caller must discard the piece."""
         if (period := (acquisition_number, image_id // self.period_size)) != self._period:
             self._period, self._is_in_prefix = period, self._is_shedding
-        self._is_in_prefix &= occupancy > BACKLOG_SHARE
+        keeps_backlog = self._queue_capacity > 0 and self.lag_meter.lag > MAX_LAG
+        self._is_in_prefix &= occupancy > BACKLOG_SHARE and not keeps_backlog
         self._shed_count += self._is_in_prefix
         detector_id = image_id + round(self.lag_meter.lag)
-        if (period := (acquisition_number, detector_id // self.period_size)) > self._detector_period:
+        period_index, offset = divmod(detector_id, self.period_size)
+        if (period := (acquisition_number, period_index)) > self._detector_period:
             self._detector_period = period
             # A reader that only its encoders delay receives a moderate backlog quickly while it discards.
-            if self._is_shedding and (occupancy <= BACKLOG_SHARE or self.lag_meter.lag > MAX_PERIOD_SIZE):
-                self._start_suspension(detector_id % self.period_size)
+            is_discard_enough = occupancy > BACKLOG_SHARE and self.lag_meter.lag <= MAX_PERIOD_SIZE
+            if self._is_shedding and (keeps_backlog or not is_discard_enough):
+                self._start_suspension(offset, self.period_size)
+        elif self._is_suspension_due:
+            self._start_suspension(0, self.period_size - offset)
+        self._is_suspension_due = False
         return self._is_in_prefix
 
-    def _start_suspension(self, offset: int) -> None:
-        """The detector has taken `offset` frames of a new period."""
+    def _start_suspension(self, missed_count: int, max_count: int) -> None:
+        """Suspend for at most `max_count` frames. The other readers' suspensions began `missed_count` frames ago."""
         meter, now = self.lag_meter, self.lag_meter.arrival_time
         seconds = sum(max(stop - max(start, meter.publication_time), 0) for start, stop in self._suspensions)
-        backlog = meter.lag - seconds * meter.rate
-        frame_count = min(CATCH_UP_SHARE * (backlog - MAX_LAG), MAX_SUSPENDED_SHARE * self.period_size) - offset
+        excess = meter.lag - seconds * meter.rate - max(self._queue_capacity - MAX_PERIOD_SIZE, MAX_LAG)
+        frame_count = min(CATCH_UP_SHARE * excess, MAX_SUSPENDED_SHARE * self.period_size, max_count) - missed_count
         if (remaining_count := meter.count_remaining_frames()) is not None:
             frame_count = min(frame_count, remaining_count - MAX_LAG)
         if frame_count > MIN_SUSPENDED_SECONDS * meter.rate:
@@ -135,14 +161,15 @@ class LoadShedder:
                 self.lag_meter.restart_measurement()
         if occupancy > BACKLOG_SHARE or (self._has_images and self.lag_meter.lag > MAX_LAG):
             self._recovery_time = now + RECOVERY_SECONDS
-            if not self._is_shedding and (self._has_late_pieces or self._overflow_count >= MIN_OVERFLOW_COUNT):
-                self.start_shedding(now)
-                result.append(messages.StartShedding())
+            has_losses = self._has_late_pieces or self._measured_capacity or self._overflow_count >= MIN_OVERFLOW_COUNT
+            if (self._has_late_pieces and self._queue_capacity) or (has_losses and not self._is_shedding):
+                self.start_shedding(now, 0 if self._has_late_pieces else self._measured_capacity)
+                result.append(messages.StartShedding(self._queue_capacity))
         elif now >= self._recovery_time:
-            self._is_shedding, self._overflow_count = False, 0
+            self._is_shedding, self._overflow_count, self._queue_capacity = False, 0, 0
             self._suspensions = [each for each in self._suspensions if now < each[1] + RECOVERY_SECONDS]
         if self._has_blocked or occupancy > 1 or self._shed_count:
             result.append(messages.ReaderOverloaded(self._shed_count))
         self._has_images = self._has_late_pieces = self._has_blocked = False
-        self._shed_count = 0
+        self._shed_count = self._measured_capacity = 0
         return result
