@@ -82,6 +82,21 @@ def test_wait_ends_when_the_run_and_its_stage_have_their_results(api, client):
         commit_wedge(client, f"{name}-{processor}", **options)
     status = api.wait_for_result(name)
     assert (status["hit_frame_count"], status["stage_statuses"][0]["counters"]) == (1, {"crystals": 2})
+    assert status["is_complete"] and status["stage_statuses"][0]["is_complete"]
+
+
+@pytest.mark.parametrize("excluding_suffix", ["", ".index"])
+def test_wait_does_not_call_a_run_complete_whose_saved_frame_is_excluded(api, client, excluding_suffix):
+    name = create_name()
+    run = client.create_run(name, f"{name}-finder", stages=[Stage("index", f"{name}-indexer")])
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 3)
+    run.finish(3)
+    client.get_run(name + excluding_suffix).exclude_frames([2], "it crashes the processor")
+    commit_wedge(client, f"{name}-finder", hit_frames=[1, 2] if excluding_suffix else [1])
+    commit_wedge(client, f"{name}-indexer")
+    assert not api.wait_for_result(name)["is_complete"]
+    assert run.get_status().is_complete
 
 
 def test_frame_metadata_is_stored_unless_it_contradicts(api, client):

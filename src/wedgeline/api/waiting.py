@@ -20,6 +20,12 @@ class WaitTimeoutError(WedgelineError):
     """The run did not get its result within the `wait` of the request."""
 
 
+def _is_wholly_processed(status: RunStatus) -> bool:
+    """An exclusion lets a run complete, but a scan asks whether every selected frame was saved and processed."""
+    has_exclusions = status.excluded_frame_count > status.non_hit_frame_count
+    return status.is_complete and not (has_exclusions or status.missing_frame_count or status.late_frame_count)
+
+
 async def wait_for_result(
     backend: Backend, name: str, timeout: float, is_disconnected: Callable[[], Awaitable[bool]]
 ) -> RunStatus:
@@ -30,8 +36,7 @@ async def wait_for_result(
         try:
             status = await asyncio.get_running_loop().run_in_executor(_POLL_EXECUTOR, backend.find_run_status, name)
             if status and has_final_result(status):
-                # An exclusion lets a run complete, but the scan asks whether every frame was saved and processed.
-                status.is_complete &= not status.missing_frame_count and not status.late_frame_count
+                status.is_complete = all(map(_is_wholly_processed, [status, *status.stage_statuses]))
                 return status
             cause = status.summary if status else "its series has not started, or the registry has yet to create it"
         except UnavailableError as error:
