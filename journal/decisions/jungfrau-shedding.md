@@ -90,5 +90,47 @@ A wrong guess: at first a reader with a full queue suspended too, and so shed so
 
 Once shedding has begun, the four readers' prefixes mostly differ by 10 to 60 of 500 frames.
 
-**What remains.** Shedding starts only after two overflows, which a reader sees up to 1,000 frames late, and which differ between ports. Starting on the lag alone would lose frames that a larger `rx_zmqhwm`, or a sender that waits, would have delivered.
-The suspension has met libzmq's XPUB socket and the recorded end message of slsReceiver 10.0.1, but no running slsReceiver, and no physical module's timestamps. If those fall behind by themselves, one suspension without any image restarts the measurement.
+**What remained.** Shedding started only after two overflows, which a reader sees up to 1,000 frames late, and which differ between ports. The next sections replace that. Starting on the lag alone would lose frames that a larger `rx_zmqhwm`, or a sender that waits, would have delivered.
+The suspension has [met a running slsReceiver](../measurements/real-sls-receiver.md), but no physical module's timestamps. If those fall behind by themselves, one suspension without any image restarts the measurement.
+
+## No rule can precede the first overflow
+
+The aim was a rule that makes all ports lose the same frames, and sheds nothing that a buffer would have held. No rule has both properties.
+
+Take two histories with the same detector and the same slow readers. In the first, the queues have space for every image: `rx_zmqhwm` is high, or the overload ends just before a queue is full. In the second, one port's queue overflows at frame F.
+No header has the size of a queue, and a PUB socket reports no drop. So the gateway gets the same bytes at the same times in both histories, until that port's reader has read the images before F. A rule must shed nothing in the first history, so it sheds
+nothing in the second until then either. By that time the detector is one queue length past F. Each port has meanwhile queued or dropped those frames by the state of its own queue, and a dropped image cannot be requested again.
+
+To remember the size from an earlier overload does not help. A rule that acts any time before a queue is full sheds needlessly if the overload ends in that time, and the gateway cannot see the moment itself, because an unknown number of images is in the kernel's buffers.
+
+So the ports can lose different frames for one queue length, and a rule can only choose what it does next. It can act at the first gap, and it can keep the backlog, which is saved after the acquisition's end and offsets that loss.
+The loss is marked: status warns, and each incomplete frame is listed. Nobody else has checked this argument yet.
+
+## Shedding starts at the first overflow, and keeps the backlog
+
+**The model was wrong about the queue.** The tests' queue dropped images until it was half empty. libzmq instead returns space in batches of half the high-water mark. A queue therefore overflows only after a multiple of 500 accepted images,
+and each gap is the overload's share of 500 frames: the real slsReceiver left gaps of 10 to 215 frames. Three things follow.
+
+- Ports that have accepted equally many images overflow at the same frame. So the first overload of a connection was cheap, and later ones were not.
+- Below an overload of 2%, every gap is shorter than the ten images that counted as an overflow, so shedding never started.
+- The image after a gap was published when exactly half of the queue was in use. The reader counts the images that have arrived since, which gives the capacity. If they are fewer than the frames that the detector has taken meanwhile, the reader is too slow.
+  That time follows any stall, because the stalled reader returned no space. So one gap tells an overload from a stall, and the second is not needed.
+
+The figures are the whole frames minus the slowest reader's share, so 0 is the aim. They come from `SlowReceiveSimulation` (network) and `OverloadSimulation` (encoders), with batches of credit and eight ports.
+Each cell has one run with equal numbers of accepted images, and then two with random ones. Each column adds one change to the previous one.
+
+| Limit, slowest reader, frames | Before | First gap, and backlog kept | First suspension at once | No discards while lagging | Excess at most 150 |
+|---|---|---|---|---|---|
+| Network, 80%, 6,000 | 175; -823, -488 | 255; -204, -23 | 223; -108, -4 | The same | 245; -133, -2 |
+| Network, 60%, 6,000 | -129; -903, -782 | 198; -310, -94 | 299; -135, -46 | The same | 251; -201, -93 |
+| Encoders, 80%, 6,000 | 39; -368, -175 | -357; -37, 20 | -363; -46, 14 | 312; 45, 137 | Not run |
+| Encoders, 60%, 6,000 | -186; -743, -647 | -102; -191, -169 | -137; -152, -162 | 309; -8, 7 | Not run |
+| Network, 80%, 16,000, `rx_zmqhwm` 4,000 | 1,987; -895 | 1,236; 117 | 1,354; 360 | The same | Not run |
+| Network, 98.5%, 60,000 | -1,944; -1,889 | Not run | Not run | 110; 128 | Not run |
+| Four ports, network, 40%, 12,000 | -803; -1,889, -689 | Not run | Not run | -956; -1,291, -394 | -91; -569, 127 |
+
+The first change alone made slow encoders worse, because they then discarded their whole backlog sooner. The last one was needed because half of the excess keeps a severe overload's backlog above 500 frames.
+A limit of 100 gained about 300 frames more there, and cost about 100 in the moderate cases.
+
+**Costs.** With a high `rx_zmqhwm` and ports that overflow together, the old rule saved 633 frames more in this table, because it started later. Results lag by the backlog that is kept. If the assemblers cannot hold the other ports' pieces for that long, the first late piece makes all readers give it up.
+One gap of ten images now starts shedding if the reader lags by over 200 images and is too slow, even if lost packets have caused it under a `rx_discardpolicy` other than the default.

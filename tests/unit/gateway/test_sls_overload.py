@@ -298,7 +298,12 @@ def create_simulation(bottleneck, capacities):
 def test_backlog_that_stays_queued_offsets_the_overflows_before_the_shedding(bottleneck, high_water_mark, frame_count):
     simulation = create_simulation(bottleneck, [0.7, 0.71, 0.72]).use_batched_credit(high_water_mark)
     whole_count, _ = simulation.count_frames(frame_count)
-    assert whole_count >= 0.7 * frame_count - 150  # Without that backlog, 320 to 430 of the share are lost.
+    assert whole_count >= 0.7 * frame_count - 200  # Without that backlog, 320 to 430 of the share are lost.
+
+
+def test_severe_overload_costs_about_its_share_of_the_frames():
+    whole_count, _ = create_simulation("network", [0.4, 0.41, 0.42]).use_batched_credit(1000).count_frames(10_000)
+    assert whole_count >= 3400  # The slowest reader can take 4,000. Further overflows leave 2,645.
 
 
 @pytest.mark.parametrize("bottleneck", ["network", "encoders"])

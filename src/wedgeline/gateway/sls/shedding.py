@@ -11,8 +11,8 @@ Rules:
   arrive until that is no longer so.
 - It is also behind while its lag exceeds `MAX_LAG`. It then lacks the CPU time or the bandwidth even to receive the
   images, so it *suspends* its subscription when the detector begins a period, and slsReceiver does not send them. The
-  suspension covers `CATCH_UP_SHARE` of the excess backlog, and ends well before the armed count. If no image arrives
-  for half of it, there was no backlog, whatever the timestamps say, and the lag is measured anew.
+  suspension covers at least `CATCH_UP_SHARE` of the excess backlog, and ends well before the armed count. If no image
+  arrives for half of it, there was no backlog, whatever the timestamps say, and the lag is measured anew.
 - No reader sheds before one that is behind has lost pieces, because the queues can absorb a stall or a burst of a size
   that the gateway does not know. That reader requests shedding from all readers.
 - The image after an overflow shows the *queue capacity*: the number of images that slsReceiver always has space for. If
@@ -38,6 +38,7 @@ MIN_QUEUE_CAPACITY = 2 * MAX_LAG  # A gap after a shorter queue is no evidence o
 QUEUE_LENGTH_TOLERANCE = 1 / 10  # A queue length also counts the few images in the buffers of the TCP connection.
 # A share below 1 averages the readers' backlogs over several periods, so that their prefixes differ less.
 CATCH_UP_SHARE = 1 / 2
+MAX_REMAINING_EXCESS = 150  # Frames. With more, a severe overload would overflow the default queue in each period.
 MAX_SUSPENDED_SHARE = 3 / 4  # A suspension covers at most this share of a period.
 MIN_SUSPENDED_SECONDS = 0.005  # slsReceiver needs about a millisecond to apply a subscription.
 MAX_DELAY = 0.1  # A suspension ends within this many seconds after its stop time. A shorter silence shows nothing.
@@ -137,7 +138,8 @@ class LoadShedder:
         meter, now = self.lag_meter, self.lag_meter.arrival_time
         seconds = sum(max(stop - max(start, meter.publication_time), 0) for start, stop in self._suspensions)
         excess = meter.lag - seconds * meter.rate - max(self._queue_capacity - MAX_PERIOD_SIZE, MAX_LAG)
-        frame_count = min(CATCH_UP_SHARE * excess, MAX_SUSPENDED_SHARE * self.period_size, max_count) - missed_count
+        frame_count = max(CATCH_UP_SHARE * excess, excess - MAX_REMAINING_EXCESS)
+        frame_count = min(frame_count, MAX_SUSPENDED_SHARE * self.period_size, max_count) - missed_count
         if (remaining_count := meter.count_remaining_frames()) is not None:
             frame_count = min(frame_count, remaining_count - MAX_LAG)
         if frame_count > MIN_SUSPENDED_SECONDS * meter.rate:
