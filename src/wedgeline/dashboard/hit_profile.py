@@ -4,7 +4,8 @@ Rules:
 - The profile sums the counts that the registry has for each accepted result. It reads no payload and no frame.
 - Each result is fetched once, by its cursor, so a live run costs only its new results.
 - A *bin* is a range of whole wedges. Its size doubles whenever the run would need more than `MAX_BIN_COUNT` bins.
-- A frame counts only if it was processed and its result counts hits. A bin without such a frame has no rate.
+- A frame counts only if it was processed. A bin without such a frame has no rate.
+- A result that states no hits has none if the run has the counter `hits`. Otherwise its bin has no rate.
 - The rules of health/hit_rate.py apply: discarded non-hits count, and frames that were selected as hits have no rate.
 """
 
@@ -16,7 +17,7 @@ from pyroaring import BitMap
 
 from wedgeline.client.status_lists import fetch_excluded_frames
 from wedgeline.protocol import control
-from wedgeline.protocol.records import decode_bitmap
+from wedgeline.protocol.records import decode_bitmap, find_wedges
 from wedgeline.protocol.status import DISCARDED_REASON, RunStatus
 from wedgeline.rpc.registry_client import RegistryClient
 
@@ -58,8 +59,8 @@ class HitProfile:
         self._bin_size = self._wedge_size
         self._frame_counts: list[int] = []
         self._hit_counts: list[int] = []
-        self._counted_numbers = BitMap()  # These are the frame numbers of the wedges whose result counts hits.
-        self._uncounted_numbers = BitMap()  # These are those of the other results.
+        self._counted_numbers = BitMap()  # These are the frame numbers of the wedges that have a result.
+        self._unmarked_wedges = BitMap()  # The results of these wedges state no hits.
 
     def update_view(self, status: RunStatus) -> HitProfileView:
         """Add the results that `status` counts. It lacks the frame count that a later result of a short wedge needs."""
@@ -84,7 +85,11 @@ class HitProfile:
                 count + non_hits.range_cardinality(index * size, (index + 1) * size)
                 for index, count in enumerate(self._frame_counts)
             ]
-            return HitProfileView(size, frame_extent, frame_counts, self._hit_counts.copy(), is_loading)
+            hit_counts = self._hit_counts.copy()
+            if "hits" not in status.counters:
+                for index in find_wedges(self._unmarked_wedges, size // self._wedge_size):
+                    frame_counts[index] = hit_counts[index] = 0
+            return HitProfileView(size, frame_extent, frame_counts, hit_counts, is_loading)
 
     def _fetch_discarded_non_hits(self, status: RunStatus, is_loading: bool) -> BitMap:
         """Return the discarded frames of the counted wedges, and of the skipped ones that the watermark has passed."""
@@ -96,7 +101,7 @@ class HitProfile:
         numbers = self._counted_numbers.copy()
         if not is_loading:
             numbers.add_range(0, status.watermark * self._wedge_size)
-        return (self._discarded_frames & numbers) - self._uncounted_numbers
+        return self._discarded_frames & numbers
 
     def _extend_bins(self, frame_extent: int) -> None:
         while frame_extent > MAX_BIN_COUNT * self._bin_size:
@@ -109,11 +114,10 @@ class HitProfile:
         first_frame = result.wedge_index * self._wedge_size
         stop_frame = min(first_frame + self._wedge_size, frame_extent)
         if (hit_count := _count_hits(result)) is None:
-            self._uncounted_numbers.add_range(first_frame, stop_frame)
-            return
+            self._unmarked_wedges.add(result.wedge_index)
         self._counted_numbers.add_range(first_frame, stop_frame)
         frame_count = stop_frame - first_frame
         if result.excluded_frames is not None:
             frame_count -= decode_bitmap(result.excluded_frames).range_cardinality(first_frame, stop_frame)
         self._frame_counts[first_frame // self._bin_size] += frame_count
-        self._hit_counts[first_frame // self._bin_size] += hit_count
+        self._hit_counts[first_frame // self._bin_size] += hit_count or 0

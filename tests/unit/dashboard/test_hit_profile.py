@@ -32,7 +32,7 @@ def get_counts(profile, status):
     return list(zip(view.hit_counts, view.frame_counts, strict=True))
 
 
-def test_only_processed_frames_of_results_that_count_hits_have_a_rate(admin):
+def test_processed_frames_have_a_rate_and_a_result_without_the_counter_has_no_hit(admin):
     run = admin.create_run()
     admin.save_frames(run, range(54))
     admin.wait_for_reply(control.ExcludeFrames(run.run_id, BitMap([1, 2]).serialize(), "ice"))
@@ -44,7 +44,20 @@ def test_only_processed_frames_of_results_that_count_hits_have_a_rate(admin):
     admin.commit_result(grants[2], counters={"other": 1})
     admin.wait_for_reply(replace(admin.format_commit(grants[4]), counters={}, hit_frames=BitMap([41]).serialize()))
     counts = get_counts(create_profile(admin, run), admin.get_status(run))
-    assert counts == [(2, 8), (0, 10), (0, 0), (0, 0), (1, 10), (4, 4)]
+    assert counts == [(2, 8), (0, 10), (0, 10), (0, 0), (1, 10), (4, 4)]
+
+
+def test_bin_with_an_unmarked_result_has_a_rate_only_once_the_run_has_the_counter(admin, monkeypatch):
+    monkeypatch.setattr(hit_profile, "MAX_BIN_COUNT", 3)
+    run = admin.create_run()
+    admin.save_frames(run, range(50))
+    for hit_frames in ([1], None, [21], []):
+        encoded_frames = None if hit_frames is None else BitMap(hit_frames).serialize()
+        admin.wait_for_reply(replace(admin.format_commit(admin.claim_wedge()), counters={}, hit_frames=encoded_frames))
+    profile = create_profile(admin, run)
+    assert get_counts(profile, admin.get_status(run)) == [(0, 0), (1, 20), (0, 0)]
+    admin.commit_result(admin.claim_wedge(), counters={"hits": 3})
+    assert get_counts(profile, admin.get_status(run)) == [(1, 20), (1, 20), (3, 10)]
 
 
 def test_growing_run_merges_its_bins_and_fetches_only_new_results(admin, monkeypatch):
