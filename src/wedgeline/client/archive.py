@@ -3,16 +3,18 @@
 import functools
 import os
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Self
 
+from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.client.archived_run import ArchivedRun, load_manifest
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.formats.export_layout import DATA_DIRECTORY_NAME, MARKER_NAME, ExportLayout
 from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.labels import match_labels, validate_labels
 from wedgeline.protocol.limits import validate_type
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
@@ -45,6 +47,26 @@ def _has_manifests(layout: ExportLayout) -> bool:
     """In an archive, `NAME_manifests` can also be the directory of a run of that name."""
     path = layout.manifest_directory
     return bool(layout.list_manifest_paths()) and not ExportLayout(path, path.name).manifest_directory.exists()
+
+
+def _get_run_state(manifest: Manifest) -> tuple[object, ...]:
+    """Return what `manifest` says about the run itself, as opposed to the files of its directory."""
+    count = manifest.frame_count, manifest.is_finished, manifest.is_frame_count_uncertain
+    omissions = get_gap_frames(manifest.gaps), get_gap_frames(manifest.excluded_frames), manifest.pause_reason
+    return *count, *omissions, manifest.get_labels(), manifest.metadata_chunk_count
+
+
+def _select_copy(copies: list[tuple[ExportLayout, Manifest]]) -> tuple[ExportLayout, Manifest]:
+    """`copies` are of one run, oldest first. Of those in the newest state, return the last with the most results."""
+
+    def count_results(copy: tuple[ExportLayout, Manifest]) -> int:
+        with name_path_in_errors("read the results in", copy[0].path):
+            return len(ArchivedResults(*copy, copy[0].list_batch_paths()).entries)
+
+    if len(copies) == 1:
+        return copies[0]
+    state = _get_run_state(copies[-1][1])
+    return max((copy for copy in reversed(copies) if _get_run_state(copy[1]) == state), key=count_results)
 
 
 class Archive:
@@ -103,21 +125,37 @@ class Archive:
         return dict(layouts)
 
     def _load_runs(self, name: str) -> list[tuple[ArchivedRun, Manifest]]:
-        """Return each run that has had `name`. Of several copies of a run, that with the newest manifest counts."""
-        copies: dict[float, tuple[ExportLayout, Manifest]] = {}
+        """Return each run that has had `name`."""
+        copies: defaultdict[float, list[tuple[ExportLayout, Manifest]]] = defaultdict(list)
         pairs = [(layout, load_manifest(layout)) for layout in self._layouts.get(name, ())]
-        for layout, manifest in sorted(pairs, key=lambda pair: (bool(pair[1].accepted_wedges), pair[1].generation)):
-            copies[manifest.descriptor.creation_time] = layout, manifest
-        create_run = functools.partial(ArchivedRun, list_runs=self._list_named_runs)
+        for layout, manifest in sorted(pairs, key=lambda pair: pair[1].generation):
+            copies[manifest.descriptor.creation_time].append((layout, manifest))
+        create_run = functools.partial(ArchivedRun, find_run=self._find_run)
         return [
             (create_run(layout, each, _format_unique_name(name, each.descriptor) if len(copies) > 1 else name), each)
-            for layout, each in copies.values()
+            for layout, each in map(_select_copy, copies.values())
         ]
 
+    def _has_current_layouts(self, name: str) -> bool:
+        """Whether no directory `NAME` or `NAME@ID` has come or gone since the scan. That costs less than a scan."""
+        paths = {layout.path for layout in self._layouts.get(name, ())}
+        with name_path_in_errors("read", self.path):
+            for parent in {self.path, *(path.parent for path in paths - {self.path})}:
+                known_names = {path.name for path in paths if path.parent == parent}
+                changed_names = known_names.symmetric_difference(os.listdir(parent))
+                if any(each.partition("@")[0] == name for each in changed_names):
+                    return False
+        return bool(paths)
+
     def _list_named_runs(self, name: str) -> list[ArchivedRun]:
-        if name not in self._layouts:  # An archiver may have added the run.
+        if not self._has_current_layouts(name):
             self._layouts = self._scan_directories()
         return [run for run, _ in self._load_runs(name)]
+
+    def _find_run(self, name: str, is_match: Callable[[ArchivedRun], bool]) -> ArchivedRun | None:
+        """Return the run that has had `name` and matches. The directory is listed only if no known run does."""
+        known_run = next((run for run, _ in self._load_runs(name) if is_match(run)), None)
+        return known_run or next(filter(is_match, self._list_named_runs(name)), None)
 
     def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> ArchivedRun:
         """Return the run `name`. If several runs have had that name, each is `NAME@ID`, as `list_runs` shows."""

@@ -110,14 +110,18 @@ class ArchivedRun(ReadableRun):
     """A `timeout` has no effect here. It is accepted so that a program can read both sources."""
 
     def __init__(
-        self, layout: ExportLayout, manifest: Manifest, name: str, list_runs: Callable[[str], list["ArchivedRun"]]
+        self,
+        layout: ExportLayout,
+        manifest: Manifest,
+        name: str,
+        find_run: Callable[[str, Callable[["ArchivedRun"], bool]], "ArchivedRun | None"],
     ) -> None:
-        """`list_runs` returns the runs of the archive that had a given name."""
+        """`find_run` returns the run of the archive that had a given name and satisfies a predicate."""
         super().__init__(manifest.descriptor.to_run_info())
         self.name = name
         self.path = layout.path
         self.descriptor = manifest.descriptor
-        self._list_runs = list_runs
+        self._find_run = find_run
         self._layout = ExportLayout(layout.path, layout.run_name, manifest.data_name)
         self._snapshot = _Snapshot(self._layout, manifest, [])
         directory = control.HostPath(socket.gethostname(), os.fsencode(layout.path))
@@ -163,23 +167,24 @@ class ArchivedRun(ReadableRun):
 
     def _read_parent_manifest(self) -> Manifest | None:
         """Return None unless this is a stage whose parent has a readable directory."""
+
+        def is_parent(run: ArchivedRun) -> bool:
+            return (run.registry_id, run.info.run_id) == (self.registry_id, self.info.parent_run_id)
+
         with contextlib.suppress(StorageError, RunNotFoundError):
-            for run in self._list_runs(self.info.name.rpartition(".")[0]) if self.info.parent_run_id else ():
-                if (run.registry_id, run.info.run_id) == (self.registry_id, self.info.parent_run_id):
-                    return run._get_snapshot().manifest
+            if self.info.parent_run_id and (parent := self._find_run(self.info.name.rpartition(".")[0], is_parent)):
+                return parent._get_snapshot().manifest
         return None
 
     def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
         return dict(self._get_snapshot().manifest.get_labels())
 
     def list_stages(self, timeout: float = DEFAULT_TIMEOUT) -> list["ArchivedRun"]:
+        def is_stage(run: ArchivedRun) -> bool:
+            return (run.registry_id, run.info.parent_run_id) == (self.registry_id, self.info.run_id)
+
         names = (control.format_stage_run_name(self.info.name, name) for name in self.info.stage_names)
-        return [
-            run
-            for name in names
-            for run in self._list_runs(name)
-            if (run.registry_id, run.info.parent_run_id) == (self.registry_id, self.info.run_id)
-        ]
+        return [run for name in names if (run := self._find_run(name, is_stage))]
 
     def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
         snapshot = self._get_snapshot()

@@ -302,6 +302,41 @@ def test_runs_that_have_had_one_name_are_told_apart(directory):
         archive.get_run("run")
 
 
+def test_open_archive_sees_a_later_run_of_the_same_name(directory):
+    archive = wedgeline.open_archive(directory.path.parent)
+    assert archive.get_run("run").info.run_id == 1
+    create_run(directory.path.with_name("run@2-86402"), run_id=2)
+    with pytest.raises(InvalidRequestError, match="name one of run@1-86401"):
+        archive.get_run("run")
+    shutil.rmtree(directory.path)
+    assert archive.get_run("run").info.run_id == 2
+
+
+def test_open_run_sees_its_stage_although_an_earlier_run_had_one_of_that_name(tmp_path):
+    create_run(tmp_path / "run.index", "run.index", 2, parent_run_id=1)
+    run = wedgeline.open_archive(create_run(tmp_path / "run", "run", 3, stage_names=["index"]).path.parent).get_run(
+        "run"
+    )
+    assert run.list_stages() == []
+    create_run(tmp_path / "run.index@4-86404", "run.index", 4, parent_run_id=3)
+    assert [stage.info.run_id for stage in run.list_stages()] == [4]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_name"),
+    [
+        ({}, "run"),
+        ({"labels": {"sample": "thaumatin"}}, "export"),
+        ({"excluded_frames": [Gap(1, 1, "ice")]}, "export"),
+        ({"metadata_chunk_count": 1}, "export"),
+    ],
+)
+def test_older_copy_with_results_counts_only_if_it_has_the_newest_state(directory, changes, expected_name):
+    export = create_empty_run(directory.path.with_name("export"))
+    export.write_manifest(Manifest(descriptor=export.descriptor, frame_count=9, is_finished=True, **changes), 100)
+    assert wedgeline.open_archive(directory.path.parent).get_run("run").path.name == expected_name
+
+
 def test_invalid_arguments_are_refused(directory, tmp_path):
     (tmp_path / "empty").mkdir()
     for path, problem in (("absent", "does not exist"), ("empty", "has no run"), ("archive/run/run_run.json", "not a")):

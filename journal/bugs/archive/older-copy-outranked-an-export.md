@@ -1,0 +1,9 @@
+# An old copy of a run outranked its newer export
+
+**Found by** an independent tester (a model). A directory had an early copy of a run's archive, and an export from after a label was corrected. `merge --where` took the wrong sample, without a warning.
+
+**Cause.** Any copy with results was preferred, so that an export of frames alone would not hide the archive's results.
+
+**Fix.** The newest manifest defines the run's state. Only among the copies with that state do the results decide. A newer export without results now gives the error that names `export results`, instead of old answers.
+
+**Tests.** `test_older_copy_with_results_counts_only_if_it_has_the_newest_state`.
