@@ -16,7 +16,7 @@ from wedgeline.formats.result_file import format_checksum
 from wedgeline.formats.run_descriptor import AttachmentEntry, RunDescriptor
 from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.status import Gap
+from wedgeline.protocol.status import DISCARDED_REASON, Gap
 
 POSITIONS = Position(1, 1), Position(1, 2)
 
@@ -106,6 +106,17 @@ def test_import_of_an_open_run_keeps_its_expected_frame_count(client, tmp_path, 
     create_directory(tmp_path, expected_frame_count=12, is_finished=is_finished)
     (run := import_run(client, tmp_path, name)).finish()
     assert run.get_status().frame_count == expected_count
+
+
+def test_discarded_frames_stay_non_hits_in_an_import_and_in_its_reprocessed_run(client, tmp_path, name):
+    changes = {"frame_count": 9, "gaps": [], "excluded_frames": [], "discarded_frames": [(1, 8)]}
+    create_directory(
+        tmp_path, numbers=[0, 4], **changes
+    )  # A file can have a frame that the manifest lists as discarded.
+    (run := import_run(client, tmp_path, name)).finish()
+    for each in (run, run.reprocess(f"{name}-b")):
+        exclusions = [(gap.first_frame, gap.last_frame, gap.reason) for gap in each.get_status().excluded_frames]
+        assert exclusions == [(1, 3, DISCARDED_REASON), (5, 8, DISCARDED_REASON)]
 
 
 def test_import_names_each_absent_or_changed_file(client, tmp_path, name):

@@ -36,12 +36,13 @@ from wedgeline.protocol.added_metadata import MAX_CALL_CHUNK_COUNT
 from wedgeline.protocol.gaps import format_gaps, get_gap_frames, get_interval_numbers
 from wedgeline.protocol.labels import find_label_changes
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, format_numbers
+from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, Payload, find_wedges, format_numbers
 from wedgeline.protocol.status import DISCARDED_REASON
 from wedgeline.storage.fenced_file import name_path_in_errors
 
 logger = logging.getLogger(__name__)
 
+EXCLUSION_BLOCK_SIZE = 1 << 23  # The bitmap of this many frames fits one request.
 INCOMPLETE_REASON = (
     "its import is in progress or has stopped, so it lacks frames; if `wedgeline run import` is no longer running, "
     "delete the run and import it again"
@@ -161,6 +162,10 @@ def _fill_run(
         client.registry.call(facts, control.Done)
     omissions += _describe_absent_frames(manifest, sent_frames)
     exclude_frames(sent_frames)
+    discarded_frames = get_interval_numbers(manifest.discarded_frames) - sent_frames
+    for index in find_wedges(discarded_frames, EXCLUSION_BLOCK_SIZE):  # The hit rate counts them as non-hits.
+        block = BitMap(range(index * EXCLUSION_BLOCK_SIZE, (index + 1) * EXCLUSION_BLOCK_SIZE))
+        run.exclude_frames(discarded_frames & block, DISCARDED_REASON)
     if manifest.is_frame_count_uncertain or not manifest.is_finished:  # A plain finish would declare a count.
         frame_extent = get_frame_extent(run.get_status(0))  # Wedge files can hold frames past `manifest.frame_count`.
         run.finish(max(run.info.expected_frame_count or 0, frame_extent), may_lack_last_frames=True)

@@ -110,6 +110,9 @@ class Retention:
         reply = self._run_requests.create_run(call, request)
         # Also for a repeated request, because a takeover may have lost the writes that followed the run's record.
         self.exclude_discarded_frames(source.frame_set)
+        # An import has these exclusions in place of discards.
+        if frames := (source.parent or source).exclusions.by_reason.get(DISCARDED_REASON):
+            self.exclude_discarded_frames(source.frame_set, frames - source.frame_set.saved)
         return reply
 
     def exclude_discarded_frames(self, frame_set: FrameSet, frames: BitMap | None = None) -> None:
