@@ -5,6 +5,7 @@ Rules of the reader:
   Earlier lines are titles. For a file without a frame column, it is the first line that is not empty or a comment.
 - A stored value is permanent, so a column that mixes text with other values is refused, unless it is declared as text.
 - No row that could hold values is skipped, and no text that could be a comment is stored. Both are refused.
+  A quoted cell starts no comment.
 - A number whose decimal separator is in doubt is refused, and never guessed.
 """
 
@@ -40,7 +41,7 @@ MAX_INTEGER_DIGIT_COUNT = 20
 CONSTANTS: dict[str, Value | None] = {
     "true": True,
     "false": False,
-    **dict.fromkeys(["", "nan", "-nan", "na", "n/a", "#n/a", "<na>", "null"]),
+    **dict.fromkeys(["", "nan", "-nan", "n/a", "#n/a", "<na>", "null"]),
     **{text: float(text) for text in ("inf", "+inf", "-inf")},
 }
 
@@ -81,8 +82,8 @@ class _CellParser:
         text = cell.strip(PADDING)
         if _COMMENT.search(text):
             raise ValueError("it may end in a comment; give a comment a line of its own, or name the column in --text")
-        if text.lower() in CONSTANTS:
-            return CONSTANTS[text.lower()]
+        if text == "NA" or text.lower() in CONSTANTS:  # "Na" is sodium.
+            return CONSTANTS.get(text.lower())
         number_text = text.replace("\N{MINUS SIGN}", "-")
         if not (match := _NUMBER.fullmatch(number_text)):
             if _GROUPED_NUMBER.fullmatch(number_text):
@@ -151,8 +152,22 @@ def _find_header(lines: list[str], options: CsvOptions) -> tuple[int, str, list[
     )
 
 
+def _iter_records(lines: Iterable[str], delimiter: str, line_number: int) -> Iterator[tuple[int, str, list[str]]]:
+    """Yield the number of the last line, the first line and the cells of each record that follows `line_number`."""
+    lines, copies = itertools.tee(lines)
+    reader, line_count = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True), 0
+    try:
+        for cells in reader:
+            first_line, *_ = itertools.islice(copies, reader.line_num - line_count)
+            line_count = reader.line_num
+            yield line_number + line_count, first_line.strip(" \r\n"), cells
+    except csv.Error as error:
+        raise InvalidRequestError(f"line {line_number + reader.line_num} is not valid CSV: {error}") from None
+
+
 def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int, int, dict[str, Value]]]:
     """Yield the line number, the frame number and the values of each row."""
+    lines = (line.removeprefix("\N{BYTE ORDER MARK}") for line in lines)  # Each of several joined files can have one.
     first_lines = list(itertools.islice(lines, MAX_TITLE_LINE_COUNT))
     header_number, delimiter, keys, frame_index = _find_header(first_lines, options)
     lines = itertools.chain(first_lines[header_number:], lines)
@@ -165,7 +180,7 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
             raise InvalidRequestError(f"the header in line {header_number} has the key {key!r} more than once")
         if _COMMENT.search(key):
             raise InvalidRequestError(f"the key {key!r} may end in a comment; move that from line {header_number}")
-        if _NUMBER.fullmatch(key) or key.lower() in ("true", "false"):
+        if _NUMBER.fullmatch(key) or key.lower() in CONSTANTS:
             raise InvalidRequestError(f"line {header_number} has the value {key!r}, expected a header with the keys")
     if absent_keys := set(options.text_keys) - {key for _, key in columns}:
         raise InvalidRequestError(f"--text names {min(absent_keys)!r}, but the header has the keys {keys!r:.500}")
@@ -174,52 +189,67 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
     cell_parsers[-1] = cell_parser.parse_last_cell
     parsers = [(index, key, _parse_text if key in options.text_keys else cell_parsers[index]) for index, key in columns]
     first_values: dict[str, Value] = {}
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    next_frame, empty_line_number = options.first_frame or 0, None
-    try:
-        for cells in reader:
-            line_number = header_number + reader.line_num
-            is_comment = bool(cells) and cells[0].partition(" ")[0] == "#"
-            if is_comment or not "".join(cells).strip():
-                empty_line_number = empty_line_number or (None if is_comment else line_number)
-                continue
-            further_text = " ".join(cells[key_count:]).strip()
-            if len(cells) < key_count or (further_text and not _COMMENT.match(further_text)):
-                raise InvalidRequestError(f"line {line_number} has {len(cells)} cells, expected {key_count}")
-            if cells[0].strip() == keys[0] and [cell.strip() for cell in cells] == keys:
-                if frame_index is not None or any(type(value) is not str for value in first_values.values()):
-                    continue  # The row cannot hold values, so files were concatenated, each with its header.
+    next_frame, empty_line_number, ambiguous_line_number = options.first_frame or 0, None, None
+    for line_number, line, cells in _iter_records(lines, delimiter, header_number):
+        is_comment = line == f"sep={delimiter}"
+        if line.startswith("#") and cells[0].strip(PADDING).lower() not in CONSTANTS:
+            is_comment, is_text = cells[0].partition(" ")[0] == "#", keys[0] in options.text_keys
+            is_row = len(cells) == key_count and (frame_index is None or _NUMBER.fullmatch(cells[frame_index].strip()))
+            # A comment has the shape of every row of one column, whose texts have no "# " unless they are declared.
+            if is_row and (is_text if is_comment and key_count == 1 else is_comment or not is_text):
+                ambiguous_line_number = ambiguous_line_number or line_number
+        if is_comment or not "".join(cells).strip():
+            empty_line_number = empty_line_number or (None if is_comment else line_number)
+            continue
+        further_text = " ".join(cells[key_count:]).strip()
+        if len(cells) < key_count or (further_text and not _COMMENT.match(further_text)):
+            raise InvalidRequestError(f"line {line_number} has {len(cells)} cells, expected {key_count}")
+        if cells[0].strip() in keys and sorted(row := [cell.strip() for cell in cells]) == sorted(keys):
+            if row != keys:
+                raise InvalidRequestError(f"line {line_number} has the keys in another order; add each file by itself")
+            if frame_index is not None or any(type(value) is not str for value in first_values.values()):
+                continue  # The row cannot hold values, so files were concatenated, each with its header.
+            raise InvalidRequestError(
+                f"line {line_number} equals the header, and may or may not stand for a frame; if it has values, "
+                f"add a column {FRAME_COLUMNS[1]!r} with the frame numbers, and otherwise remove it"
+            )
+        values, index = {}, frame_index or 0
+        try:
+            if frame_index is not None:
+                next_frame = _convert_frame_number(cells[index], cell_parsers[index], options.frame_offset)
+            elif empty_line_number:
                 raise InvalidRequestError(
-                    f"line {line_number} equals the header, and may or may not stand for a frame; if it has values, "
-                    f"add a column {FRAME_COLUMNS[1]!r} with the frame numbers, and otherwise remove it"
+                    f"line {empty_line_number} is empty, and may or may not stand for a frame; remove it, or write "
+                    "NaN for a value that is unknown"
                 )
-            values, index = {}, frame_index or 0
-            try:
-                if frame_index is not None:
-                    next_frame = _convert_frame_number(cells[index], cell_parsers[index], options.frame_offset)
-                elif empty_line_number:
-                    raise InvalidRequestError(
-                        f"line {empty_line_number} is empty, and may or may not stand for a frame; remove it, or write "
-                        "NaN for a value that is unknown"
-                    )
-                for index, key, parse_value in parsers:
-                    if (value := parse_value(cells[index])) is not None:
-                        values[key] = value
-                        if (type(first_values.setdefault(key, value)) is str) != (type(value) is str):
-                            raise ValueError(
-                                f"its first value is {first_values[key]!r:.100}, and only one of the two is a text; "
-                                f"correct the file, or pass --text {key} to store each cell as text"
-                            )
-            except InvalidRequestError:
-                raise
-            except ValueError as error:
-                raise InvalidRequestError(
-                    f"line {line_number} has {cells[index]!r:.100} in column {keys[index]!r}: {error}"
-                ) from None
-            yield line_number, next_frame, values
-            next_frame += 1
-    except csv.Error as error:
-        raise InvalidRequestError(f"line {header_number + reader.line_num} is not valid CSV: {error}") from None
+            for index, key, parse_value in parsers:
+                if (value := parse_value(cells[index])) is not None:
+                    values[key] = value
+                    if (type(first_values.setdefault(key, value)) is str) != (type(value) is str):
+                        raise ValueError(
+                            f"its first value is {first_values[key]!r:.100}, and only one of the two is a text; "
+                            f"correct the file, or pass --text {key} to store each cell as text"
+                        )
+        except InvalidRequestError:
+            raise
+        except ValueError as error:
+            raise InvalidRequestError(
+                f"line {line_number} has {cells[index]!r:.100} in column {keys[index]!r}: {error}"
+            ) from None
+        yield line_number, next_frame, values
+        next_frame += 1
+    if ambiguous_line_number and (keys[0] in options.text_keys or type(first_values.get(keys[0])) is str):
+        raise InvalidRequestError(
+            f"line {ambiguous_line_number} may be a comment or a row; remove a comment, or put the first cell in "
+            f"double quotes and pass --text {keys[0]}"
+        )
+    title = first_lines[header_number - 2] if header_number > 1 and frame_index is None else ""
+    has_only_texts = all(type(value) is str for value in first_values.values()) and not options.text_keys
+    if has_only_texts and title.startswith("#") and len(_split_line(title, delimiter)) == len(keys):
+        raise InvalidRequestError(
+            f"line {header_number - 1} or line {header_number} may be the header; remove the # from the first if it "
+            "has the keys, and otherwise remove that line"
+        )
 
 
 def _convert_frame_number(cell: str, parse_cell: Callable[[str], Value | None], offset: int) -> int:

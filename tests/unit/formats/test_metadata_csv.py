@@ -85,3 +85,39 @@ def test_file_that_is_invalid_or_ambiguous_is_refused_with_the_cause(read_file, 
 def test_texts_that_equal_a_key_or_have_a_number_sign_are_stored_whole(read_file):
     metadata = read_file("frame,light,well #,name\n0,light,A#1,crystal # 3\n", text_keys=["name"])
     assert format_csv(metadata).splitlines() == [b"frame_number,light,name,well #", b"0,light,crystal # 3,A#1"]
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "message"),
+    [
+        (2 * "\ufeffstate,well\nlight,A1\n", {}, "line 3 equals the header"),
+        ("state,well\nlight,A1\nwell,state\nA2,dark\n", {}, "line 3 has the keys in another order"),
+        ("sample,on\n# 1,True\nB,False\n", {}, "line 2 may be a comment or a row"),
+        ("sample,on\nB,False\n# 1,True\n", {}, "line 3 may be a comment or a row"),
+        ("sample\n# 1\nB\n", {"text_keys": ["sample"]}, "line 2 may be a comment or a row"),
+        ("sample,frame\n# 1,0\nB,1\n", {"first_frame": None}, "line 2 may be a comment or a row"),
+        ("state\nlight\n#pause\ndark\n", {}, "line 3 may be a comment or a row"),
+        ("state,well\n#light,A1\ndark,A2\n", {}, "line 2 may be a comment or a row"),
+        ("# state,well\nlight,A1\ndark,A2\n", {}, "line 1 or line 2 may be the header"),
+        ("# delay\nnan\n0.5\n", {}, "line 2 has the value 'nan'"),
+    ],
+)
+def test_line_that_may_or_may_not_be_a_row_is_refused(read_file, content, options, message):
+    with pytest.raises(InvalidRequestError, match=message):
+        read_file(content, **{"first_frame": 0} | options)
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "expected_values"),
+    [
+        ('key,on\n"# 1",True\n#2,False\n', {"text_keys": ["key"]}, ["# 1", "#2"]),
+        ('key,on\n"#1",True\n# a note\n#N/A,False\nB,True\n', {}, ["#1", None, "B"]),
+        ("key\nK\n# pause\nNa\nNA\n", {}, ["K", "Na", None]),
+        ("# key,on\nkey,on\n# ps,flag\n5,True\n# 6,True\n7,False\n", {}, [5, 7]),
+        ("# Run 5\nkey\nlight\ndark\n", {"text_keys": ["key"]}, ["light", "dark"]),
+        (2 * "\ufeffsep=;\nkey;on\nA;True\n", {}, ["A", "A"]),
+    ],
+)
+def test_each_row_keeps_its_frame(read_file, content, options, expected_values):
+    metadata = read_file(content, first_frame=0, **options)
+    assert metadata.get_values("key", range(len(expected_values) + 1)) == [*expected_values, None]
