@@ -118,25 +118,35 @@ class _TableBuilder:
             states[self._find_rows(frames)] = state
         self.columns["frame_state"] = np.ma.MaskedArray(states, False)
 
-    def add_flags(self, name: str, known_frames: BitMap, true_frames: BitMap) -> None:
+    def add_flags(self, name: str, known_frames: BitMap, true_frames: BitMap) -> Column:
         values, is_unknown = np.zeros(len(self._numbers), np.bool_), np.ones(len(self._numbers), np.bool_)
         values[self._find_rows(true_frames)], is_unknown[self._find_rows(known_frames)] = True, False
-        self._add_column(name, np.ma.MaskedArray(values, is_unknown), "result.")
+        self._add_column(name, column := np.ma.MaskedArray(values, is_unknown), "result.")
+        return column
 
     def add_results(self, run: ReadableRun, prefix: str) -> None:
         """Add the hits of `run`, and the values that its results have for single frames."""
         entries, counts_crystals = self._list_entries(run)
-        hit_frames, classified_frames = BitMap(), BitMap()
+        hit_frames, classified_frames, unclassified_frames = BitMap(), BitMap(), BitMap()
         for entry in entries:
             if entry.hit_frames is not None:
                 hit_frames |= decode_bitmap(entry.hit_frames)
                 classified_frames |= get_wedge_frames(entry, run.wedge_size) if entry.is_complete else BitMap()
-                classified_frames -= decode_optional_bitmap(entry.unclassified_frames)
-        self.add_flags(f"{prefix}is_hit", hit_frames | (classified_frames & self._saved_frames), hit_frames)
-        columns = self._read_result_columns(run, entries, counts_crystals)
-        columns.pop("is_hit", None)  # The result's `hit_frames` decide, because stages and the archive follow those.
-        for name, column in columns.items():
-            self._add_column(prefix + name, self._expand_column(column), "result.")
+                unclassified_frames |= decode_optional_bitmap(entry.unclassified_frames)
+        known_frames = hit_frames | ((classified_frames - unclassified_frames) & self._saved_frames)
+        flags = self.add_flags(f"{prefix}is_hit", known_frames, hit_frames)
+        for name, sparse_column in self._read_result_columns(run, entries, counts_crystals).items():
+            column = self._expand_column(sparse_column)
+            if name == "is_hit":  # The `hit_frames` decide, because stages and the archive follow those.
+                is_stated = ~np.ma.getmaskarray(column)
+                is_stated[self._find_rows(unclassified_frames)] = False
+                if column[is_stated].tolist() == flags[is_stated].tolist():
+                    continue
+                self.warnings.append(
+                    f"the key is_hit in the results of run {run.name} differs from their hit_frames, which the column "
+                    f"{prefix}is_hit shows; its values are in the column result.{prefix}is_hit"
+                )
+            self._add_column(prefix + name, column, "result.")
 
     def _list_entries(self, run: ReadableRun) -> tuple[list[AcceptedResult], bool]:
         """Return the results of the selected frames in wedge order, and whether any result has `crystal_counts`."""

@@ -17,6 +17,7 @@ from wedgeline.formats.result_selection import SERIAL_NUMBER, list_experiment_fr
 FRAME_KEY = "frame"
 _PEAK_COUNT = re.compile(rb"\nnum_peaks = (\d{1,9})\n")
 _FRAME_KEY = re.compile(rb'"frame"\s*:')
+_OBJECT_START = re.compile(rb"^[ \t]*\{", re.MULTILINE)
 _NON_WHITESPACE = re.compile(r"\S")
 # Unlike msgspec, this decoder reads the `NaN` and `Infinity` that `json.dumps` writes. NaN is an unknown value.
 _JSON_DECODER = json.JSONDecoder(parse_constant=lambda text: None if text == "NaN" else float(text))
@@ -73,16 +74,16 @@ def _iter_json_values(text: str) -> Iterator[Any]:
 
 def _parse_json_lines(payload: bytes) -> FrameResults:
     """A result that has the key `frame` is meant to give values, so one that cannot is an error, and not empty."""
-    if not (payload.lstrip().startswith(b"{") and _FRAME_KEY.search(payload)):
+    if not (_FRAME_KEY.search(payload) and _OBJECT_START.search(payload)):
         return [], {}
     try:
         rows = list(_iter_json_values(payload.decode()))
     except (ValueError, RecursionError) as error:
         raise InvalidFrameResultsError(f"a result of JSON lines cannot be decoded: {error}") from None
-    numbers: list[Any] = [row.pop(FRAME_KEY, None) if isinstance(row, dict) else None for row in rows]
-    if int not in (number_types := set(map(type, numbers))):
+    if not any(isinstance(row, dict) and FRAME_KEY in row for row in rows):
         return [], {}
-    if number_types != {int}:
+    numbers: list[Any] = [row.pop(FRAME_KEY, None) if isinstance(row, dict) else None for row in rows]
+    if set(map(type, numbers)) != {int}:
         raise InvalidFrameResultsError(f"a result of JSON lines has a line without an integer as its {FRAME_KEY!r}")
     names = dict.fromkeys(name for row in rows for name in row)
     if len(names) > MAX_COLUMN_COUNT:

@@ -25,7 +25,7 @@ def test_json_lines_give_a_column_for_each_key():
     assert parse_frame_results(payload, FRAMES, 4) == ([0, 2], {"peak_count": [0, None], "reason": [None, "corrupt"]})
 
 
-@pytest.mark.parametrize("payload", [b"", b"\xff\x00", b"[1]", b'{"hits":3}', b'{"frame":"1"}', b'{"frame":true}'])
+@pytest.mark.parametrize("payload", [b"", b"\xff\x00", b"[1]", b'{"hits":3}', b'{"hits":[{"frame":1}]}'])
 def test_other_results_give_no_column(payload):
     assert parse_frame_results(payload, FRAMES, 4) == ([], {})
 
@@ -46,3 +46,9 @@ def test_values_that_only_python_writes_as_json_cost_no_other_value():
 def test_json_lines_with_an_invalid_line_are_an_error(line):
     with pytest.raises(InvalidFrameResultsError, match="JSON lines"):
         parse_frame_results(b'{"frame":0,"sum":1}\n' + line, FRAMES, 4)
+
+
+@pytest.mark.parametrize("payload", [b'Starting\n{"frame":0,"sum":1}', b'{"frame":"1"}', b'{"frame":true}'])
+def test_json_lines_that_give_no_value_are_an_error(payload):
+    with pytest.raises(InvalidFrameResultsError, match="JSON lines"):
+        parse_frame_results(payload, FRAMES, 4)
