@@ -1,5 +1,6 @@
 """`open_archive`: finds the runs in an archive, in an export, or in the directory of one run."""
 
+import contextlib
 import functools
 import os
 from collections import defaultdict
@@ -9,9 +10,10 @@ from typing import Self
 
 from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.client.archived_run import ArchivedRun, load_manifest
-from wedgeline.errors import InvalidRequestError, RunNotFoundError
+from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError
 from wedgeline.formats.export_layout import DATA_DIRECTORY_NAME, MARKER_NAME, ExportLayout
 from wedgeline.formats.file_version import require_present_format
+from wedgeline.formats.label_knowledge import inherit_labels
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.gaps import get_gap_frames
@@ -78,6 +80,8 @@ class Archive:
             problem = "is not a directory" if path.exists() else "does not exist"
             raise InvalidRequestError(f"{path} {problem}; name an archive, an export or the directory of one run")
         self._layouts = self._scan_directories()
+        self._names_by_id: dict[tuple[str, int], str] = {}  # Each key has the ids of a registry and of a run.
+        self._loaded_names: set[str] = set()  # Each of these names was in `_layouts` when its runs were loaded.
         if not (self._layouts or (path / MARKER_NAME).exists()):
             for file_path in (*path.glob("*_master.h5"), *path.glob("*/*_master.h5")):
                 require_present_format(file_path)
@@ -130,7 +134,9 @@ class Archive:
         pairs = [(layout, load_manifest(layout)) for layout in self._layouts.get(name, ())]
         for layout, manifest in sorted(pairs, key=lambda pair: pair[1].generation):
             copies[manifest.descriptor.creation_time].append((layout, manifest))
-        create_run = functools.partial(ArchivedRun, find_run=self._find_run)
+            self._names_by_id[manifest.descriptor.registry_id, manifest.descriptor.run_id] = name
+            self._loaded_names.add(name)
+        create_run = functools.partial(ArchivedRun, find_run=self._find_run, read_labels=self._read_labels)
         return [
             (create_run(layout, each, _format_unique_name(name, each.descriptor) if len(copies) > 1 else name), each)
             for layout, each in map(_select_copy, copies.values())
@@ -157,6 +163,31 @@ class Archive:
         known_run = next((run for run, _ in self._load_runs(name) if is_match(run)), None)
         return known_run or next(filter(is_match, self._list_named_runs(name)), None)
 
+    def _read_source_manifest(self, dependent: Manifest, run_id: int) -> Manifest | None:
+        """Return the manifest of the run `run_id` over the same frames, unless it has no readable directory."""
+        key = dependent.descriptor.registry_id, run_id
+        if key not in self._names_by_id:  # Only a manifest has the id of its run.
+            likely_names = dependent.descriptor.name.rpartition(".")[0], dependent.data_name
+            for name in (*likely_names, *self._layouts.keys() - self._loaded_names):
+                with contextlib.suppress(StorageError):
+                    self._load_runs(name)
+                if key in self._names_by_id:
+                    break
+        with contextlib.suppress(StorageError):
+            for _, manifest in self._load_runs(self._names_by_id.get(key, "")):
+                if (manifest.descriptor.registry_id, manifest.descriptor.run_id) == key:
+                    return manifest
+        return None
+
+    def _read_labels(self, manifest: Manifest) -> dict[str, str]:
+        """The directory of a deleted run gets no further manifest, so a correction is only in those of its sources."""
+        manifests, seen_ids = [manifest], {manifest.descriptor.run_id, None}
+        for each in manifests:
+            run_ids = {each.descriptor.parent_run_id, each.descriptor.source_run_id} - seen_ids
+            seen_ids |= run_ids
+            manifests += filter(None, (self._read_source_manifest(each, run_id) for run_id in filter(None, run_ids)))
+        return inherit_labels(manifest, manifests[1:])
+
     def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> ArchivedRun:
         """Return the run `name`. If several runs have had that name, each is `NAME@ID`, as `list_runs` shows."""
         validate_type("run name", name, str)
@@ -181,6 +212,6 @@ class Archive:
         """
         where = validate_labels(where, "where")
         self._layouts = layouts = self._scan_directories()
-        pairs = (pair for name in layouts for pair in self._load_runs(name))
-        runs = [run for run, manifest in pairs if match_labels(manifest.get_labels(), where)]
+        pairs = [pair for name in layouts for pair in self._load_runs(name)]
+        runs = [run for run, manifest in pairs if not where or match_labels(self._read_labels(manifest), where)]
         return sorted(runs, key=lambda run: (run.descriptor.creation_time, run.info.run_id))

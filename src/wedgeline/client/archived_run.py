@@ -115,6 +115,7 @@ class ArchivedRun(ReadableRun):
         manifest: Manifest,
         name: str,
         find_run: Callable[[str, Callable[["ArchivedRun"], bool]], "ArchivedRun | None"],
+        read_labels: Callable[[Manifest], dict[str, str]],
     ) -> None:
         """`find_run` returns the run of the archive that had a given name and satisfies a predicate."""
         super().__init__(manifest.descriptor.to_run_info())
@@ -122,6 +123,7 @@ class ArchivedRun(ReadableRun):
         self.path = layout.path
         self.descriptor = manifest.descriptor
         self._find_run = find_run
+        self._read_labels = read_labels
         self._layout = ExportLayout(layout.path, layout.run_name, manifest.data_name)
         self._snapshot = _Snapshot(self._layout, manifest, [])
         directory = control.HostPath(socket.gethostname(), os.fsencode(layout.path))
@@ -162,7 +164,13 @@ class ArchivedRun(ReadableRun):
 
         results = self._get_results(snapshot)
         return ArchivedRunStatus(
-            self.name, snapshot.manifest, results, find_lost_frames, has_pending_frames, self._read_parent_manifest
+            self.name,
+            snapshot.manifest,
+            results,
+            find_lost_frames,
+            has_pending_frames,
+            self._read_parent_manifest,
+            functools.partial(self._read_labels, snapshot.manifest),
         )
 
     def _read_parent_manifest(self) -> Manifest | None:
@@ -177,7 +185,7 @@ class ArchivedRun(ReadableRun):
         return None
 
     def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
-        return dict(self._get_snapshot().manifest.get_labels())
+        return self._read_labels(self._get_snapshot().manifest)
 
     def list_stages(self, timeout: float = DEFAULT_TIMEOUT) -> list["ArchivedRun"]:
         def is_stage(run: ArchivedRun) -> bool:

@@ -28,16 +28,17 @@ class ArchivedRunStatus:
         find_lost_frames: Callable[[], BitMap],
         has_pending_frames: Callable[[], bool],
         read_parent_manifest: Callable[[], Manifest | None],
+        read_labels: Callable[[], dict[str, str]],
     ) -> None:
         descriptor, gap_frames = manifest.descriptor, get_gap_frames(manifest.gaps)
         excluded_frames = get_gap_frames(manifest.excluded_frames)
         self._find_lost_frames = find_lost_frames
+        self._read_labels = read_labels
         self._excluded_frames = excluded_frames
         self.name = name
         self.processor = descriptor.processor
         self.wedge_size = descriptor.wedge_size
         self.creation_time = descriptor.creation_time
-        self.labels = dict(manifest.get_labels())
         self.label_version = manifest.label_version
         self.metadata_chunk_count = manifest.metadata_chunk_count
         self.is_finished = manifest.is_finished
@@ -73,6 +74,10 @@ class ArchivedRunStatus:
         self.blocking_frame_count = len(get_gap_frames(self.blocking_frames))
         has_pending_gaps = any(gap.is_pending for gap in self.gaps)
         self.is_drained = self.is_finished and not (waiting_wedges or has_pending_gaps or has_pending_frames())
+
+    @functools.cached_property
+    def labels(self) -> dict[str, str]:
+        return self._read_labels()
 
     @functools.cached_property
     def lost_frames(self) -> list[Gap]:

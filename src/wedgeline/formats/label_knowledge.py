@@ -11,6 +11,7 @@ Rules:
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.protocol.labels import LabelRecord, apply_label_changes, find_label_changes
 
@@ -72,3 +73,17 @@ def merge_labels(run_id: int, own: Sequence[LabelKnowledge], shared: Sequence[La
         return snapshot
     changes = {key: value for record in reversed(chain) for key, value in record.changes.items()}
     return LabelKnowledge(apply_label_changes({}, changes), version, chain)
+
+
+def inherit_labels(manifest: Manifest, sources: Iterable[Manifest]) -> dict[str, str]:
+    """Return the labels of the run of `manifest`, with the later changes of the `sources` from which it inherits."""
+    manifests = sorted([manifest, *sources], key=lambda each: each.descriptor.run_id)
+    if all(each.label_version <= manifest.label_version for each in manifests):
+        return dict(manifest.get_labels())
+    known: dict[int | None, list[LabelKnowledge]] = {}
+    for each in manifests:
+        descriptor = each.descriptor
+        own = known[descriptor.run_id] = [LabelKnowledge(each.labels, each.label_version, each.label_records or ())]
+        own.append(infer_labels(descriptor, own, known.get(descriptor.parent_run_id or descriptor.source_run_id, ())))
+    shared = [each for knowledge in known.values() for each in knowledge]
+    return dict(merge_labels(manifest.descriptor.run_id, known[manifest.descriptor.run_id], shared).labels or {})

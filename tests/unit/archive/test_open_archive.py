@@ -27,6 +27,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
 from wedgeline.formats.wedge_file import FrameStub
 from wedgeline.merging import Merger, follow_runs
 from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
+from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.status import Gap
 from wedgeline.synthetic.stream_v2 import encode_array
 
@@ -588,3 +589,34 @@ def test_table_has_the_added_values_that_only_the_directory_of_a_stage_has(tmp_p
         write_manifest(directory, metadata_chunk_count=chunk_count)
     table = wedgeline.open_archive(tmp_path).get_run("run").get_frame_table()
     assert (table["delay"].compressed().tolist(), table.warnings) == ([5, 10], [])
+
+
+@pytest.mark.parametrize(("hit_frames", "has_column"), [(None, True), ([1], True), ([0], False)])
+def test_table_keeps_the_key_is_hit_of_a_result_unless_the_hit_frames_say_the_same(tmp_path, hit_frames, has_column):
+    directory = create_empty_run(tmp_path / "run")
+    directory.add_frames(0, lambda: [(number, create_frame(number)) for number in range(2)])
+    entry = ExportedResult(0, 0, 0, 100, "worker", {}, None, hit_frames, [], True)
+    directory.add_results([(entry, b'{"frame":0,"is_hit":true}\n{"frame":1,"is_hit":false}\n')])
+    write_manifest(directory, frame_count=2, accepted_wedges=[(0, 0)])
+    table = open_run(directory).get_frame_table()
+    assert ("result.is_hit" in table, bool(table.warnings)) == (has_column, has_column)
+    assert table["result.is_hit" if has_column else "is_hit"].tolist() == [True, False]
+
+
+@pytest.mark.parametrize("has_records", [True, False])
+def test_corrected_label_reaches_the_directories_of_deleted_runs_that_inherit_it(tmp_path, has_records):
+    def create_labelled_run(name, run_id, labels, label_version, records, **settings):
+        directory = create_empty_run(tmp_path / name, name, run_id, **settings)
+        fields = {"label_records": records} if has_records else {}
+        write_manifest(directory, labels=labels, label_version=label_version, **fields)
+
+    old_labels, new_labels = {"sample": "lysozyme"}, {"sample": "thaumatin"}
+    records = [LabelRecord(3, 0, 2, {}), LabelRecord(2, 0, 1, {}), LabelRecord(1, 0, None, old_labels)]
+    create_labelled_run("run", 1, new_labels, 10, [LabelRecord(1, 10, None, new_labels)])
+    create_labelled_run("again", 2, old_labels, 0, records[1:], source_run_id=1)
+    create_labelled_run("again.index", 3, old_labels, 0, records, source_run_id=1, parent_run_id=2)
+    own_records = [LabelRecord(4, 0, 1, old_labels), records[2]]
+    create_labelled_run("own", 4, old_labels, 0, own_records, source_run_id=1, initial_labels=old_labels)
+    stage = wedgeline.open_archive(tmp_path).get_run("again.index")
+    assert stage.get_labels() == stage.get_status().labels == new_labels
+    assert [run.name for run in wedgeline.open_archive(tmp_path).list_runs(where=old_labels)] == ["own"]
