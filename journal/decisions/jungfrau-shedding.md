@@ -109,7 +109,7 @@ The loss is marked: status warns, and each incomplete frame is listed. Nobody el
 ## Shedding starts at the first overflow, and keeps the backlog
 
 **The model was wrong about the queue.** The tests' queue dropped images until it was half empty. libzmq instead returns space in batches of half the high-water mark. A queue therefore overflows only after a multiple of 500 accepted images,
-and each gap is the overload's share of 500 frames: the real slsReceiver left gaps of 10 to 215 frames. Three things follow.
+and each gap is the overload's share of 500 frames: the real slsReceiver left first gaps of 10 to 222 frames. Three things follow.
 
 - Ports that have accepted equally many images overflow at the same frame. So the first overload of a connection was cheap, and later ones were not.
 - Below an overload of 2%, every gap is shorter than the ten images that counted as an overflow, so shedding never started.

@@ -31,3 +31,19 @@ It was tested against libzmq through pyzmq, and not against a physical detector.
 | One record in the registry for each gateway process | Chosen, together with the first option. A gateway that still saves its buffer keeps its own record, so its series are not reported as lost |
 
 The record is late by up to 0.1 s, and by the whole of an outage. So the successor subtracts the series that have a run, and the skip in `series_id` covers those that the record lacks.
+
+## Which unknown facts are limits
+
+A limit needs a fact that cannot be known, and an outcome that is refused or marked. The developer (a model) read each Stream V2 row of the guarantees against the code. Nobody else has checked these verdicts.
+
+| Unknown | Verdict |
+|---|---|
+| The series of an image on several connections; a second series without a unique id; an unreadable date; a changed date | Limits. [Each has its argument](series-by-ids.md#what-cannot-be-known), and the run is paused |
+| An early stop before a kill; a long pause | Limits. The run has a gap, or an uncertain count and late frames |
+| An endpoint that has never joined | A limit only since [`NAME-refused` warns](../bugs/gateway/unprocessed-series-is-green.md). Before, nothing did so for a series without an armed count |
+| A series that was lost as a whole | A limit. No run is wrong, `wait` fails, and the disconnection is logged. A warning in status would have to follow every start of a gateway, because a detector can have taken a series before any of them |
+| Settings that were held during an outage | A limit. `wait` fails, and the run claims none of the settings. The reply to the `PUT` warned only of the unchecked name, and now also of the missing record |
+| An image that passes a start message on the only connection | A limit without a mark. TCP keeps the order, so only the detector can do that, and the messages equal those of each healthy run with repeated ids |
+| A repeated `series_unique_id` whose start message is lost | **A known issue**, because the run is silently mixed. A pause would cover only the runs without a constant date that continue after an interruption, not every healthy run. It was not added, because it would stop the processing of each such run of a detector that keeps the protocol |
+| That the only connection lost a message, before a kill during an outage | No row of its own. It changes an outcome only after the previous case. Without a unique id, the gateway pauses the run before it sends a further image |
+| A series in transit, without PING or inside the detector | **A known issue**, because the next point's `wait` succeeds. To distrust such a peer would discard the next settings, whose own series is then in doubt, and so on for the whole scan. To send it a PING regardless risks a closed connection, which loses images |

@@ -23,7 +23,7 @@ def test_series_gets_its_settings_during_an_outage(cluster, tmp_path, is_gateway
                 if node.role in ("coordinator", "etcd"):
                     cluster.signal_node(node.name, signal.SIGKILL)
             (warning,) = api.set_next_run("point", **SETTINGS)["warnings"]
-            assert "the name point is not known to be unused" in warning
+            assert "the name point is not known to be unused" in warning and "series unmarked" in warning
             detector.send_series(series)
             gateway.wait_for_events("saved_without_registry")
             assert "already taken the name point" in api.set_next_run("point", 409)

@@ -185,6 +185,21 @@ def test_wait_does_not_call_a_run_with_excluded_gaps_complete(beamline):
     assert (status["is_complete"], status["missing_frame_count"]) == (False, 7)
 
 
+def test_status_warns_of_images_without_a_processor_until_they_are_reprocessed(shared_cluster, client, tmp_path):
+    with Detector() as detector, manage_gateways(tmp_path) as start_gateway:
+        gateway = start_gateway(shared_cluster, detector.endpoint, "--reorder-timeout", "0.05s")
+        detector.send_images(series := create_series(2, series_id=1), [0])
+        run = wait_for_run(client, f"{gateway.prefix}-1")
+        wait_until(lambda: run.get_status().saved_frame_count)
+        run.finish(1, force=True)
+        detector.send_images(series, [1])
+        refusal_run = wait_for_run(client, f"{run.name}-refused")
+    for each, cause in ((run, "start message"), (refusal_run, f"run {run.name} has refused")):
+        assert cause in get_warnings(each.get_status())["Images not processed"]
+        new_run = each.reprocess(f"{each.name}-again", "processor")
+        assert all("Images not processed" not in get_warnings(other.get_status()) for other in (each, new_run))
+
+
 def test_run_without_its_attachment_is_not_processed(beamline, client):
     (detector, _, api, mask_path), name = beamline, create_name()
     api.set_next_run(name, processor="peakfinder")

@@ -162,5 +162,5 @@ class ControlServer:
         except (UnavailableError, RegistryResetError) as error:
             if earlier_status and earlier_status.state == "created":
                 raise RunExistsError(f"a series has already taken the name {name}; choose another name") from None
-            return f"the name {name} is not known to be unused: {error}"
+            return f"the name {name} is not known to be unused: {error}; {RECORD_WARNING}"
         return None

@@ -33,6 +33,12 @@ def check_series(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"`{format_reprocess_command(run)} --processor NAME --attach NAME=FILE`"
         )
         yield Finding(Health.WARNING, "Attachment missing", detail)
+    if run.unprocessed_reason:
+        detail = (
+            f"the run has no processor, because {run.unprocessed_reason}; check its images, and process them with "
+            f"`{format_reprocess_command(run)} --processor NAME`"
+        )
+        yield Finding(Health.WARNING, "Images not processed", detail)
     if run.lost_series_ids:
         yield describe_lost_series(run.lost_series_ids)
     if run.is_short_of_armed_count:

@@ -200,6 +200,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     skipped_frame_numbers: tuple[int, int] | None = None
     geometry_error: str | None = None  # This says why a gateway has created the run without its `--geometry`.
     attachment_error: str | None = None  # This names the `--attach` files that a gateway could not read for the run.
+    # This says why a gateway has given the run no processor, until another run has its frames.
+    unprocessed_reason: str | None = None
     settings_error: str | None = None  # This says which settings of `PUT /next-run` may have been meant for the run.
     # These ranges have the first and the last `series_id` of series that precede this one, and have no run.
     lost_series_ids: list[tuple[int, int]] = []

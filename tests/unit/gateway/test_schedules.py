@@ -93,11 +93,17 @@ def test_refusal_run_of_an_ambiguous_series_is_flagged():
 
 
 def test_first_repeat_without_any_evidence_gives_the_messages_of_one_series():
-    """This is the limit in docs/guarantees.md: both schedules deliver a start message, image 0, image 1 and an end."""
+    """This is a known issue of the README: both schedules deliver a start message, image 0, image 1 and an end."""
     schedule = "0:As 0:A0 wait=1 kill 0:?Ae 0:?Bs 0:?B0 0:B1 0:Be"
     options = {"has_repeated_ids": True, "date_kind": "none"}
     assert describe_runs(schedule, 2, **options) == ["As A0 B1 of 2"]
     assert describe_runs("0:As 0:A0 wait=1 kill 0:A1 0:Ae", 2, **options) == ["As A0 A1 of 2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A series_unique_id is trusted to be unique")
+def test_series_that_repeats_a_unique_id_after_its_lost_start_joins_no_unflagged_run():
+    schedule = "0:As 0:A0 wait=1 kill 0:?Ae 0:?Bs 0:?B0 0:B1 0:Be"
+    assert "As A0 B1 of 2" not in describe_runs(schedule, 2, has_repeated_ids=True, date_kind="none")
 
 
 MISSED_START = "0:?Bs 0:?B0 0:?B1 0:?B2 0:B3 0:B4 0:B5 0:Be"

@@ -144,6 +144,15 @@ def test_libzmq_accepts_the_replies_to_its_heartbeats():
         assert wait_until(lambda: messages) == [b"image"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ZMTP 3.0 has no PING, so its queue is taken for empty")
+def test_queue_of_a_peer_without_ping_is_not_taken_for_empty():
+    with bind_scripted_peer() as (server, reader, *_), server.accept()[0] as connection:
+        connection.sendall(PUSH_HANDSHAKE.replace(b"\x03\x01NULL", b"\x03\x00NULL"))
+        wait_until(lambda: reader.is_connected)
+        reader.probe_queue(1)
+        assert reader.confirmed_probe_number == 0
+
+
 def test_ping_is_answered_with_its_context():
     with bind_scripted_peer() as (server, *_), accept_source(server) as connection:
         connection.sendall(b"\x04\x06\x05OTHER" + b"\x04\x0a\x04PING\x00\x05abc")

@@ -12,6 +12,19 @@ class AcquisitionFacts(msgspec.Struct, frozen=True):
     settings_error: str | None = None
     initial_pause_reason: str | None = None  # A run that a gateway starts from a grant is created paused for it.
     calibration_run: str | None = None  # The run with this name holds the calibration, in place of an attachment.
+    start_message: str | None = None
+    refused_by: str | None = None
+    unconverted_part_of: str | None = None
+
+    def describe_missing_processor(self) -> str | None:
+        """Return the fault of the stream for which the gateway has given the run no processor, if there is one."""
+        if self.refused_by:
+            return f"run {self.refused_by} has refused these images"
+        if self.unconverted_part_of:
+            return "the gateway's calibration or photon energy does not fit these pieces, which are raw"
+        if self.start_message == "missing":
+            return "its start message, with the mask and the geometry, was lost"
+        return None
 
 
 def decode_acquisition_facts(metadata_json: bytes) -> AcquisitionFacts:

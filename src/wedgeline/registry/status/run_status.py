@@ -249,6 +249,7 @@ class RunReporter:
             attachment_error=None if info.original_run else run.acquisition_facts.attachment_error,
             settings_error=None if info.original_run else run.acquisition_facts.settings_error,
             lost_series_ids=[] if info.original_run else run.acquisition_facts.lost_series_ids,
+            unprocessed_reason=_find_unprocessed_reason(run),
             is_short_of_armed_count=_is_short_of_armed_count(run),
             non_hit_frame_count=len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
             has_selected_frames=run.has_selected_frames,
@@ -289,6 +290,12 @@ class RunReporter:
         status.findings += defects
         assess_run(status, storage)
         return status
+
+
+def _find_unprocessed_reason(run: Run) -> str | None:
+    """A further run over the frames is the remedy: a reprocessed one, or the one with a late start message."""
+    is_unprocessed = run.info.processor is None and len(run.frame_set.run_ids) == 1
+    return run.acquisition_facts.describe_missing_processor() if is_unprocessed and not run.info.original_run else None
 
 
 def _is_short_of_armed_count(run: Run) -> bool:
