@@ -11,11 +11,12 @@ from typing import Self
 from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.client.archived_run import ArchivedRun, load_manifest
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError
-from wedgeline.formats.export_layout import DATA_DIRECTORY_NAME, MARKER_NAME, ExportLayout
-from wedgeline.formats.file_version import require_present_format
+from wedgeline.formats.export_layout import DATA_DIRECTORY_NAME, MARKER_NAME, WEDGE_SUFFIX, ExportLayout
+from wedgeline.formats.file_version import is_present_format, require_present_format
 from wedgeline.formats.label_knowledge import inherit_labels
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.formats.wedge_file import read_contents
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.labels import match_labels, validate_labels
 from wedgeline.protocol.limits import validate_type
@@ -51,6 +52,46 @@ def _has_manifests(layout: ExportLayout) -> bool:
     return bool(layout.list_manifest_paths()) and not ExportLayout(path, path.name).manifest_directory.exists()
 
 
+def _find_unfinished_copy(path: Path) -> set[str]:
+    """`path` has no run. Return the name of its wedge files if it has some, because they precede the manifests."""
+    wedge_path = min(path.glob(f"*_data_*{WEDGE_SUFFIX}"), default=None)
+    if wedge_path and is_present_format(wedge_path) and read_contents(wedge_path):  # A detector's have such names too.
+        return {wedge_path.name.rpartition("_data_")[0]}
+    return set()
+
+
+def _scan_directories(root: Path, is_nested: bool = False) -> dict[str, list[ExportLayout]]:
+    """Return the directories of each run name, down to two levels below `root`, without reading a run's files."""
+    layouts: defaultdict[str, list[ExportLayout]] = defaultdict(list)
+    with name_path_in_errors("read", root):
+        own_names, is_archive = _list_run_names(root), os.path.exists(root / MARKER_NAME)
+        own_subdirectories = {name + suffix for name in own_names for suffix in _OWN_SUBDIRECTORY_SUFFIXES}
+        skipped_names = {*own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
+        entries = (each for each in os.scandir(root) if each.name not in skipped_names and each.is_dir())
+        paths = sorted(root / entry.name for entry in entries if not entry.name.startswith("."))
+    for name in own_names:
+        layouts[name].append(ExportLayout(root, name))
+    unreadable_paths = []
+    for path in paths:
+        try:
+            names = _list_run_names(path) or _find_unfinished_copy(path)
+        except FileNotFoundError:
+            continue
+        except PermissionError:  # Only root can read the lost+found of a file system.
+            unreadable_paths += [] if path.name == "lost+found" else [path]
+            continue
+        for name in names:
+            layouts[name].append(ExportLayout(path, name))
+        if not (names or is_archive or is_nested):
+            for name, nested_layouts in _scan_directories(path, is_nested=True).items():
+                layouts[name] += nested_layouts
+    if layouts or is_archive or not is_nested:  # Otherwise nothing suggests that `root` has runs.
+        for path in unreadable_paths:  # Only a read of this run, or of all runs, fails.
+            name = path.name.partition("@")[0]
+            layouts[name].append(ExportLayout(path, name))
+    return dict(layouts)
+
+
 def _get_run_state(manifest: Manifest) -> tuple[object, ...]:
     """Return what `manifest` says about the run itself, as opposed to the files of its directory."""
     count = manifest.frame_count, manifest.is_finished, manifest.is_frame_count_uncertain
@@ -79,7 +120,7 @@ class Archive:
         if not path.is_dir():
             problem = "is not a directory" if path.exists() else "does not exist"
             raise InvalidRequestError(f"{path} {problem}; name an archive, an export or the directory of one run")
-        self._layouts = self._scan_directories()
+        self._layouts = _scan_directories(self.path)
         self._names_by_id: dict[tuple[str, int], str] = {}  # Each key has the ids of a registry and of a run.
         self._loaded_names: set[str] = set()  # Each of these names was in `_layouts` when its runs were loaded.
         if not (self._layouts or (path / MARKER_NAME).exists()):
@@ -101,32 +142,6 @@ class Archive:
 
     def close(self) -> None:
         """Do nothing. A program can thus treat an archive like a `Client`."""
-
-    def _scan_directories(self) -> dict[str, list[ExportLayout]]:
-        """Return the directories of each run name, without reading a file. Only their listing depends on the frames."""
-        layouts: defaultdict[str, list[ExportLayout]] = defaultdict(list)
-        with name_path_in_errors("read", self.path):
-            own_names = _list_run_names(self.path)
-            own_subdirectories = {name + suffix for name in own_names for suffix in _OWN_SUBDIRECTORY_SUFFIXES}
-            skipped_names = {*own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
-            entries = (each for each in os.scandir(self.path) if each.name not in skipped_names and each.is_dir())
-            subdirectories = sorted(entry.name for entry in entries if not entry.name.startswith("."))
-        for name in own_names:
-            layouts[name].append(ExportLayout(self.path, name))
-        for subdirectory in subdirectories:
-            path = self.path / subdirectory
-            try:
-                names = _list_run_names(path)
-            except FileNotFoundError:
-                continue
-            except PermissionError:  # Only a read of this run, or of all runs, fails.
-                names = {subdirectory.partition("@")[0]} - {"lost+found"}  # Only root can read that of a file system.
-            for name in names:
-                layouts[name].append(ExportLayout(path, name))
-            if not names and os.path.exists(path / MARKER_NAME) and not os.path.exists(self.path / MARKER_NAME):
-                for name, nested_layouts in Archive(path)._layouts.items():  # The subdirectory is a copy of an archive.
-                    layouts[name] += nested_layouts
-        return dict(layouts)
 
     def _load_runs(self, name: str) -> list[tuple[ArchivedRun, Manifest]]:
         """Return each run that has had `name`."""
@@ -155,7 +170,7 @@ class Archive:
 
     def _list_named_runs(self, name: str) -> list[ArchivedRun]:
         if not self._has_current_layouts(name):
-            self._layouts = self._scan_directories()
+            self._layouts = _scan_directories(self.path)
         return [run for run, _ in self._load_runs(name)]
 
     def _find_run(self, name: str, is_match: Callable[[ArchivedRun], bool]) -> ArchivedRun | None:
@@ -211,7 +226,7 @@ class Archive:
         A directory without a readable manifest is an error, because its run may be one of them.
         """
         where = validate_labels(where, "where")
-        self._layouts = layouts = self._scan_directories()
+        self._layouts = layouts = _scan_directories(self.path)
         pairs = [pair for name in layouts for pair in self._load_runs(name)]
         runs = [run for run, manifest in pairs if not where or match_labels(self._read_labels(manifest), where)]
         return sorted(runs, key=lambda run: (run.descriptor.creation_time, run.info.run_id))

@@ -34,7 +34,7 @@ from wedgeline.client.readable_run import ReadableRun
 from wedgeline.errors import IncompleteRunError, RunNotFoundError, StorageError
 from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.export_layout import ExportLayout
-from wedgeline.formats.manifest import Manifest, read_manifest
+from wedgeline.formats.manifest import Manifest, describe_damaged_manifest, read_manifest
 from wedgeline.formats.wedge_file import WedgeContents
 from wedgeline.protocol import control
 from wedgeline.protocol.added_metadata import AddedMetadata
@@ -48,7 +48,7 @@ POLL_INTERVAL = 1.0
 
 
 def load_manifest(layout: ExportLayout) -> Manifest:
-    """Return the newest intact manifest, or raise an error that says why the directory has none."""
+    """Return the newest manifest, or raise an error that says why it cannot be read."""
     with name_path_in_errors("read", layout.path):
         layout.require_migrated()
         if (manifest := read_manifest(layout)) is None:
@@ -56,6 +56,8 @@ def load_manifest(layout: ExportLayout) -> Manifest:
                 f"{layout.manifest_directory} has no intact manifest; copy the whole directory with its "
                 "subdirectories, or restore it from a backup"
             )
+        if problem := describe_damaged_manifest(layout):
+            raise StorageError(problem)
     return manifest
 
 

@@ -135,10 +135,25 @@ def read_manifest(layout: ExportLayout) -> Manifest | None:
 
 def find_damaged_manifest(layout: ExportLayout) -> Path | None:
     """Return a damaged manifest with a higher generation than each intact one, which may therefore be outdated."""
+    damaged_path = None
     for path in layout.list_manifest_paths():
+        if damaged_path and path.name.partition("-")[0] != damaged_path.name.partition("-")[0]:
+            break
         with contextlib.suppress(FileNotFoundError):
-            return None if verify_json_checksum(path.read_bytes()) is ChecksumState.VALID else path
-    return None
+            if verify_json_checksum(path.read_bytes()) is ChecksumState.VALID:
+                return None
+            damaged_path = path
+    return damaged_path
+
+
+def describe_damaged_manifest(layout: ExportLayout) -> str | None:
+    """Return why the intact manifests may be outdated, if the directory has a newer one that is damaged."""
+    if len(layout.list_manifest_paths()) < 2 or (path := find_damaged_manifest(layout)) is None:
+        return None
+    return (
+        f"{path} is damaged, and is the newest manifest; restore it from a backup, or delete it to accept the count, "
+        "labels and exclusions of an earlier one"
+    )
 
 
 def select_manifest(manifests: Sequence[Manifest]) -> Manifest | None:

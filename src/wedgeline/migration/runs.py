@@ -10,13 +10,13 @@ import stat
 import msgspec
 from pyroaring import BitMap
 
-from wedgeline.archive.run_directory import RunDirectory
+from wedgeline.archive.run_directory import DerivedFiles, RunDirectory
 from wedgeline.archive.wedge_store import LinkHistory
 from wedgeline.archive.write_once import WRITE_PERMISSIONS, create_subdirectory
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.file_version import is_present_format
 from wedgeline.formats.link_stamp import list_record_paths
-from wedgeline.formats.manifest import Manifest, iter_manifests
+from wedgeline.formats.manifest import Manifest, describe_damaged_manifest, iter_manifests
 from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import read_contents
 from wedgeline.migration import old_layout, old_run_files
@@ -28,7 +28,7 @@ from wedgeline.migration.results import (
     remove_replaced_results,
     upgrade_exported_indexes,
 )
-from wedgeline.protocol.gaps import get_gap_frames, list_intervals
+from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import find_wedges, format_numbers
 from wedgeline.protocol.status import UNREPORTED_REASON, Gap
@@ -59,9 +59,25 @@ def complete_run(run: RunPlan) -> tuple[list[str], list[Gap]]:
             prefixes = [f"{name}_data_" for name in run.data_names]
             prefixes += [f"{layout.run_name}_{suffix}" for suffix in ("run.", "master.", "results.", "earlier.")]
             problems += describe_kept_files(layout.path, prefixes)
+        if problem := describe_damaged_manifest(layout):  # The derived files would get an earlier state.
+            return [*problems, problem], earlier_gaps
+        present_manifest = directory.read_manifest()  # An archiver publishes a file before the manifest that lists it.
         derived = directory.regenerate_derived_files()
         problems += _describe_damaged_wedge_files(directory, derived.frames | derived.stub_frames)
+        if present_manifest and present_manifest.generation != MIGRATED_GENERATION:
+            problems += _describe_absent_records(present_manifest, derived)
     return problems, earlier_gaps
+
+
+def _describe_absent_records(manifest: Manifest, derived: DerivedFiles) -> list[str]:
+    """`manifest` is not that of a migration, which does not record the frames that were never exported."""
+    frames = manifest.get_saved_frames() - derived.frames - derived.stub_frames - manifest.get_pending_frames()
+    frames -= get_gap_frames([*manifest.lost_frames, *manifest.earlier_frames])
+    frames -= get_interval_numbers([*manifest.discarded_frames, *manifest.conflicting_frames])
+    problems = [f"no file has the frames {format_numbers(frames)}, which the manifest lists"] if frames else []
+    if not derived.has_all_objects:
+        problems.append("no intact file has some results or added metadata that the manifest lists")
+    return problems
 
 
 def _describe_damaged_wedge_files(directory: RunDirectory, listed_frames: BitMap) -> list[str]:

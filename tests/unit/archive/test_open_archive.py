@@ -5,6 +5,7 @@ import math
 import shutil
 from collections import Counter
 
+import h5py
 import msgspec
 import numpy as np
 import pytest
@@ -620,3 +621,58 @@ def test_corrected_label_reaches_the_directories_of_deleted_runs_that_inherit_it
     stage = wedgeline.open_archive(tmp_path).get_run("again.index")
     assert stage.get_labels() == stage.get_status().labels == new_labels
     assert [run.name for run in wedgeline.open_archive(tmp_path).list_runs(where=old_labels)] == ["own"]
+
+
+def damage_newest_manifest(directory, tmp_path):
+    """Leave an intact earlier manifest beside it, as a backup does that is copied over the directory."""
+    shutil.copytree(directory.layout.manifest_directory, tmp_path / "backup")
+    write_manifest(directory, labels={"sample": "thaumatin"})
+    flip_byte(directory.layout.list_manifest_paths()[0], 50)
+    shutil.copytree(tmp_path / "backup", directory.layout.manifest_directory, dirs_exist_ok=True)
+
+
+def test_earlier_manifest_does_not_stand_in_for_a_damaged_one(directory, tmp_path):
+    damage_newest_manifest(directory, tmp_path)
+    with pytest.raises(StorageError, match="is damaged, and is the newest manifest"):
+        open_run(directory)
+    directory.layout.list_manifest_paths()[0].unlink()
+    assert open_run(directory).get_status().is_complete
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (damage_newest_manifest, "is the newest manifest"),
+        (lambda directory, _: directory.layout.get_wedge_path(1).unlink(), "no file has the frames 3-5"),
+        (lambda directory, _: find_batch(directory, 1).unlink(), "results or added metadata"),
+    ],
+    ids=["manifest", "wedge file", "batch"],
+)
+def test_migrate_names_the_damage_of_a_present_directory(directory, tmp_path, damage, message):
+    run_cli("migrate", directory.path, "--jobs", 1)
+    damage(directory, tmp_path)
+    assert message in run_cli("migrate", directory.path, "--jobs", 1, expected_status=3).stderr
+
+
+@pytest.mark.parametrize("libver", ["earliest", "v108", "latest"])
+def test_copy_that_has_ended_before_its_manifests_fails_the_listing(directory, libver):
+    (path := directory.path.with_name("other")).mkdir()
+    with h5py.File(path / "other_data_000000.h5", "w", libver=libver) as file:  # A detector's files have such names.
+        file["/entry/data/data"] = np.zeros((1, 2, 2))
+    assert len(wedgeline.open_archive(path.parent).list_runs()) == 1
+    shutil.copy(directory.layout.get_wedge_path(1), path / "other_data_000001.h5")
+    (path / "other_data_000000.h5").unlink()
+    with pytest.raises(StorageError, match="other_manifests has no intact manifest"):
+        wedgeline.open_archive(path.parent).list_runs()
+
+
+def test_runs_in_a_subdirectory_without_a_marker_are_found(directory):
+    create_run(directory.path.with_name("march") / "other", "other", 2)
+    assert [run.name for run in wedgeline.open_archive(directory.path.parent).list_runs()] == ["run", "other"]
+
+
+@pytest.mark.parametrize("suffix", ["00000000", "ffffffff"])
+def test_damaged_manifest_that_was_written_again_with_its_generation_does_not_count(directory, suffix):
+    (path,) = directory.layout.list_manifest_paths()
+    path.with_name(f"{path.name.partition('-')[0]}-{suffix}.json").write_bytes(b"damaged")
+    assert open_run(directory).get_status().is_complete
