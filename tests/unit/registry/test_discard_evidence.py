@@ -9,6 +9,7 @@ from tests.unit.registry.test_archiving import get_counts
 from tests.unit.registry.test_retention import list_titles, release_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.registry.archive.generations import compute_version
 
 
 def commit_marks(admin, hit_frames, unclassified_frames=(), **fields):
@@ -99,3 +100,27 @@ def test_result_without_a_declaration_is_incomplete_if_its_processor_declares_ot
         admin.commit_result(admin.claim_wedge(), hit_frames=BitMap().serialize(), is_inferred=is_inferred)
     results = admin.call(control.ListResults(run.run_id, 0)).results
     assert [result.is_complete for result in results] == [True, False]
+
+
+@pytest.mark.parametrize("name", ["hits", "staged.index"])
+@pytest.mark.parametrize("frames", [[1, 2], [2, 3]], ids=["non-hits", "with a hit"])
+def test_exclusion_of_a_non_hit_reaches_the_archive_and_the_reprocessed_run(harness, admin, run, name, frames):
+    def list_exclusions(info):
+        gaps = admin.get_status(info).excluded_frames
+        return {each.reason: list(get_gap_frames(gap for gap in gaps if gap.reason == each.reason)) for each in gaps}
+
+    commit_marks(admin, [3])
+    if name == "hits":
+        create_hits_only_run(admin, run, [3])
+    else:
+        admin.call(admin.format_staged_run("staged", source_run_id=run.run_id))
+        commit_marks(admin, [3])
+    state = harness.active_node.core.machine.state
+    old_version = compute_version(state, source := state.runs_by_name[name], None)
+    admin.wait_for_reply(control.ExcludeFrames(source.run_id, BitMap(frames).serialize(), "ice"))
+    assert compute_version(state, source, None) != old_version
+    expected = {"ice": frames, control.NON_HIT_REASON: sorted({*range(10)} - {3, *frames})}
+    assert list_exclusions(source.info) == expected
+    harness.restart_coordinator()
+    assert list_exclusions(source.info) == expected
+    assert list_exclusions(admin.create_run("again", source=source.info, keeps_exclusions=True)) == {"ice": frames}

@@ -21,7 +21,11 @@ FIRST_NON_HIT_INDEX = 1 << 32  # The records of all other reasons have lower ind
 
 
 class ExclusionTable:
-    """The frames that one run excludes, or those that it has made optional. A frame has one reason, and stays."""
+    """The frames that one run excludes, or those that it has made optional.
+
+    A frame stays, and has one reason. Any other reason takes precedence over that of a non-hit, whose record can still
+    list the frame.
+    """
 
     def __init__(self, run_id: int, record_type: type[ExclusionRecord], has_non_hits: bool = False) -> None:
         self._run_id = run_id
@@ -39,13 +43,23 @@ class ExclusionTable:
             decode_bitmap(record.frames), decode_bitmap(record.gaps) if record.gaps else BitMap(), record.reason
         )
 
-    def add_frames(self, batches: BatchQueue, frames: BitMap, gaps: BitMap, reason: str, is_atomic: bool) -> None:
-        """Add and store `frames`, of which `gaps` is a subset.
+    def add_frames(
+        self,
+        batches: BatchQueue,
+        frames: BitMap,
+        gaps: BitMap,
+        reason: str,
+        is_atomic: bool,
+        non_hits: BitMap | None = None,
+    ) -> None:
+        """Add and store `frames`, of which `gaps` is a subset. The table has `non_hits`, which get `reason` too.
 
         With `is_atomic`, all records join the caller's group of writes. Otherwise each record ends a group, so that
         any number of frames fits, and a takeover may find only some of them.
         """
         frames = frames - self.frames
+        if non_hits:
+            frames |= non_hits
         if not frames:
             return
         for record in self.create_records(frames, gaps & frames, reason):
@@ -97,6 +111,11 @@ class ExclusionTable:
         return reason if reason in self.by_reason or len(self.by_reason) < MAX_REASON_COUNT else OTHER_REASON
 
     def _add_numbers(self, frames: BitMap, gaps: BitMap, reason: str) -> None:
+        if reason == NON_HIT_REASON:
+            self.by_reason.setdefault(reason, BitMap())
+            frames = frames - self.frames
+        elif (non_hits := self.by_reason.get(NON_HIT_REASON)) and non_hits.intersect(frames):
+            non_hits -= frames
         bitmaps.add_numbers(self.by_reason, reason, frames)
         self.frames |= frames
         self.gaps |= gaps

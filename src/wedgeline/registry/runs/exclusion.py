@@ -4,7 +4,8 @@ Rules:
 - An *optional* frame is a gap for which no wedge waits. It is looked up whenever it matters (optional_frames.py), and
   is processed like any other frame if it is saved before the grant of its wedge.
 - An *exclusion* is permanent, and belongs to one run. An operator's exclusion by number also holds for its stages.
-  A run that reprocesses it starts with a copy of those that are neither gaps nor non-hits.
+  A run that reprocesses it starts with a copy of those that are neither gaps nor non-hits. An operator's exclusion
+  of a non-hit replaces its reason.
 - A grant takes every frame that is saved and not excluded, and stores the other numbers with its lease. The commit
   makes those exclusions, in the transaction of the result. The frames that a result lacks are therefore exactly the
   excluded frames in its range.
@@ -134,12 +135,16 @@ class Excluder:
         )
 
     def add_exclusion(self, run: Run, frames: BitMap, reason: str, gaps: BitMap | None = None) -> None:
-        """Exclude `frames`, of which `gaps` are late if they are saved. Frames that are excluded keep their reason."""
+        """Exclude `frames`, of which `gaps` are late if they are saved. Only a non-hit gets a further reason."""
+        non_hits = BitMap()
+        if reason not in (control.NON_HIT_REASON, DISCARDED_REASON):
+            non_hits = frames & run.exclusions.by_reason.get(control.NON_HIT_REASON, BitMap())
         frames = frames - run.excluded
-        if not frames:
+        if not (frames or non_hits):
             return
         gaps = frames & gaps if gaps else BitMap()
-        self._validate_frame_number(run, frames.max())
+        if frames:
+            self._validate_frame_number(run, frames.max())
         wedge_indexes = bitmaps.find_overlapping_blocks(frames, run.info.wedge_size)
         if completed := wedge_indexes & run.completed:
             command = f"wedgeline run reprocess {(run.parent or run).info.name} NEW --exclude FRAMES"
@@ -148,11 +153,11 @@ class Excluder:
                 f"no frame was excluded, because wedges {format_numbers(completed)} of run {run.info.name} "
                 f"already have a result; use `{command}`{stage_remedy}"
             )
-        records = run.exclusions.create_records(frames, gaps, reason)
+        records = run.exclusions.create_records(frames | non_hits, gaps, reason)
         size = sum(len(record.frames) + len(record.gaps or b"") + len(reason.encode()) for record in records)
         limits.validate_range("the size of the bitmap of excluded frames", size, 0, MAX_GROUP_SIZE)
         self._scheduler.reset_wedges(run, wedge_indexes, f"frames were excluded: {reason}")
-        run.exclusions.add_frames(self._state.batches, frames, gaps, reason, is_atomic=True)
+        run.exclusions.add_frames(self._state.batches, frames, gaps, reason, is_atomic=True, non_hits=non_hits)
         self._state.batches.end_group()
         self._state.notify_frame_set_waiters(run.frame_set)
 

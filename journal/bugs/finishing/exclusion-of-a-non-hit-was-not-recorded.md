@@ -1,0 +1,11 @@
+# The exclusion of a non-hit was not recorded
+
+**Found by** an independent tester (a model). An operator excluded ten frames of a `--hits-only` run. The run that reprocessed it omitted the two hits, and had crystals in the other eight.
+
+**Cause.** A frame kept its first reason, so the call changed nothing for a non-hit, and non-hits are not inherited.
+
+**Fix.** The operator's reason replaces that of a non-hit. Only the new reason's record is written, and it takes precedence at a load, so the many small records of a stage's non-hits need no rewrite. The version of a directory counts these frames, so that the archive gets a new manifest.
+
+**Cost.** After the upgrade, an archiver writes one further manifest for each run that has both non-hits and other exclusions.
+
+**Tests.** `test_exclusion_of_a_non_hit_reaches_the_archive_and_the_reprocessed_run`, for a reprocessed run and a stage, across a takeover.
