@@ -33,7 +33,7 @@ def test_idle_buffers_of_other_sizes_give_their_memory_back(monkeypatch):
     monkeypatch.setattr(pool, "MAX_IDLE_BYTES", 0)
     frame_pool = FramePool()
     for size in range(4 << 20, 17 << 20, 2 << 20):
-        memory, _ = locate_payload(frame_pool.copy_payload(memoryview(bytes(size))))
+        memory, _ = locate_payload(frame_pool.allocate_buffer(size))  # A late thread of a copy would keep its buffer.
     assert os.fstat(memory.descriptor).st_blocks * 512 <= 20 << 20
 
 
