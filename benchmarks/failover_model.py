@@ -126,6 +126,7 @@ class Model:
             for sender in self._senders:
                 self._peak_occupancy = max(self._peak_occupancy, sender.buffered_bytes / sender.buffer_bytes)
                 if step % STEPS_PER_TICK == 0:
+                    sender.policy.on_transfers(self._list_transferring_receivers(sender), self._now)
                     sender.policy.on_tick(self._now, sender.buffer_bytes - sender.buffered_bytes)
                 self._dispatch_batches(sender)
         totals, causes = self._totals, sum((each.policy.resent_bytes_by_cause for each in self._senders), Counter())
@@ -169,6 +170,12 @@ class Model:
             sender.frames[number] = size, self._now, {receiver.name for receiver in receivers[:2]}
             sender.unsent.append((number, size, receivers))
         self._frame_count = due_count
+
+    def _list_transferring_receivers(self, sender):
+        """A batch is in transit unless its receiver is paused. A pause of the sender is no fault of the receiver."""
+        return [
+            name for source, name in self._connections if source is sender and self._hosts[name].is_running(self._now)
+        ]
 
     def _dispatch_batches(self, sender):
         sender.policy.retry_batches(self._now)

@@ -24,6 +24,8 @@ def _run_in_namespaces(model, directory):
             if model.roles[index] == "receiver":
                 is_first = index == model.roles.index("receiver")
                 limit_link((is_first and model.first_receiver_rate) or model.receiver_rate, namespace)
+            elif model.roles[index] == "sender" and model.sender_rate:
+                limit_link(model.sender_rate, namespace)
             options = ["--cluster-directory", directory / "cluster", "--host-index", str(index)]
             # The kernel shares the CPUs by session, so a host then waits less for the other processes of this machine.
             host = subprocess.Popen(["ip", "netns", "exec", namespace, *command, *options], start_new_session=True)

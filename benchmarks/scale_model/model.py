@@ -29,6 +29,8 @@ class Model:
     first_receiver_rate: float | None = None
     """If set, this cap replaces `receiver_rate` on the link of receiver-0 in network namespaces. It is no fault, and
     the roofline ignores it."""
+    sender_rate: float | None = None
+    """If set, this caps the link of each sender in network namespaces. The roofline ignores it."""
     frame_size: int = 1_100_000
     max_frame_size: int | None = None
     """If set, the sizes of frames are log-uniform from `frame_size` to this."""

@@ -1,11 +1,13 @@
-"""The failover policy withholds a resend only while the buffer has room, so each tick must report that room."""
+"""What each tick tells the failover policy: the room in the buffer, and the batches that are still in transit."""
 
 import threading
 
 import pytest
 
+import wedgeline
 from tests.support import wait_until
 from wedgeline.sender.failover import FailoverPolicy
+from wedgeline.sender.native.stream_writer import StreamWriter
 
 BUFFER_BYTES = 1 << 20
 
@@ -26,3 +28,21 @@ def test_tick_reports_the_free_bytes_of_the_buffer_that_refuses_frames(client, m
             wait_until(lambda: expected_size in free_sizes)
         finally:
             may_send.set()
+
+
+def test_tick_names_the_receiver_whose_batch_has_not_left_the_sender(shared_cluster, monkeypatch):
+    """The threads that write to the sockets are held back, as on a host that is short of CPU time."""
+    name_lists, may_send, send_on = [], threading.Event(), StreamWriter.send_on
+    monkeypatch.setattr(StreamWriter, "send_on", lambda *arguments: may_send.wait() and send_on(*arguments))
+    monkeypatch.setattr(FailoverPolicy, "on_transfers", lambda _, names, now: name_lists.append(list(names)))
+    monkeypatch.setattr(FailoverPolicy, "on_tick", lambda *_: None)
+    with wedgeline.connect(shared_cluster.config_path) as client:
+        run = client.create_run("failover-transfer", processor="failover-transfer")
+        with run.open_sender() as sender:
+            sender.send_frame(0, bytes(1000))
+            try:
+                wait_until(lambda: name_lists and len(name_lists[-1]) == 1)
+            finally:
+                may_send.set()
+            sender.flush()
+            wait_until(lambda: name_lists[-1] == [])

@@ -9,7 +9,6 @@ Neither a slow reader nor a hung disk keeps other operations waiting: after a ti
 import contextlib
 import heapq
 import socket
-import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +20,7 @@ from wedgeline.protocol.data import SenderLoad
 from wedgeline.receiver.request_queue import KEEPALIVE_INTERVAL
 from wedgeline.storage.reader import SCAN_STEP_SIZE, ScanResult
 from wedgeline.storage.watchdog import DISK_TIMEOUT
+from wedgeline.transport.send_progress import read_send_progress
 
 POLL_INTERVAL = 0.002
 STALL_TIMEOUT = 0.1  # A reply that has made no progress for this long does not occupy the link.
@@ -29,7 +29,6 @@ SLOT_TIMEOUT = 1.0
 # A reply that outlasts its slot usually crosses a slow link of its reader. The limit is for when the slow link is ours.
 MAX_OVERDUE_REPLY_COUNT = 16
 EXPIRY_INTERVAL = 0.1
-_TCP_INFO = struct.Struct("68xI48xQ20xI24xQ")  # tcpi_rtt, tcpi_bytes_acked, tcpi_min_rtt and tcpi_rwnd_limited.
 _STARTED: Future[None] = Future()
 _STARTED.set_result(None)
 
@@ -61,11 +60,10 @@ def _read_tcp_info(operation: ScheduledOperation) -> tuple[int, float | None, fl
     """Return the acknowledged bytes, the seconds that queues add to a round trip, and those limited by the reader."""
     assert operation.tcp_socket
     try:
-        info = operation.tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        progress = read_send_progress(operation.tcp_socket)
     except OSError:  # The socket is closed.
         return operation.final_bytes, None, 0.0
-    round_trip, acknowledged_bytes, minimum_round_trip, limited_time = _TCP_INFO.unpack(info)
-    return acknowledged_bytes, (round_trip - minimum_round_trip) / 1e6, limited_time / 1e6
+    return progress.acknowledged_bytes, progress.queue_delay, progress.window_limited_seconds
 
 
 class SchedulerDriver:

@@ -174,6 +174,7 @@ class SenderCore:
                     self._admit_batch(batch)
             case events.Tick():
                 self._has_intake_frames = event.has_intake_frames
+                self.failover.on_transfers(event.transferring_receivers, now)
                 self._handle_tick(event.free_buffer_bytes)
             case events.RegistryAnswered():
                 self._has_intake_frames = event.has_intake_frames

@@ -135,7 +135,9 @@ class SenderDriver:
         # This call also collects a frame whose caller was interrupted before it could wake this thread.
         self.drain_intake()
         free_buffer_bytes = self.intake.usage.byte_limit * max(1 - self._get_occupancy(), 0)
-        self.handle_event(events.Tick(self.intake.has_frames, free_buffer_bytes))
+        self.handle_event(
+            events.Tick(self.intake.has_frames, free_buffer_bytes, self.loop.streams.transferring_receivers)
+        )
         with self.core_lock:
             self.intake.delay_description = self.core.describe_delay()
 
@@ -312,6 +314,7 @@ class SenderLoop:
                 continue
             tick_time = self.now
             self.streams.release_sent_messages()
+            self.streams.poll_transfers()
             for driver in list(drivers):
                 active_time = self.now
                 driver.handle_tick()

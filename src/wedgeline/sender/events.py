@@ -79,6 +79,7 @@ class MembershipChanged(NamedTuple):
 class Tick(NamedTuple):
     has_intake_frames: bool = False  # Callers have passed frames that no event has carried yet.
     free_buffer_bytes: float = math.inf  # Frames are refused after this many further bytes.
+    transferring_receivers: Sequence[str] = ()  # A batch for each of these still waits for this host or its link.
 
 
 class Aborted(NamedTuple):

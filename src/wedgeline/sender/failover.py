@@ -9,6 +9,8 @@ Rules:
 - A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route is
   *overdue* when its storing receiver confirms nothing, on any route, for the *base timeout*, which is much longer than
   the others usually pause. An overdue route is passed over.
+- Time on the sender's own link does not count against a receiver. A direct route has no pause while its oldest
+  batch is in transit, and the limit on its age grows with the time that the link needs for its backlog.
 - The *common timeout* is the base timeout without regard to the receiver's own pauses. `ResendBudget` doubles it while
   too many resends have proved needless. A route is *stalled* once it is past both timeouts.
   Its attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered
@@ -33,6 +35,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from wedgeline.protocol.placement import MAX_STRIPE_BYTES, ReceiverInfo
+from wedgeline.sender.link_backlog import LinkBacklog
 from wedgeline.sender.resend_budget import MAX_DOUBLING_COUNT, ResendBudget
 
 COPY_COUNT = 2
@@ -121,6 +124,7 @@ class _Peer:
     # This maps each copy that this receiver is forwarding to its start time, oldest first.
     forward_times: dict[_Attempt, float] = field(default_factory=dict)
     progress_time: float = 0.0
+    transfer_time: float = 0.0  # Its oldest direct batch was last in transit at this time.
     # This is the longest pause between answers while a copy was outstanding. It decays with `PAUSE_HALF_LIFE`.
     longest_pause: float = 0.0
     has_answered_since_stall: bool = True
@@ -185,6 +189,7 @@ class FailoverPolicy:
         self._delayed: dict[_Batch, float] = {}  # Each of these batches returns to `_queue` at its time.
         self._sends: list[Send] = []
         self._budget = ResendBudget()
+        self._link = LinkBacklog()
         self._tick_time: float | None = None
         self._median_latency = 0.0
         self.resent_bytes_by_cause: Counter[ResendCause] = Counter()
@@ -236,6 +241,12 @@ class FailoverPolicy:
             if batch.copies.pop(name, None):
                 self._requeue(batch, "disconnect")
 
+    def on_transfers(self, names: Iterable[str], now: float) -> None:
+        """The oldest batch of each of these receivers is still in transit to it. Call it before `on_tick`."""
+        for name in names:
+            if peer := self._peers.get(name):
+                peer.transfer_time = now
+
     def on_outcome(self, via: str, name: str, batch_id: int, failure: str | None, now: float) -> bool:
         """`via` has answered for the copy of the batch on `name`. Return whether that acknowledges the batch."""
         route = self._routes.get((via, name))
@@ -249,6 +260,8 @@ class FailoverPolicy:
         route.abandoned_ids.discard(batch_id)
         if attempt := route.attempts.get(batch_id):
             self._end_attempt(attempt)
+            if via == name:
+                self._link.record_answer(attempt.batch.cost, now)
             if attempt.start_time is not None:
                 peer.latency += (now - attempt.start_time - peer.latency) / (8 if peer.latency else 1)
             for other in attempt.batch.attempts:
@@ -278,6 +291,7 @@ class FailoverPolicy:
         elapsed, self._tick_time = now - (self._tick_time or now), now
         self._budget.record_elapsed_time(elapsed)
         decay = 0.5 ** (elapsed / PAUSE_HALF_LIFE)
+        self._link.update_peak(decay)
         pauses: dict[_Peer, float] = {}
         latencies: dict[_Peer, float] = {}
         for peer in self._peers.values():
@@ -378,9 +392,11 @@ class FailoverPolicy:
         common_timeout = max(minimum_timeout, settings.pause_factor * median_pause.get_value(excluded=peer))
         longest_timeout = max(MAX_MINIMUM_TIMEOUT_FACTOR * minimum_timeout, MAX_COMMON_TIMEOUT_FACTOR * common_timeout)
         timeout = min(max(common_timeout, settings.pause_factor * peer.longest_pause * 2 / 3), longest_timeout)
-        if age > settings.slow_attempt_factor * max(timeout, peer.latency, median_latency.get_value(excluded=peer)):
+        link_delay, transfer_time = (self._link.delay, peer.transfer_time) if route.via is peer else (0.0, 0.0)
+        latency = max(peer.latency, median_latency.get_value(excluded=peer), link_delay)
+        if age > settings.slow_attempt_factor * max(timeout, latency):
             return _Timer(age, common_timeout, longest_timeout)
-        pause = route.get_pause(now)
+        pause = min(route.get_pause(now), now - transfer_time)
         return _Timer(pause, common_timeout, longest_timeout) if pause > timeout else None
 
     def _stall_route(self, stalled: _Route, stall: _Stall) -> None:
@@ -408,6 +424,8 @@ class FailoverPolicy:
         attempt.route.via.forward_times.pop(attempt, None)
         attempt.route.target.outstanding_cost -= attempt.batch.cost
         attempt.route.is_overdue = False
+        if attempt.route.via is attempt.route.target:
+            self._link.remove_bytes(attempt.batch.cost)
 
     def _requeue(self, batch: _Batch, cause: ResendCause, stall: _Stall | None = None) -> None:
         if not batch.is_queued:
@@ -490,5 +508,6 @@ class FailoverPolicy:
         route.target.outstanding_cost += batch.cost
         if start_time is not None:
             route.target.start_times[attempt] = start_time
+            self._link.add_bytes(batch.cost, start_time)
         batch.attempts.append(attempt)
         batch.tried_names.add(route.target.info.name)

@@ -20,7 +20,9 @@ from wedgeline.sender.native.stream_writer import (
     load_writer_kernel,
 )
 from wedgeline.sender.native.thread_team import load_team_kernels, release_finished_jobs
+from wedgeline.sender.transfer_tracker import TransferTracker
 from wedgeline.transport.poller import Poller
+from wedgeline.transport.send_progress import read_send_progress
 
 # One stream checksums and sends 1 to 2 GB/s. See journal/measurements/tcp-tuning.md.
 TOTAL_STREAM_COUNT = 18
@@ -33,6 +35,7 @@ Replies = list[data.Credit | data.CopyOutcome]
 class _ReceiverStreams:
     streams: list[PolledWriteStream]
     writers: dict[int, StreamWriter] = field(default_factory=dict)  # Each connected stream has one, under its index.
+    tracker: TransferTracker = field(default_factory=TransferTracker)
     connected_indexes: deque[int] = field(default_factory=deque)  # The streams are used in rotation.
     # The loads are keyed by session id. Each lasts as long as a message of that session is queued.
     loads: weakref.WeakValueDictionary[int, SharedLoad] = field(default_factory=weakref.WeakValueDictionary)
@@ -44,14 +47,24 @@ class _ReceiverStreams:
         message: data.WriteBatch | data.Heartbeat,
         session_id: int,
         load: data.SenderLoad,
-        frames: FrameList | None,
+        frames: FrameList | None = None,
+        payload_size: int = 0,
     ) -> None:
         if (shared_load := self.loads.get(session_id)) is None:
             shared_load = self.loads[session_id] = SharedLoad()
         shared_load.set_load(load)
         # The deque is not empty, because a lost stream withdraws the receiver's credit.
         self.connected_indexes.rotate()
-        self.writers[self.connected_indexes[0]].add_message(message, shared_load, frames)
+        index, batch_id = self.connected_indexes[0], message.batch_id if isinstance(message, data.WriteBatch) else None
+        header_size = self.writers[index].add_message(message, shared_load, frames)
+        self.tracker.add_message(index, header_size + payload_size, batch_id)
+
+    def poll_transfer(self) -> bool:
+        """Return whether the oldest unanswered batch is in transit."""
+        index = self.tracker.oldest_stream_index
+        if index is None or (connection := self.streams[index].polled_connection) is None:
+            return False
+        return self.tracker.record_progress(read_send_progress(connection.socket))
 
     def release_sent_messages(self) -> None:
         release_finished_jobs()  # A late thread of the team may have kept a caller's array alive.
@@ -85,6 +98,7 @@ class StreamSet:
         self._receivers: dict[str, _ReceiverStreams] = {}
         # The first connection attempt of these streams has not ended.
         self.connecting_streams: set[tuple[str, int]] = set()
+        self.transferring_receivers: list[str] = []  # These had a batch in transit at the last `poll_transfers`.
 
     def apply_membership(self, membership: Membership) -> None:
         stream_count = min(-(-TOTAL_STREAM_COUNT // max(len(membership.receivers), 1)), MAX_STREAMS_PER_RECEIVER)
@@ -109,12 +123,15 @@ class StreamSet:
         frames = batch.frame_list = batch.frame_list or FrameList(batch.numbers, batch.payloads, batch.known_table)
         table = TABLE_PLACEHOLDER_BYTE * frames.table_size
         message = data.WriteBatch(batch_id, series, table, forward_to, LOAD_PLACEHOLDER)
-        self._receivers[receiver].add_message(message, series.origin, load, frames)
+        self._receivers[receiver].add_message(message, series.origin, load, frames, batch.size)
 
     def send_heartbeats(self, session_id: int, get_load: Callable[[str], data.SenderLoad]) -> None:
         for name, entry in self._receivers.items():
             if entry.connected_indexes:
-                entry.add_message(data.Heartbeat(session_id, LOAD_PLACEHOLDER), session_id, get_load(name), None)
+                entry.add_message(data.Heartbeat(session_id, LOAD_PLACEHOLDER), session_id, get_load(name))
+
+    def poll_transfers(self) -> None:
+        self.transferring_receivers = [name for name, entry in self._receivers.items() if entry.poll_transfer()]
 
     def release_sent_messages(self) -> None:
         """A reply does this for its receiver, but heartbeats and the batches of a hung receiver get no reply."""
@@ -144,12 +161,15 @@ class StreamSet:
             if isinstance(reply, data.Credit):
                 entry.latest_event = events.RepliesReceived(name, [reply])
                 self.connecting_streams.discard((name, index))
-                if index not in entry.writers:
+                if index not in entry.writers and (connection := entry.streams[index].polled_connection):
+                    entry.tracker.add_stream(index, read_send_progress(connection.socket))
                     entry.writers[index] = StreamWriter()
                     entry.streams[index].send(entry.writers[index])
                     entry.connected_indexes.append(index)
             elif writer := entry.writers.get(index):
                 writer.record_answer(reply.batch_id)
+                if reply.receiver == name:
+                    entry.tracker.record_answer(index, reply.batch_id)
         entry.release_sent_messages()  # This precedes the outcomes, so that a resolved frame's payload is free.
         self._on_event(events.RepliesReceived(name, replies))
 
@@ -159,6 +179,7 @@ class StreamSet:
             return
         if index in entry.writers:
             entry.writers.pop(index).close()  # The stream may have queued it for its next connection.
+            entry.tracker.remove_stream(index)
             entry.connected_indexes.remove(index)
         entry.latest_event = events.StreamLost(name, reason)
         self._on_event(entry.latest_event)

@@ -22,7 +22,7 @@ class Driver:
 
     def __init__(self, names=("a", "b", "c"), credit_batch_count=100, **settings):
         self.now, self.credit = 1000.0, credit_batch_count * BATCH_COST
-        self.free_buffer_bytes = math.inf
+        self.free_buffer_bytes, self.transferring_receivers = math.inf, []
         self.policy = FailoverPolicy(FailoverSettings(**settings))
         self.receivers, self.unsent, self.acknowledgments = {}, deque(), []
         for name in names:
@@ -64,6 +64,7 @@ class Driver:
         actions = []
         for _ in range(round(seconds / TICK_INTERVAL)):
             self.now += TICK_INTERVAL
+            self.policy.on_transfers(self.transferring_receivers, self.now)
             self.policy.on_tick(self.now, self.free_buffer_bytes)
             actions += self.take_actions()
         return actions
@@ -501,3 +502,42 @@ def test_hang_after_repeated_stalls_is_found_within_a_second(stall_seconds, usua
         for name in names:
             driver.report_copy(batch_id, name, via=names[0])
     assert measure_timeout(driver, 8, 5) * TICK_INTERVAL < 1
+
+
+def test_receiver_is_silent_only_once_its_batch_has_left_the_sender():
+    driver = Driver("abcd", minimum_stall_timeout=0.13)
+    driver.submit_batch(0)
+    driver.transferring_receivers = ["a"]
+    assert driver.advance_time(0.5) == []
+    driver.transferring_receivers = []
+    assert list_resend_ticks(driver, 10) == [6]
+
+
+def test_batch_that_trickles_over_an_idle_link_is_resent():
+    driver = Driver("abcd", minimum_stall_timeout=0.13)
+    driver.submit_batch(0)
+    driver.transferring_receivers = ["a"]
+    assert list_resend_ticks(driver, 35) == [32]  # Its age has the limit of six base timeouts.
+
+
+def test_age_limit_allows_for_the_backlog_of_the_link():
+    driver = Driver("abcdefghijklmnop")
+    for batch_id, names in enumerate(("ef", "gh", "ij", "kl")):  # The link proves a rate of 4 batches in a tick.
+        driver.submit_batch(batch_id, names)
+    driver.advance_time(TICK_INTERVAL)
+    for batch_id, names in enumerate(("ef", "gh", "ij", "kl")):
+        for name in names:
+            driver.report_copy(batch_id, name, via=names[0])
+    for batch_id, names in enumerate(("ab", "cd"), 4):  # The link needs 0.2 s for these.
+        driver.submit_batch(batch_id, names, 16 * BATCH_SIZE)
+    driver.transferring_receivers = ["a", "c"]
+    assert driver.advance_time(1.1) == []
+    assert {send.batch_id for send in driver.advance_time(0.1)} == {4, 5}
+
+
+def test_direct_transfer_does_not_delay_the_timeout_of_a_forwarded_copy():
+    driver = Driver("abcd", minimum_stall_timeout=0.13)
+    driver.submit_batch(0)
+    driver.report_copy(0, "a")
+    driver.transferring_receivers = ["b"]
+    assert list_resend_ticks(driver, 10) == [6]

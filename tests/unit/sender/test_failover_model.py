@@ -26,7 +26,6 @@ def test_fault_at_ninety_percent_of_the_remaining_links_causes_no_gap(fault):
     assert figures["extra_sent_share"] < 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a burst that fills the sender's link causes timeouts")
 def test_bursts_of_uneven_frames_cost_less_than_two_percent_of_resent_bytes():
     shape = dataclasses.replace(
         SHAPES["many-busy"],

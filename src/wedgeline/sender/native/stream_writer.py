@@ -209,10 +209,8 @@ class StreamWriter:
         # The batch id of each spliced message without an answer, and the number of messages before it.
         self._unanswered_messages: deque[tuple[int, int]] = deque()
 
-    def add_message(
-        self, message: data.WriteBatch | data.Heartbeat, load: SharedLoad, frames: FrameList | None
-    ) -> None:
-        """`message` holds the placeholders of the load and of the table of `frames`."""
+    def add_message(self, message: data.WriteBatch | data.Heartbeat, load: SharedLoad, frames: FrameList | None) -> int:
+        """Return the encoded size of `message`, which holds placeholders for the load and the table of `frames`."""
         header = bytearray(encode_message(message))
         assert header.endswith(_ENCODED_LOAD_PLACEHOLDER)
         address, frames_address, table_offset = get_address(header), 0, 0
@@ -228,6 +226,7 @@ class StreamWriter:
         self._retained_objects.append((self._tail, node, header, load, frames))
         self._tail[_Message.NEXT], self._tail = node.buffer_info()[0], node
         libc_with_gil.eventfd_write(self._semaphore, 1)
+        return len(header)
 
     def record_answer(self, batch_id: int) -> None:
         """The receiver has read that batch, and so every earlier message."""
