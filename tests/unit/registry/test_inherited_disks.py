@@ -124,6 +124,20 @@ def test_receiver_that_is_down_since_the_reset_is_retired_only_as_dead(harness):
     assert is_retired(harness, admin)
 
 
+def test_dead_receiver_that_joins_a_new_registry_first_is_retired_again(harness):
+    harness.advance_time(1)
+    harness.receivers[0].stop()
+    harness.create_client().call(control.DrainReceiver("receiver-0", is_dead=True))
+    harness.advance_time(1)
+    for receiver in harness.receivers:
+        receiver.stop()
+    admin = reset_registry(harness)
+    for receiver in harness.receivers:
+        receiver.start()
+        harness.advance_time(1)
+    assert is_retired(harness, admin)
+
+
 @pytest.mark.parametrize("remedy", ["mount", "accept"])
 @pytest.mark.parametrize("order", ["first", "last", "after a takeover"])
 def test_outdated_files_below_a_mount_point_do_not_pass_for_the_disk(harness, order, remedy):

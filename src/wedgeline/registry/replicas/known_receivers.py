@@ -5,7 +5,8 @@ list, and shows it to the registry that a reset has started, until its first dir
 
 Rules:
 - The new registry has every receiver of each list that it is shown, so `export cluster` asks them all. One that was
-  retired stays retired, and only `drain --dead` gives up any other.
+  retired stays retired, and only `drain --dead` gives up any other. If it has joined before a list showed that, it
+  can hold new records, so it is drained.
 - A receiver's own disk can be outdated, such as the files that a mount usually hides. So its known disks come from the
   newest list, whichever receiver has shown that. `identity.inherit_disks` then compares them with the present ones.
 """
@@ -44,13 +45,13 @@ class KnownReceiverExchange:
             self._present_list = control.KnownReceivers(head.registry_id, head.generation, version, entries)
         return self._present_list
 
-    def inherit_receivers(self, earlier: control.KnownReceivers | None) -> None:
-        """Apply the list that a receiver has stored, if that is of an earlier registry."""
+    def inherit_receivers(self, earlier: control.KnownReceivers | None) -> list[Receiver]:
+        """Apply the list that a receiver has stored, if that is of an earlier registry. Return those to drain."""
         if earlier is None or not earlier.receivers or earlier.generation >= self._state.head.generation:
-            return
+            return []
         limits.validate_range("receiver count", len(earlier.receivers), 1, MAX_RECEIVER_COUNT)
         is_newest = earlier.sort_key > self._inherited_list.sort_key
-        receivers, is_changed = self._state.locations.receivers, False
+        receivers, is_changed, revived_receivers = self._state.locations.receivers, False, []
         for info, disks in earlier.receivers:
             if info.name not in receivers and len(receivers) < MAX_RECEIVER_COUNT:
                 state = ReceiverState.RETIRED if info.state == ReceiverState.RETIRED else ReceiverState.ACTIVE
@@ -61,9 +62,12 @@ class KnownReceiverExchange:
                 is_changed |= is_newest and self._inherit_disks(receiver, disks)
             elif receiver.disk_ids is None:
                 receiver.info, is_changed = msgspec.structs.replace(receiver.info, state=ReceiverState.RETIRED), True
+            elif receiver.info.state == ReceiverState.ACTIVE:
+                revived_receivers.append(receiver)
         self._inherited_list = earlier if is_newest else self._inherited_list
         if is_changed:
             self._state.save_membership()
+        return revived_receivers
 
     def _inherit_disks(self, receiver: Receiver, disks: control.KnownDisks) -> bool:
         """Return whether `receiver` has changed. An inherited disk is abandoned, as in `identity.inherit_disks`."""

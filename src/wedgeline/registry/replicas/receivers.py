@@ -137,7 +137,8 @@ class Receivers:
         self._refuse_second_process(call, request)
         self._sessions.record_receiver_contact(request.heard_session_ids)
         self._suspect_unreported_loss(request)
-        self._known_receivers.inherit_receivers(request.known_receivers)
+        for revived_receiver in self._known_receivers.inherit_receivers(request.known_receivers):
+            self._start_drain(revived_receiver)
         receiver = self._register_receiver(request)
         if receiver.health:
             written_bytes = max(request.health.written_bytes - receiver.health.written_bytes, 0)
@@ -447,9 +448,12 @@ class Receivers:
             if not self._locations.has_all_inventories():
                 return INVENTORY_TOPIC
             self._reconciler.drainer.validate_drain(receiver)
-            receiver.drain_position = self._state.batches.position
-            self._set_state(receiver, ReceiverState.DRAINING)
+            self._start_drain(receiver)
         return control.Done()
+
+    def _start_drain(self, receiver: Receiver) -> None:
+        receiver.drain_position = self._state.batches.position
+        self._set_state(receiver, ReceiverState.DRAINING)
 
     def _retire_without_drain(self, receiver: Receiver) -> None:
         if not receiver.is_retired:
