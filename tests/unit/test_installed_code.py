@@ -135,6 +135,26 @@ def test_running_program_differs_although_only_a_changed_path_finds_it():
         assert list_differences(digests, process()[1]) == ["program indexer"]
 
 
+@pytest.mark.parametrize("command", ['"$(dirname "$0")/helper"', 'name=helper; bash -e "module/$name"'])
+def test_running_shell_script_differs_although_no_word_names_it(command):
+    Path("module").mkdir()
+    wait_for_record = (
+        'for _ in $(seq 500); do grep -q "program helper" "$WEDGELINE_MODULE_REPORT" && break; sleep 0.1; done'
+    )
+    write_program("module/helper", f"#!/bin/sh\ncd /\n{wait_for_record}\n")
+    write_program("module/steps", f"#!/bin/sh\n{command}\n")
+    with start_slot(CommandProcessor("module/steps")) as process:
+        _, digests = process()
+        append_line("module/helper")
+        assert list_differences(digests, process()[1]) == ["program helper"]
+
+
+@pytest.mark.parametrize("first_line", ["#!/bin/sh", ""])
+def test_running_script_that_the_attempt_has_written_is_not_compared(first_line):
+    Path("steps").write_text(f"name=job; printf '{first_line}\\nsleep 0.5; : %s\\n' $$ > $name; sh $name")
+    assert "program job" not in process_wedge(CommandProcessor("sh steps"))[1].observed
+
+
 def test_script_that_the_attempt_writes_counts_only_with_the_programs_that_it_names(tmp_path):
     def run_attempt(text, writes_installed_script=False):
         code.start_attempt()

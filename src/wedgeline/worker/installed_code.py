@@ -8,7 +8,8 @@ Rules:
 - A program counts if a recorded Python process, such as the slot's own, starts a command that names it. So does each
   program that a shell script among those names. The worker does not know whether a named program really ran.
 - The executables that the processes of `--command` run are sampled too, which shows those that no word names or that a
-  script finds on another `PATH`. A sample can miss a short process, and a name that a result lacks is not compared.
+  script finds on another `PATH`. For a shell, that is the script which it reads.
+  A sample can miss a short process, and a name that a result lacks is not compared.
 - Each use has the signature that the file had then. If the file no longer has it, what was used is unknown, and the
   digest is one that no content has.
 - A script that the attempt itself has written is its output, unless that path was an installed program before.
@@ -35,8 +36,9 @@ MAX_CACHED_COUNT = 1024
 CLOCK_REALTIME_COARSE = 5  # File times come from this clock of Linux.
 _CODE_FILE_NAME = re.compile(r".*\.(py|so(\.[\d.]+)?)")
 _SHELL_FIRST_LINE = re.compile(rb"#!.*\b(ba|da|z|k|t?c)?sh\b")
+_SHELL_NAME = re.compile(r"(ba|da|z|k|t?c)?sh")
 # One command often runs several interpreters of one name, whose order would depend on the times of the samples.
-_INTERPRETER_NAME = re.compile(r"python[\d.]*t?|(ba|da|z|k|t?c)?sh")
+_INTERPRETER_NAME = re.compile(rf"python[\d.]*t?|{_SHELL_NAME.pattern}")
 _COMMENT = re.compile(r"(^|\s)#.*")
 
 
@@ -145,15 +147,28 @@ class ProgramSampler:
             pid = pids.pop()
             pids += list_child_pids(pid)
             try:
-                path = os.readlink(f"/proc/{pid}/exe")
+                path = os.readlink(link := f"/proc/{pid}/exe")
+                if _SHELL_NAME.fullmatch(os.path.basename(path)):
+                    path = os.readlink(link := _find_script_link(pid) or link)
             except OSError:  # The process has exited, or is another user's.
                 continue
-            name, signature = os.path.basename(path), recorder.read_signature(f"/proc/{pid}/exe")
+            name, signature = os.path.basename(path), recorder.read_signature(link)
             if (path, signature) in self._recorded or _INTERPRETER_NAME.fullmatch(name):
                 continue
             self._recorded.add((path, signature))
             if signature and signature == recorder.read_signature(path):  # In a container, it is another file's path.
                 recorder.append_record(self._report_path, recorder.PROGRAM_PREFIX + name, path, signature)
+
+
+def _find_script_link(pid: int) -> str | None:
+    """Return the descriptor through which the shell `pid` reads its script. Its directory may have changed since."""
+    with open(f"/proc/{pid}/cmdline", "rb") as file:
+        arguments = os.fsdecode(file.read()).split("\0")[1:]
+    name = os.path.basename(next((each for each in arguments if not each.startswith("-")), ""))
+    links = (f"/proc/{pid}/fd/{descriptor}" for descriptor in os.listdir(f"/proc/{pid}/fd"))
+    links = (link for link in links if os.path.basename(os.readlink(link)) == name and os.path.isfile(link))
+    # Only a file with words counts as a script, and so as the attempt's output if that has written it.
+    return next((link for link in links if _read_program(os.readlink(link)).words), None)
 
 
 def _compute_digest(parts: Iterable[bytes]) -> bytes:
