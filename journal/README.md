@@ -23,6 +23,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [code-identity-cost](decisions/code-identity-cost.md): The cost of code identity for each attempt
 - [code-identity](decisions/code-identity.md): Code identity from what was really loaded
 - [congestion-control](decisions/congestion-control.md): Keeping background traffic from refusing frames
+- [contradictions-of-the-manual](decisions/contradictions-of-the-manual.md): Seventeen contradictions of the manual
 - [coordinator-with-many-receivers](decisions/coordinator-with-many-receivers.md): The coordinator's load with 192 receivers and 16 senders
 - [cost-of-a-stored-result](decisions/cost-of-a-stored-result.md): The cost of a result that is stored on the receivers
 - [cost-of-small-frames-in-receivers](decisions/cost-of-small-frames-in-receivers.md): The cost of small frames in the receivers and the read path
@@ -162,6 +163,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [promise-check-0.3](measurements/promise-check-0.3.md): Independent check of the archive and the promises, for 0.3.0
 - [promise-check](measurements/promise-check.md): Independent check of the promises
 - [rare-seeds](measurements/rare-seeds.md): Rare simulation seeds
+- [real-sls-receiver](measurements/real-sls-receiver.md): The gateway behind the real slsReceiver
 - [rsync-backups](measurements/rsync-backups.md): Backups with real rsync
 - [scale](measurements/scale.md): Scale
 - [shift-with-disk-errors](measurements/shift-with-disk-errors.md): A shift with `--keep hits --release`, disk errors and kills
@@ -192,6 +194,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [delete-erases-only-copies](bugs/archive/delete-erases-only-copies.md): `run delete` erased the only copies without `--force`
 - [deleted-original-fails-repeats](bugs/archive/deleted-original-fails-repeats.md): Deleting a reprocessed original failed the repeats of its open sender
 - [deleted-parent-leaves-stage-open](bugs/archive/deleted-parent-leaves-stage-open.md): A stage stayed open after its parent was deleted during the series
+- [deleted-stage-kept-an-old-label](bugs/archive/deleted-stage-kept-an-old-label.md): A corrected label did not reach the directory of a deleted stage
 - [deletion-accepted-an-outdated-manifest](bugs/archive/deletion-accepted-an-outdated-manifest.md): `run delete` lost a label or a frame count that the files lacked
 - [deletion-accepted-other-directories](bugs/archive/deletion-accepted-other-directories.md): `run delete` and `verify` accepted files that were not the run's, or would not stay
 - [deletion-accepts-master-from-before-the-finish](bugs/archive/deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
@@ -219,6 +222,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [hung-earlier-archive](bugs/archive/hung-earlier-archive.md): A hung earlier archive occupied every slot of the new one
 - [import-drops-settings](bugs/archive/import-drops-settings.md): `run import` dropped the gap policy and the stages
 - [import-drops-uncertain-count](bugs/archive/import-drops-uncertain-count.md): An import was complete although the original may have lost its last frames
+- [import-forgot-discards](bugs/archive/import-forgot-discards.md): The import of an archive of hits had a hit rate of 100%
 - [import-in-exit-handler](bugs/archive/import-in-exit-handler.md): A first import inside an exit handler failed
 - [import-of-renamed-run](bugs/archive/import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-omits-file-with-corrupt-number](bugs/archive/import-omits-file-with-corrupt-number.md): A corrupt frame number made `run import` omit a whole file of 0.2.0
@@ -235,12 +239,16 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lost-stub-file-not-rewritten](bugs/archive/lost-stub-file-not-rewritten.md): A lost wedge file without hits was not written again from an export
 - [lost-stubs-block-release](bugs/archive/lost-stubs-block-release.md): Hits that were sent again after the loss of the archive were never released
 - [master-takes-foreign-checksum](bugs/archive/master-takes-foreign-checksum.md): The master file took the checksum of a foreign file of 0.2.0
+- [migrate-hid-damage](bugs/archive/migrate-hid-damage.md): `migrate` exited with 0 on a damaged directory, and readers took an outdated manifest
 - [new-archive-omits-stub-files](bugs/archive/new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
 - [old-disk-keeps-deleted-frames](bugs/archive/old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
 - [old-export-blocks-deletion](bugs/archive/old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
 - [old-master-link-names](bugs/archive/old-master-link-names.md): A master file of 0.2.0 with a damaged link name passed verification
 - [old-master-with-optional-fields](bugs/archive/old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
 - [old-repeat-blocks-archived-reads](bugs/archive/old-repeat-blocks-archived-reads.md): A restored repeat blocked later reads of archived hits
+- [older-copy-outranked-an-export](bugs/archive/older-copy-outranked-an-export.md): An old copy of a run outranked its newer export
+- [open-archive-kept-a-deleted-run](bugs/archive/open-archive-kept-a-deleted-run.md): An open archive returned a deleted run after its name was used again
+- [open-archive-skipped-directories](bugs/archive/open-archive-skipped-directories.md): A listing of copies skipped two kinds of directory
 - [outdated-backup-erases-frames](bugs/archive/outdated-backup-erases-frames.md): An outdated backup of a wedge file erased frames
 - [outdated-discards](bugs/archive/outdated-discards.md): Outdated discards survived a restore and the upgrade
 - [outdated-master-file](bugs/archive/outdated-master-file.md): The archive's master file stayed or became outdated
@@ -252,6 +260,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [release-drops-crashed-senders-repeat](bugs/archive/release-drops-crashed-senders-repeat.md): A release destroyed the repeats of a crashed sender
 - [release-drops-unreported-repeat](bugs/archive/release-drops-unreported-repeat.md): A release destroyed acknowledged repeats of discarded frames
 - [release-stops-ingest](bugs/archive/release-stops-ingest.md): Receivers filled although `archive --release` ran
+- [repaired-manifest-counted-as-damaged](bugs/archive/repaired-manifest-counted-as-damaged.md): A manifest that the scrub had written again still counted as damaged
 - [repeats-of-released-frames-dropped](bugs/archive/repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-moved-archive-lists-no-loss](bugs/archive/replaced-moved-archive-lists-no-loss.md): Replacing an archive that had once been moved listed no frame as lost
 - [reprocess-inherited-discards](bugs/archive/reprocess-inherited-discards.md): A reprocessed run omitted discarded frames that had been sent again
@@ -291,7 +300,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 - [bluesky-labels-and-waits](bugs/clients/bluesky-labels-and-waits.md): The Bluesky device labelled runs with offsets, and withdrew settings in transit
 - [bluesky-prepare-fails-the-plan](bugs/clients/bluesky-prepare-fails-the-plan.md): The Bluesky device failed plans that it should have continued
-- [bursts-cause-resends](bugs/clients/bursts-cause-resends.md): Bursts of uneven frames cause resends without a fault
+- [bursts-cause-resends](bugs/clients/bursts-cause-resends.md): Bursts of uneven frames caused resends without a fault
 - [calls-after-main-thread](bugs/clients/calls-after-main-thread.md): Reads and commits failed once the main thread had ended
 - [close-during-finalization-hangs](bugs/clients/close-during-finalization-hangs.md): Closing a sender during the interpreter's exit blocked for ever
 - [close-in-handler-during-image-copy](bugs/clients/close-in-handler-during-image-copy.md): `close` in a signal handler waited for ever during `send_image`
@@ -301,6 +310,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [concurrent-close](bugs/clients/concurrent-close.md): `close` succeeded with frames unsaved while another thread was closing
 - [connect-exceeds-timeout](bugs/clients/connect-exceeds-timeout.md): `connect` waited for a name server beyond its timeout
 - [corrupt-upload-is-final](bugs/clients/corrupt-upload-is-final.md): One corrupted packet failed a commit or `create_run`
+- [csv-lines-that-may-be-rows](bugs/clients/csv-lines-that-may-be-rows.md): Five timing files were stored wrongly
 - [csv-row-equal-to-header](bugs/clients/csv-row-equal-to-header.md): A row of a timing file that equalled the header was skipped
 - [csv-trailing-comment](bugs/clients/csv-trailing-comment.md): A comment at the end of a row was stored as part of a text
 - [default-channel-mask](bugs/clients/default-channel-mask.md): The default channel got another channel's mask
@@ -310,6 +320,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [fetches-stayed-slow-after-a-loss](bugs/clients/fetches-stayed-slow-after-a-loss.md): Fetches stayed slow after the loss of a failure domain
 - [fork-during-first-send](bugs/clients/fork-during-first-send.md): A child that was forked during another thread's first `send_image` hung
 - [frame-table-differs-from-groups](bugs/clients/frame-table-differs-from-groups.md): The frame table and the groups disagreed about a frame's value
+- [frame-table-dropped-result-values](bugs/clients/frame-table-dropped-result-values.md): The frame table dropped a result's values without a warning
 - [halt-shown-as-closed-port](bugs/clients/halt-shown-as-closed-port.md): A halted registry showed only as "Connection refused"
 - [hung-second-disk-stops-sender](bugs/clients/hung-second-disk-stops-sender.md): One hung disk of a receiver with two stopped an open sender
 - [integer-options-are-rounded](bugs/clients/integer-options-are-rounded.md): An integer option rounded a fraction
@@ -367,6 +378,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [earlier-layout-hides-crashed-partition](bugs/finishing/earlier-layout-hides-crashed-partition.md): Closed partitions of an earlier layout hid a crashed one
 - [exclude-gaps-of-late-partition](bugs/finishing/exclude-gaps-of-late-partition.md): `exclude_gaps` excluded a partition that had not opened
 - [exclusion-erases-history](bugs/finishing/exclusion-erases-history.md): An exclusion erased the history of a wedge
+- [exclusion-of-a-non-hit-was-not-recorded](bugs/finishing/exclusion-of-a-non-hit-was-not-recorded.md): The exclusion of a non-hit was not recorded
 - [failed-partition-excludes-retry](bugs/finishing/failed-partition-excludes-retry.md): The failed sender of a partition excluded the frames of its retry
 - [failed-partition-truncates-run](bugs/finishing/failed-partition-truncates-run.md): A finish derived the frame count from a failed partition
 - [failed-repeat-excludes-its-original](bugs/finishing/failed-repeat-excludes-its-original.md): A failed repeat excluded its original
@@ -500,10 +512,14 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [settings-pass-to-a-later-series](bugs/gateway/settings-pass-to-a-later-series.md): A series got another point's name, sample and geometry
 - [short-run-without-its-calibration](bugs/gateway/short-run-without-its-calibration.md): The directory of a short JUNGFRAU run lacked its calibration
 - [small-loss-detaches-port](bugs/gateway/small-loss-detaches-port.md): A small loss or a reboot cost whole modules
+- [start-of-an-overload](bugs/gateway/start-of-an-overload.md): The start of an overload cost far more than its share
 - [successor-overtakes-stored-finish](bugs/gateway/successor-overtakes-stored-finish.md): A successor could declare the armed count before the registry had read a stored finish
+- [suspended-reader-misses-end-message](bugs/gateway/suspended-reader-misses-end-message.md): A suspended reader missed the end message of slsReceiver 10.1
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
 - [tail-in-next-series](bugs/gateway/tail-in-next-series.md): A restarted gateway stored the last images of a series in the next series
 - [two-markers-at-first-start](bugs/gateway/two-markers-at-first-start.md): Two archivers that started at once could release frames onto one host's own disk
+- [unprocessed-series-is-green](bugs/gateway/unprocessed-series-is-green.md): A series without its start message was green
+- [wait-ignores-excluded-frames](bugs/gateway/wait-ignores-excluded-frames.md): `wait` called a point complete whose saved frames were excluded
 - [wait-returns-run-that-took-the-name](bugs/gateway/wait-returns-run-that-took-the-name.md): The API's wait returned another run while the gateway did not answer
 - [watermark-of-a-later-segment-lost](bugs/gateway/watermark-of-a-later-segment-lost.md): A reader could forget that its port had ended
 - [whole-run-stays-open-after-kill](bugs/gateway/whole-run-stays-open-after-kill.md): A gateway's kill just after a whole series left its run open
@@ -663,6 +679,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repeated-deletion-removes-shared-frames](bugs/restore/repeated-deletion-removes-shared-frames.md): Repeating a deletion after a restore removed the frames of a forgotten run
 - [repeated-deletion-trusts-the-dump](bugs/restore/repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory
 - [reprocessed-run-lost-its-exclusions](bugs/restore/reprocessed-run-lost-its-exclusions.md): A run that was reprocessed after the dump was recovered without its exclusions
+- [reset-revived-a-dead-receiver](bugs/restore/reset-revived-a-dead-receiver.md): A reset made a receiver active that `drain --dead` had retired
 - [restore-after-directory-change](bugs/restore/restore-after-directory-change.md): A restore soon after a change of `DIR` omitted what the old archive held
 - [restore-awaits-moved-disks](bugs/restore/restore-awaits-moved-disks.md): A restore awaits disks whose replacements were accepted before the dump
 - [restore-denied-released-frames](bugs/restore/restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
@@ -707,6 +724,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [forecast-omits-padding](bugs/status/forecast-omits-padding.md): "Disks full in" was 2 to 3.5 times too long for frames of 1 to 4 kB
 - [green-before-stage-is-drained](bugs/status/green-before-stage-is-drained.md): A run was green while its stage had most of its work left, or while it indexed nothing
 - [green-status-during-faults](bugs/status/green-status-during-faults.md): Status was green during faults, and misleading otherwise
+- [hit-plot-omitted-wedges-without-hits](bugs/status/hit-plot-omitted-wedges-without-hits.md): The plot of the hit rate omitted wedges without a hit
 - [hit-rate-of-selected-frames](bugs/status/hit-rate-of-selected-frames.md): The hit rate was 100% for frames that had been selected as hits
 - [hung-disk-stays-healthy](bugs/status/hung-disk-stays-healthy.md): A hung disk stayed "Healthy", and kept its repair tasks
 - [idle-slots-not-counted](bugs/status/idle-slots-not-counted.md): After failed attempts, live slots were not counted as workers
@@ -775,6 +793,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [rewritten-file-refuses-commits](bugs/workers/rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused
 - [rewritten-parameter-file](bugs/workers/rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
 - [same-code-has-two-fingerprints](bugs/workers/same-code-has-two-fingerprints.md): Workers with the same code had different fingerprints
+- [script-that-no-word-names](bugs/workers/script-that-no-word-names.md): A shell script that no word names could differ without a mark
 - [shadowed-import-mixes-results](bugs/workers/shadowed-import-mixes-results.md): An edit of an imported module mixed the results of two programs
 - [sigcont-hides-sigterm](bugs/workers/sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
 - [signal-handler-disables-timeout](bugs/workers/signal-handler-disables-timeout.md): A slow signal handler disabled the timeout of a frame's future
