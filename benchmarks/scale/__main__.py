@@ -21,6 +21,9 @@ MEASUREMENTS = {
     "main-job-messages-late": partial(
         coordinator_load.measure_coordinator_load, start_seconds=1160, loses_domain=False
     ),
+    "overloaded-coordinator-pause": partial(
+        coordinator_load.measure_coordinator_load, loses_domain=False, pauses_overloaded_coordinator=True
+    ),
     "200-workers": partial(clients.measure_workers, worker_count=200),
     "2000-workers": clients.measure_workers,
     "10000-workers": measure_10000_workers,

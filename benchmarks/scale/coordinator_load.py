@@ -8,8 +8,10 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import os
 import random
 import secrets
+import signal
 import tempfile
 import time
 from collections import defaultdict
@@ -44,6 +46,8 @@ READER_COUNT = 2
 READER_INTERVAL = 0.25
 WARM_UP_SECONDS = 12
 REPAIR_TIMEOUT = 600
+OVERLOAD_CLIENT_COUNT = 150
+OVERLOAD_DUTY_CYCLE = (0.01, 0.04)  # An overloaded coordinator alternately runs and is stopped for these seconds.
 
 
 @dataclass(frozen=True)
@@ -55,6 +59,7 @@ class MainJobShape:
     measured_seconds: float = 20
     surplus_share: float = 0.02  # This share of the frames gets a third copy, as after a failover.
     loses_domain: bool = True
+    pauses_overloaded_coordinator: bool = False
 
 
 class ModelledSender:
@@ -107,7 +112,7 @@ class MainJobLoad:
         self._credential = config.load_credential()
         self._coordinator_pid = get_leader(cluster, "coordinator").pid
         self._random = random.Random(0)
-        self._tasks, self._senders, self._latencies = [], [], defaultdict(list)
+        self._tasks, self._senders, self._channels, self._latencies = [], [], [], defaultdict(list)
         self._frame_count = self._commit_count = 0
         self._receivers = {
             entry.name: ModelledReceiver(
@@ -125,6 +130,7 @@ class MainJobLoad:
     def _connect_client(self):
         registry = ControlDriver(self._config.registry_nodes, self._credential)
         self._start_task(registry.run_forever())
+        self._channels.append(registry.channel)
         return registry
 
     async def _measure_call(self, kind, registry, request):
@@ -272,6 +278,33 @@ class MainJobLoad:
             while self._count_single_copies(frame_count):
                 await asyncio.sleep(5)
 
+    def _throttle_coordinator(self):
+        """Leave the coordinator a fifth of a core for `measured_seconds`, and then leave it stopped."""
+        end_time = time.monotonic() + self._shape.measured_seconds
+        while time.monotonic() < end_time:
+            for signal_number, seconds in zip((signal.SIGCONT, signal.SIGSTOP), OVERLOAD_DUTY_CYCLE, strict=True):
+                os.kill(self._coordinator_pid, signal_number)
+                time.sleep(seconds)
+
+    async def _pause_overloaded_coordinator(self):
+        """Return the figures of the overload, and the times that the clients with a call need to find the successor."""
+        for _ in range(OVERLOAD_CLIENT_COUNT):
+            self._start_task(self._run_reader())
+        figures = await self._measure_phase("overload", asyncio.to_thread(self._throttle_coordinator))
+        start_time, epoch, seconds = time.monotonic(), self._admin.channel.route.epoch, []
+        channels = [channel for channel in self._channels if channel._calls and channel.route]
+        figures["overload: busy delay s"] = np.median([channel.route.busy_delay for channel in channels])
+        figures["overload: routes per client"] = np.mean([next(each._route_numbers) - 1 for each in self._channels])
+        while channels:
+            await asyncio.sleep(0.02)
+            waiting_channels = [channel for channel in channels if not channel.route or channel.route.epoch == epoch]
+            seconds += [time.monotonic() - start_time] * (len(channels) - len(waiting_channels))
+            channels = waiting_channels
+        os.kill(self._coordinator_pid, signal.SIGCONT)
+        return figures | {
+            f"pause: s until {share}% of clients": np.percentile(seconds, share) for share in (0, 50, 100)
+        }
+
     async def measure_phases(self):
         await self._start_run()
         await self._add_earlier_frames()
@@ -283,6 +316,8 @@ class MainJobLoad:
         figures = await self._measure_phase("no fault", asyncio.sleep(self._shape.measured_seconds))
         if self._shape.loses_domain:
             figures |= await self._measure_phase("repair", self._lose_domain())
+        if self._shape.pauses_overloaded_coordinator:
+            figures |= await self._pause_overloaded_coordinator()
         assert not self._count_single_copies(self._frame_count - FRAME_RATE)
         status = (await self._admin.call(control.GetClusterStatus())).status
         assert not status.lost_record_count

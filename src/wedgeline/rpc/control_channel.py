@@ -12,6 +12,8 @@ Rules:
   therefore longer in proportion to the number of clients, which bounds that load. Senders and receivers keep theirs.
 - The timers of every client are also longer while the coordinator says that calls wait in its queue, or for etcd. That
   ends with the first answer that says otherwise, with the route, or after `BUSY_DELAY_LIFETIME` without an answer.
+- The overload never delays the search for a successor. That search asks only the standbys, on connections that stay
+  open until the overload ends, so it adds no load to the busy coordinator.
 
 The driver calls `take_actions` after each event and at `wakeup_time`. It queues what is sent on a connection that is
 still being opened.
@@ -48,6 +50,8 @@ UNSCALED_CLIENT_COUNT = 2000  # With more clients, the timers of workers are lon
 UNSCALED_BUSY_DELAY = 0.125  # With a higher `Answer.busy_delay`, the timers are longer in proportion.
 MAX_BUSY_SCALE = 8.0
 BUSY_DELAY_LIFETIME = 8.0  # This time exceeds the timers at `MAX_BUSY_SCALE`.
+MAX_BUSY_SILENCE = 30.0  # After this time without an answer, the coordinator must state its `busy_delay` again.
+BUSY_ROUND_INTERVAL = 0.4  # While the coordinator is busy, a search asks the standbys at least this often.
 UNTRACKED_CALL_ID = 0
 # These can be parked without a deadline, and their effect is permanent.
 CANCELLED_REQUEST_TYPES = (control.FinishRun, control.ExcludeFrames, control.DeleteRun)
@@ -194,6 +198,9 @@ class ControlChannel:
     def take_actions(self, now: float) -> list[Action]:
         """Run the timers, and return what the driver has to do, in order."""
         self._search.time_scale = max(self._client_count_scale, self._compute_busy_scale(now))
+        is_busy = self.route is not None and self.route.busy_delay > UNSCALED_BUSY_DELAY
+        self._search.keeps_idle_connections = is_busy
+        self._search.round_interval_limit = BUSY_ROUND_INTERVAL * self._client_count_scale if is_busy else math.inf
         if self.route:
             self.wakeup_time = min(self._watch_route(self.route, now), self._search.wakeup_time)
         else:
@@ -229,7 +236,10 @@ class ControlChannel:
             route.ping_time = now
             self._send_untracked_call(route.connection_id, control.Ping())
         silence_time = self._get_silence_time(route)
-        stall_time = max(due_time, route.confirmation_time) + CONFIRMATION_TIMEOUT * scale
+        stall_time = max(due_time, route.confirmation_time) + CONFIRMATION_TIMEOUT * self._client_count_scale
+        if calls and route.busy_delay > UNSCALED_BUSY_DELAY:  # Parked calls must not wait for the longer timers either.
+            unscaled_silence_time = route.receive_time + (PARKED_PING_DELAY + PONG_TIMEOUT) * self._client_count_scale
+            stall_time = min(stall_time, unscaled_silence_time)
         is_silent = now >= silence_time
         if is_silent or now >= stall_time:
             self._search.start_rounds(now)
@@ -237,7 +247,7 @@ class ControlChannel:
             self._search.stop_rounds()
         if is_silent:
             self._search.problems[route.node_name] = describe_error(TimeoutError())
-        self._search.run_timers(now, None if is_silent else route.node_name, needs_relay=is_silent)
+        self._search.run_timers(now, None if is_silent else route.active_name, needs_relay=is_silent)
         if now >= route.direct_probe_time:
             route.direct_probe_time = now + DIRECT_PROBE_INTERVAL * scale
             self._search.start_probe(route.active_name, now)
@@ -288,7 +298,8 @@ class ControlChannel:
         A change of route would move each call to the end of that queue, so none would be answered while it is long.
         """
         timeout = max([call.pong_timeout for call in self._calls.values()], default=PONG_TIMEOUT)
-        return route.ping_time + max(timeout * self._search.time_scale, 2 * route.busy_delay)
+        queue_deadline = min(route.ping_time + 2 * route.busy_delay, route.busy_time + MAX_BUSY_SILENCE)
+        return max(route.ping_time + timeout * self._search.time_scale, queue_deadline)
 
     def _replace_route(self, route: Route, now: float) -> None:
         if self.route:

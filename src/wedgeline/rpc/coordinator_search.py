@@ -57,6 +57,8 @@ class CoordinatorSearch:
         self._idle_connection_ids: dict[str, int] = {}  # This maps a node name to the connection of its last probe.
         # The scale multiplies the interval between rounds, the timeout of a probe, and the delay of a relay.
         self.time_scale = 1.0
+        self.round_interval_limit = math.inf  # This limits the interval after it is multiplied by `time_scale`.
+        self.keeps_idle_connections = False  # With this flag, those connections stay open between searches too.
         # A handshake that its client has given up still costs the server, so retries could keep a busy one saturated.
         self.doubles_probe_timeouts = False
         # The timeouts are keyed by node name and `is_relay`, and are kept until a route is found.
@@ -85,7 +87,7 @@ class CoordinatorSearch:
     def stop_rounds(self) -> None:
         """Open probes continue, because one of them may find a better route."""
         self._start_time = self._round_time = math.inf
-        while self._idle_connection_ids:
+        while self._idle_connection_ids and not self.keeps_idle_connections:
             self._emit_action(CloseConnection(self._idle_connection_ids.popitem()[1]))
 
     def run_timers(self, now: float, excluded_name: str | None, needs_relay: bool) -> None:
@@ -106,7 +108,7 @@ class CoordinatorSearch:
                 self._finish_probe(connection_id)
         if now >= self._round_time:
             interval = min(max((now - self._start_time) * ROUND_BACKOFF, MIN_ROUND_INTERVAL), MAX_ROUND_INTERVAL)
-            self._round_time = now + interval * self.time_scale
+            self._round_time = now + min(interval * self.time_scale, self.round_interval_limit)
             for name in self._node_names:
                 if name != excluded_name:
                     self.start_probe(name, now)
@@ -142,7 +144,7 @@ class CoordinatorSearch:
     def _finish_probe(self, connection_id: int) -> None:
         """End a probe that its node has answered, but that has found no better route."""
         probe = self.probes[connection_id]
-        if probe.is_relay or self._start_time == math.inf:
+        if probe.is_relay or (self._start_time == math.inf and not self.keeps_idle_connections):
             self._close_probe(connection_id)
         else:
             del self.probes[connection_id]

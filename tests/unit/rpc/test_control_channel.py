@@ -20,6 +20,7 @@ class ModelNetwork:
         self.now = 0.0
         self.active_name, self.epoch = "a", 1
         self.unreachable_names = set()  # From the client only.
+        self.paused_names = set()  # These nodes answer no relay either.
         self.size_limits = {}  # In bytes, by name. A larger request blocks a connection to that node for good.
         self.blocked_connection_ids = set()
         self.errors = {}  # Raised by a connection to the node, by name.
@@ -57,6 +58,8 @@ class ModelNetwork:
         request = control.request_decoder.decode(call.request)
         if isinstance(request, control.OpenRelay):
             path.append(self.active_name)
+        if path[-1] in self.paused_names:
+            return
         if isinstance(request, control.OpenRelay | control.Ping | control.Hello):
             pong = control.Pong(path[-1] == self.active_name, self.epoch, "", self.active_name)
             answer = control.Answer(call.call_id, pong, client_count=self.client_count, busy_delay=self.busy_delay)
@@ -179,12 +182,12 @@ class BusyNetwork(ModelNetwork):
         else:
             super()._answer_call(connection_id, path, call)
 
-    def call_repeatedly(self, seconds):
+    def call_repeatedly(self, seconds, request=None):
         call_count = len(self.replies)
         for _ in range(round(seconds / STEP)):
             if len(self.replies) == call_count:
                 call_count += 1
-                self.start_call(control.GetMembership())
+                self.start_call(request or control.GetMembership())
             self.advance_time(STEP)
             while self.queued_calls and self.queued_calls[0][0] <= self.now:
                 super()._answer_call(*self.queued_calls.popleft()[1:])
@@ -247,10 +250,56 @@ def test_route_keeps_its_position_in_a_queue_that_is_longer_than_any_timer():
 
 
 @pytest.mark.parametrize("is_worker", [True, False])
-def test_long_queue_of_workers_delays_only_their_search(network, is_worker):
-    network.confirms_calls, network.connection_count = False, 0
+def test_long_queue_of_workers_delays_only_their_change_of_route(network, is_worker):
+    route = network.channel.route
+    network.blocked_connection_ids.add(route.connection_id)
     network.start_call(control.UpdateLeases() if is_worker else control.GetMembership())
     answer = control.Answer(0, control.Pong(True, 1), worker_busy_delay=1.0)
     network.channel.receive_answers(network.channel.route.connection_id, [answer], network.now)
     network.advance_time(1)
-    assert (network.connection_count == 0) == is_worker
+    assert (network.channel.route is route) == is_worker
+
+
+@pytest.mark.parametrize("busy_delay", [0.2, 1.0, 3.0, 20.0])
+@pytest.mark.parametrize("wait_seconds", [0, 600])
+@pytest.mark.parametrize("pause_time", [25.0, 25.3, 26.7, 39.0])
+def test_successor_of_an_overloaded_coordinator_is_found_within_two_seconds(busy_delay, wait_seconds, pause_time):
+    network = BusyNetwork(busy_delay)
+    network.confirms_calls = not wait_seconds
+    network.call_repeatedly(pause_time, control.ListResults(1, 0, wait_seconds=wait_seconds))
+    network.paused_names = {"a"}
+    network.advance_time(1.2)  # A standby takes over, and loads the registry.
+    network.active_name, network.epoch, network.busy_delay = "b", 2, 0.0
+    network.advance_time(0.8)
+    assert network.channel.route.epoch == 2
+
+
+def test_successor_is_found_if_it_has_relayed_to_the_overloaded_coordinator(network):
+    network.unreachable_names = {"a", "c"}
+    for network.busy_delay in (0.0, 3.0):
+        network.start_call(control.GetMembership())
+        network.advance_time(1)
+    assert network.paths[network.channel.route.connection_id] == ["b", "a"]
+    network.paused_names = {"a"}
+    network.start_call(control.GetMembership())
+    network.active_name, network.epoch, network.busy_delay = "b", 2, 0.0
+    network.advance_time(1)
+    assert network.channel.route.epoch == 2
+
+
+def test_long_busy_delay_is_not_trusted_indefinitely(network):
+    network.busy_delay = 3600.0
+    network.start_call(control.GetMembership())
+    network.advance_time(STEP * 2)
+    network.unreachable_names, network.busy_delay = {"a"}, 0.0
+    network.start_call(control.GetMembership())
+    network.advance_time(32)
+    assert network.replies == [control.Done()] * 2
+
+
+def test_connections_to_standbys_are_closed_when_the_overload_ends():
+    network = BusyNetwork(1.5)
+    network.call_repeatedly(10)
+    network.busy_delay = 0.0
+    network.call_repeatedly(2)
+    assert list(network.paths.values()) == [["a"]]
