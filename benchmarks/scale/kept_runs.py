@@ -26,7 +26,7 @@ from wedgeline.registry.store import Transaction
 FIRST_ID = 1 << ID_COUNTER_BITS
 ID_STRIDE = 1 << 16  # The template uses fewer ids than this.
 RUNS_PER_TRANSACTION = 10
-SHARED_RECORD_TYPES = (schema.EpochRecord, schema.SkipRecord, schema.MembershipRecord)
+SHARED_RECORD_TYPES = (schema.EpochRecord, schema.SkipRecord, schema.MembershipRecord, schema.MembershipMirrorRecord)
 
 
 def create_template_records():

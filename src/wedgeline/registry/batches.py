@@ -12,7 +12,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from wedgeline.protocol.messages import Position
-from wedgeline.registry.schema import Record, encode_stored
+from wedgeline.registry.schema import MIRROR_TYPES, Record, encode_stored, format_mirror_key
 
 # A batch closes at the first end of a group past these limits. A group has at most about 1,100 operations and
 # MAX_GROUP_SIZE bytes, so a transaction stays within etcd's configured 4,096 operations and 8 MiB.
@@ -70,6 +70,9 @@ class BatchQueue:
             self._close_batch()
         self._open.writes[key] = value = encode_stored(record)
         self._open.byte_count += len(value)
+        if type(record) in MIRROR_TYPES:
+            self._open.writes[format_mirror_key(type(record), key)] = value
+            self._open.byte_count += len(value)
         self.written_ids.add(record.first_id)
 
     def delete_key(self, key: bytes) -> None:

@@ -564,7 +564,10 @@ class CoordinatorCore:
         del load.record_types[0]
         if load.record_types:
             self._read_first_page()
-        elif machine.state.head.digest not in (None, self._digest.value) and len(load.member_indexes) > 1:
+            return
+        if machine.state.head.digest not in (None, self._digest.value):  # It may cover the values before their damage.
+            self._digest.apply_writes(machine.mirrors.intact_values)
+        if machine.state.head.digest not in (None, self._digest.value) and len(load.member_indexes) > 1:
             self._load_from_next_member()
         else:
             self._finish_loading(machine)

@@ -7,7 +7,8 @@ Rules:
 - The ids of skipped collections are not unknown: nothing of them is deleted or created again.
 - A run whose record cannot be decoded may reprocess any frame set with a lower id. Those stay in service, but nothing
   of them is discarded, released or deleted. Its name is unknown too, so it is renamed if another run has taken that.
-- The membership and the archives' records cannot be skipped, because every run depends on them.
+- The membership and the archives' records cannot be skipped, because every run depends on them. `mirrors` has a
+  second copy of each.
 """
 
 import logging

@@ -35,6 +35,7 @@ from wedgeline.registry.frame_sets.opening import SessionOpener
 from wedgeline.registry.frame_sets.reports import ReportHandler
 from wedgeline.registry.frame_sets.sealing import Sealer
 from wedgeline.registry.frame_sets.sessions import Sessions
+from wedgeline.registry.mirrors import MirroredRecords
 from wedgeline.registry.model.frame_set import FrameSet
 from wedgeline.registry.model.replica_policy import group_objects
 from wedgeline.registry.model.run import Run, list_result_objects
@@ -143,6 +144,7 @@ class StateMachine:
             state, sessions, self._sealer, grant_recovery, self.reconciler, store_status.timer_failures
         )
         self._finisher = Finisher(state, sessions, self._sealer)
+        self.mirrors = MirroredRecords()
         self._old_records: list[schema.Record] = []  # These records have types that only earlier formats have.
         # These records were stored in an earlier format, with other fields.
         self._converted_records: list[schema.Record] = []
@@ -274,7 +276,7 @@ class StateMachine:
         With `is_retry`, each record is completed by itself. That is slower, but shows which one an exception is due to.
         """
         damaged_records = self.state.damaged_records
-        for key, value in values.items():
+        for key, value in self.mirrors.repair_page(record_type, values).items():
             if damaged_records.errors and damaged_records.is_skipped(key, record_type):
                 continue
             try:
@@ -348,6 +350,8 @@ class StateMachine:
         yield from _iter_steps(state.restore_releases, list(state.frame_sets.values()), FrameSet.estimate_cost)
         yield from _iter_steps(self._finish_run_restore, list(state.runs.values()), _estimate_result_cost)
         self._receivers.finish_load()
+        if self.mirrors.needs_rewrite:
+            self._rewrite_mirrored_records()
         yield from _iter_steps(self._restore_wedge_states, list(state.frame_sets.values()), FrameSet.estimate_cost)
         damaged_records.validate_load(state.frame_sets)
         state.history.finish_load()
@@ -363,6 +367,15 @@ class StateMachine:
                 yield
             state.run_index.apply_changes(RESTORE_STEP_SIZE)
             self.catalog.apply_changes(RESTORE_STEP_SIZE)
+
+    def _rewrite_mirrored_records(self) -> None:
+        state = self.state
+        for key in self.mirrors.intact_values:
+            logger.warning("a damaged record is restored from its other copy", extra={"key": key.decode()})
+        state.put_membership_record()
+        for archive in state.copies.archives.values():
+            state.batches.put_record(archive)
+            state.batches.end_group()
 
     def _restore_wedge_states(self, frame_set: FrameSet) -> None:
         state = self.state

@@ -20,7 +20,7 @@ from wedgeline.protocol.messages import Position
 from wedgeline.protocol.placement import Partition, ReceiverInfo
 from wedgeline.protocol.records import ObjectPointer, RecordSet, decode_bitmap
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 OLDEST_FORMAT_VERSION = 1
 CHECKSUM_FORMAT_VERSION = 3
 CHECKSUM_SIZE = 8
@@ -146,6 +146,10 @@ class MembershipRecord(Record):
     down_names: list[str] = []  # These receivers have been down for `repair_delay`, so repair does not wait for them.
 
 
+class MembershipMirrorRecord(MembershipRecord):
+    KIND = "membership-mirror"
+
+
 class TombstoneRecord(Record):
     KIND = "tombstone"
     PAGE_SIZE = 10_000
@@ -246,6 +250,10 @@ class ArchiveRecord(Record):
 
     def has_path(self, path: HostPath) -> bool:
         return any(known.path == path.path for known in self.paths)
+
+
+class ArchiveMirrorRecord(ArchiveRecord):
+    KIND = "destination-mirror"
 
 
 class FileVersion(msgspec.Struct, frozen=True, array_like=True):
@@ -591,10 +599,22 @@ class WedgeRecord(Record):
 
 COPY_RECORD_TYPES = (ArchiveRecord, DirectoryRecord, BitmapBlockRecord, ResultFilesRecord)
 
+# Each value of these types is also stored under a key of the second type. See `mirrors.py`.
+MIRROR_TYPES: dict[type[Record], type[Record]] = {
+    MembershipRecord: MembershipMirrorRecord,
+    ArchiveRecord: ArchiveMirrorRecord,
+}
+
+
+def format_mirror_key(record_type: type[Record], key: bytes) -> bytes:
+    return MIRROR_TYPES[record_type].format_key() + key.removeprefix(record_type.format_key())
+
+
 # A record depends only on records of earlier types.
 LOAD_ORDER: tuple[type[Record], ...] = (
     EpochRecord,
     SkipRecord,
+    *MIRROR_TYPES.values(),
     MembershipRecord,
     TombstoneRecord,
     OrphanRecord,

@@ -109,8 +109,9 @@ def test_dump_loads_without_its_damaged_run_and_is_refused_without_its_membershi
     state = load_dump(path)
     assert {name: list(each.frame_set.saved) for name, each in state.runs_by_name.items()} == {"intact": [0, 1, 2]}
     assert list(state.damaged_records.errors) == [run_key]
+    membership_keys = schema.MembershipRecord.format_key(), schema.MembershipMirrorRecord.format_key()
     for content, message in (
-        (encode_dump(harness.store.values | {schema.MembershipRecord.format_key(): b"\x04"}), "membership"),
+        (encode_dump(harness.store.values | dict.fromkeys(membership_keys, b"\x04")), "membership"),
         (encode_dump({}), "its head"),
         (path.read_bytes()[:-1], "truncated"),
         (b"text", "not written by"),

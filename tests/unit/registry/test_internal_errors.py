@@ -174,7 +174,6 @@ def test_damaged_tombstone_costs_only_itself():
     assert "Registry record damaged" in list_titles(admin)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Every run depends on the membership")
 def test_coordinator_starts_without_the_membership_record():
     harness = RecoveringHarness()
     harness.store.values[schema.MembershipRecord.format_key()] = b"\x03"
@@ -184,7 +183,8 @@ def test_coordinator_starts_without_the_membership_record():
 
 def test_coordinator_names_a_damaged_record_that_it_cannot_skip():
     harness = RecoveringHarness()
-    harness.store.values[schema.MembershipRecord.format_key()] = b"\x03"
+    for record_type in (schema.MembershipRecord, schema.MembershipMirrorRecord):
+        harness.store.values[record_type.format_key()] = b"\x03"
     reload_registry(harness)
     client = harness.create_client()
     client.connect(harness.nodes[0])

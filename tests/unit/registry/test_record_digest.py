@@ -31,7 +31,7 @@ def rename_key(values, key):
 
 
 def corrupt_membership(values, _):
-    values[schema.MembershipRecord.format_key()] = b"\x03"
+    values[schema.MembershipRecord.format_key()] = values[schema.MembershipMirrorRecord.format_key()] = b"\x03"
 
 
 CORRUPTIONS = [change_value, flip_bit, rename_key, dict.pop, corrupt_membership]
