@@ -20,7 +20,6 @@ same request object.
 
 import copy
 import enum
-import hmac
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import get_args
@@ -276,9 +275,9 @@ class CoordinatorCore:
                 self.machine.receive_request(connection_id, call.call_id, request)
             else:
                 self.machine.refuse_call(connection_id, call.call_id, _describe_mismatch(call, self.machine.state.head))
-        elif call.registry_id is not None and not self.machine.state.history.has_position(call.seen_position):
-            proof = self.machine.compute_position_proof(call.seen_position)
-            if role == Role.ADMIN or hmac.compare_digest(call.position_proof, proof):
+        elif call.registry_id is not None and not self.machine.has_position(call.seen_position, call.position_proof):
+            is_authentic = self.machine.position_proofs.is_authentic(call.seen_position, call.position_proof)
+            if role == Role.ADMIN or is_authentic:
                 self._start_halt(f"client {self._client_ids[connection_id]!r}", call.seen_position)
             else:
                 refusal = AuthenticationError("seen_position is not in the registry's history, and has no valid proof")

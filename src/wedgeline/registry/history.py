@@ -6,6 +6,8 @@ A rolled-back registry must not issue the lost positions again before such a wit
   the coordinator's memory. The lost history gave a receiver its position in a range throughout which the receiver was
   up. The reverted coordinator either never enters that range, or leaves it as soon as the receiver times out.
 
+Until then, the reverted coordinator does issue lost positions again. `position_proofs` tells those apart.
+
 A needless skip costs one small record, and a forgotten record only makes the check accept more positions.
 """
 

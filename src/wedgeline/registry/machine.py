@@ -8,7 +8,6 @@ memory at once. That is safe because no answer leaves before the writes that pre
 the whole machine is discarded when a transaction is refused.
 """
 
-import hashlib
 import itertools
 import logging
 import math
@@ -41,6 +40,7 @@ from wedgeline.registry.model.replica_policy import group_objects
 from wedgeline.registry.model.run import Run, list_result_objects
 from wedgeline.registry.packing import Packer
 from wedgeline.registry.parking import NotReadyError, PendingCall, Topic, TopicKind
+from wedgeline.registry.position_proofs import PositionProofs
 from wedgeline.registry.quota import handle_call_when_full
 from wedgeline.registry.replicas.absent_disks import AbsentDisks
 from wedgeline.registry.replicas.orphans import OrphanCollector
@@ -151,7 +151,7 @@ class StateMachine:
         self._client_ids: dict[int, str] = {}  # This maps a connection id to its client id.
         # This maps the id of each disconnected client to its grace period.
         self._grace_periods: dict[str, GracePeriod] = {}
-        self._proof_cache = (Position(), b"")
+        self.position_proofs = PositionProofs(state.head, state.settings.admin_key, state.clock)
         # This is the cost of the parked claims that were answered since the last `run_timers` or `resume_claims`.
         self._claim_cost = 0
         self._served_topics: set[Topic | None] = set()  # These are the topics of the claims that `_claim_cost` covers.
@@ -293,7 +293,7 @@ class StateMachine:
         state = self.state
         match record:
             case schema.WedgeRecord():
-                self.scheduler.restore_wedge(record)
+                self.scheduler.restore_wedge(record.expand_errors())
             case schema.RunSummaryRecord():
                 self._packer.restore_run(record)
             case schema.FrameSummaryRecord():
@@ -409,10 +409,10 @@ class StateMachine:
                 state.locations.require_records(*group, state.batches.position)
             run.advance_watermark()
 
-    def compute_position_proof(self, position: Position) -> bytes:
-        """Return a message authentication code that shows that a coordinator has issued `position`."""
-        message = f"position {self.state.head.registry_id} {position.epoch} {position.batch}".encode()
-        return hashlib.blake2s(message, digest_size=16, key=self.state.settings.admin_key).digest()
+    def has_position(self, position: Position, proof: bytes) -> bool:
+        """Return whether a client that shows `position` and `proof` has seen only this registry's history."""
+        is_of_other_history = self.position_proofs.is_of_other_history(position, proof)
+        return self.state.history.has_position(position) and not is_of_other_history
 
     # Events
 
@@ -629,15 +629,13 @@ class StateMachine:
     def _send_answer(self, connection_id: int, call_id: int, reply: control.Reply) -> None:
         state = self.state
         position = state.batches.position
-        if self._proof_cache[0] is not position:
-            self._proof_cache = (position, self.compute_position_proof(position))
         answer = control.Answer(
             call_id,
             reply,
             state.head.registry_id,
             position,
             state.membership.version,
-            self._proof_cache[1],
+            self.position_proofs.issue_proof(position),
             max(len(state.connection_counts), self.scheduler.claim_count),
             state.head.generation,
             state.locations.encode_down_receivers(),

@@ -6,6 +6,7 @@ From format 3 on, a value in etcd ends with the XXH3-64 of its MessagePack. The 
 """
 
 import enum
+import zlib
 from typing import Any, ClassVar, TypeVar
 
 import msgspec
@@ -25,6 +26,7 @@ OLDEST_FORMAT_VERSION = 1
 CHECKSUM_FORMAT_VERSION = 3
 CHECKSUM_SIZE = 8
 CRYSTAL_ENTRY_SIZE = 8  # An encoded frame number and its count of crystals take at most this many bytes.
+MIN_COMPRESSED_ERROR_SIZE = 512  # The errors of a wedge are compressed from this many characters on.
 HEAD_KEY = b"wedgeline/head"
 RESET_HINT = "start an empty registry with `wedgeline registry reset --force`, which ends the open runs"
 
@@ -590,6 +592,29 @@ class WedgeRecord(Record):
     # The fields of `WedgeEvent`. The garbage collector skips such tuples, but would scan a list for each wedge.
     events: tuple[tuple[str, float, int, str, str], ...] = ()
     omitted_event_count: int = 0
+    # Only a record in etcd has this. It replaces `failure_reason` and the details of `events`, which are then empty.
+    compressed_errors: bytes | None = None
+
+    def compress_errors(self) -> "WedgeRecord":
+        """Return the record to store. Each attempt repeats much the same error, and a takeover reads them all."""
+        if not self.failure_count:
+            return self
+        texts = [self.failure_reason, *(event[-1] for event in self.events)]
+        if sum(map(len, texts)) < MIN_COMPRESSED_ERROR_SIZE:
+            return self
+        return self._replace_errors([""] * len(texts), zlib.compress(_encoder.encode(texts), level=1))
+
+    def expand_errors(self) -> "WedgeRecord":
+        """Return the record whose `compress_errors` has returned this one."""
+        if self.compressed_errors is None:
+            return self
+        return self._replace_errors(msgspec.msgpack.decode(zlib.decompress(self.compressed_errors)), None)
+
+    def _replace_errors(self, texts: list[str], compressed_errors: bytes | None) -> "WedgeRecord":
+        events = tuple((*event[:-1], text) for event, text in zip(self.events, texts[1:], strict=True))
+        return msgspec.structs.replace(
+            self, failure_reason=texts[0], events=events, compressed_errors=compressed_errors
+        )
 
     @property
     def key(self) -> bytes:

@@ -5,6 +5,7 @@ for a slow machine: `pytest -s` prints the longest steps.
 """
 
 import gc
+import random
 import time
 from collections import defaultdict
 from typing import get_args
@@ -172,13 +173,24 @@ def test_takeover_reads_little_of_a_drained_stage(use_bulk_receivers):
     assert measure_stored_bytes(harness, schema.ExclusionRecord) < 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each failing wedge stores its own errors in etcd")
 def test_takeover_reads_an_error_once_for_all_wedges(harness, admin):
     run = admin.create_run(wedge_size=1)
     admin.save_frames(run, range(20))
     for grant in admin.claim_wedges(20):
         admin.release_lease(grant, large_states.LONG_TEXT)
     assert measure_stored_bytes(harness, schema.WedgeRecord) < 3 * len(large_states.LONG_TEXT)
+
+
+def test_repeated_errors_of_a_wedge_take_the_space_of_one_and_survive_a_takeover(harness, admin):
+    run, traceback = admin.create_run(), random.Random(0).randbytes(500).hex()
+    admin.save_frames(run, range(10))
+    for index in range(15):
+        admin.release_lease(admin.claim_wedge(wait_seconds=60), f"attempt {index}: {traceback}")
+    assert measure_stored_bytes(harness, schema.WedgeRecord) < 2 * len(traceback)
+    history = admin.wait_for_reply(control.GetWedgeHistory(run.run_id, 0))
+    harness.restart_coordinator()
+    assert admin.wait_for_reply(control.GetWedgeHistory(run.run_id, 0)) == history
+    assert admin.get_status(run).failing_wedges[0].reason == f"attempt 14: {traceback}"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each report makes a status classify every gap again")

@@ -201,7 +201,7 @@ class Scheduler:
         if lease := self._find_lease_for_result(request.wedge_index, pointer):
             validate_holder(lease, call.client_id)
             lease.terms = lease.wedge.lease = msgspec.structs.replace(lease.terms, result=pointer)
-            self._state.batches.put_record(lease.wedge)
+            self._state.batches.put_record(lease.wedge.compress_errors())
         admin_key, registry_id = self._state.settings.admin_key, self._state.head.registry_id
         return control.WritePermit(compute_write_permit(admin_key, registry_id, pointer))
 
@@ -404,7 +404,7 @@ class Scheduler:
         if len(wedge.events) > MAX_EVENT_COUNT:
             wedge.events = wedge.events[:FIRST_EVENT_COUNT] + wedge.events[FIRST_EVENT_COUNT + 1 :]
             wedge.omitted_event_count += 1
-        self._state.batches.put_record(wedge)
+        self._state.batches.put_record(wedge.compress_errors())
 
     def restore_wedge(self, wedge: WedgeRecord) -> None:
         run = self._state.runs[wedge.run_id]
