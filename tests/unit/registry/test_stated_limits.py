@@ -193,7 +193,6 @@ def test_repeated_errors_of_a_wedge_take_the_space_of_one_and_survive_a_takeover
     assert admin.get_status(run).failing_wedges[0].reason == f"attempt 14: {traceback}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each report makes a status classify every gap again")
 def test_status_after_a_report_classifies_only_the_new_frames(harness, admin, run, monkeypatch):
     session_id, sizes, select_partitions = admin.open_session(run, Partition(0, 2)), [], bitmaps.select_partitions
     admin.report_frames(session_id, [1 << 20])

@@ -366,9 +366,13 @@ class Run:
         frames = bitmaps.expand_blocks(self.completed | bitmaps.create_range(0, self.watermark), self.info.wedge_size)
         return frames.intersection_cardinality(self.exclusions.by_reason[DISCARDED_REASON])
 
-    def find_nonblocking_frames(self) -> BitMap:
-        """Return the frames whose absence blocks no wedge. A wedge of a stage also needs the frames of its parent's."""
-        frames = self.find_omitted_frames()
+    def find_nonblocking_frames(self, exclusions: list[GapClass] | None = None) -> BitMap:
+        """Return the frames whose absence blocks no wedge. A wedge of a stage also needs the frames of its parent's.
+
+        A caller that has the result of `classify_exclusions` can pass it as `exclusions`.
+        """
+        exclusions = self.classify_exclusions() if exclusions is None else exclusions
+        frames = bitmaps.compute_union(each.frames for each in exclusions)
         if self.parent and self.awaiting_parent:
             numbers = bitmaps.expand_blocks(self.awaiting_parent, self.info.wedge_size)
             frames -= numbers - self.parent.find_omitted_frames()

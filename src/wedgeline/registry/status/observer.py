@@ -339,10 +339,10 @@ class Observer:
 
     # Runs
 
-    def classify_missing_frames(self, run: Run) -> tuple[list[GapClass], list[GapClass]]:
+    def classify_missing_frames(self, run: Run, nonblocking_frames: BitMap) -> tuple[list[GapClass], list[GapClass]]:
         """Return the final gaps, and the pending ones that are overdue, both without the excluded frames."""
         gap_classes = run.frame_set.classify_gaps()
-        required_frames = bitmaps.create_range(0, run.frame_set.extent) - run.find_nonblocking_frames()
+        required_frames = bitmaps.create_range(0, run.frame_set.extent) - nonblocking_frames
         overdue_extent = 0 if run.is_drained else self._get_history(run).get_overdue_extent(self._state.clock.service)
         overdue_frames = required_frames & bitmaps.create_range(0, overdue_extent)
         return select_gaps(gap_classes, False, required_frames), select_gaps(gap_classes, True, overdue_frames)
@@ -352,8 +352,7 @@ class Observer:
         frame_set, finish, records = run.frame_set, run.frame_set.record.finish, run.frame_set.sessions.values()
         if not frame_set.is_finished or (finish and finish.abandons_partitions):
             return False
-        gaps = frame_set.find_unreported_gaps()
-        if not gaps or all(record.partition.count == 1 for record in records):
+        if all(record.partition.count == 1 for record in records) or not (gaps := frame_set.find_unreported_gaps()):
             return False
         gaps -= run.find_nonblocking_frames()
         closed_gaps = bitmaps.select_partitions(gaps, (record.partition for record in records if record.has_sent_all))
@@ -375,10 +374,10 @@ class Observer:
         worker_ids = list_busy_worker_ids(state, processor)
         return WorkerPool(count_workers(state, worker_ids, processor), len(worker_ids), self._shared_loads[processor])
 
-    def add_observations(self, run: Run, status: RunStatus, pool: WorkerPool) -> None:
+    def add_observations(self, run: Run, status: RunStatus, pool: WorkerPool, nonblocking_frames: BitMap) -> None:
         """Fill in the fields of `status` that depend on time, on leases, on sessions or on other runs."""
         now = self._state.clock.service
-        final_classes, overdue_classes = self.classify_missing_frames(run)
+        final_classes, overdue_classes = self.classify_missing_frames(run, nonblocking_frames)
         status.blocking_frames = list_gaps(final_classes, 0, LIST_LIMIT)
         self._describe_adoption(run.frame_set, status)
         has_failed_frames = status.missing_frame_count > status.pending_frame_count
@@ -417,7 +416,7 @@ class Observer:
         status.has_partitions = writers.is_partitioned(run.frame_set)
         if status.has_partitions and (status.sender_count or not status.is_finished):
             frames = bitmaps.create_range(0, history.get_overdue_extent(now, RECENT_SECONDS))
-            frames -= run.frame_set.saved | run.find_nonblocking_frames()
+            frames -= run.frame_set.saved | nonblocking_frames
             assigned_frames = writers.select_by_last_writer(
                 run.frame_set, frames, lambda record: not record.may_have_successor
             )

@@ -93,7 +93,7 @@ class RunReporter:
         return self._state.locations.is_assessment_overdue(series_list)
 
     def list_faults(self, run: Run, first_frame: int, limit: int) -> control.FaultList:
-        final_classes, overdue_classes = self._observer.classify_missing_frames(run)
+        final_classes, overdue_classes = self._observer.classify_missing_frames(run, run.find_nonblocking_frames())
         return control.FaultList(
             list_gaps(final_classes + overdue_classes, first_frame, limit),
             list_gaps(self.classify_lost_frames(run), first_frame, limit),
@@ -161,11 +161,12 @@ class RunReporter:
         copies = self._state.copies.get_frame_copies(info.frame_set_id)
         gap_classes = frame_set.classify_gaps()
         wedge_count = run.wedge_count
-        blocking_frames = frame_set.find_final_gaps() - run.find_nonblocking_frames()
+        exclusions = run.classify_exclusions()
+        nonblocking_frames = run.find_nonblocking_frames(exclusions)
+        blocking_frames = frame_set.find_final_gaps() - nonblocking_frames
         lost_result_count, lost_result_wedges = self._state.lost_results.find_wedges(run)
         lost_classes = self.classify_lost_frames(run)
         lost_frames = bitmaps.compute_union(each.frames for each in lost_classes)
-        exclusions = run.classify_exclusions()
         frame_rate, completion_rate = frame_set.frame_rate.get_rate(now), run.completion_rate.get_rate(now)
         gateway_lost_frame_count = 0
         if run.acquisition_facts.source and info.on_gap == "exclude":
@@ -286,7 +287,7 @@ class RunReporter:
             truncated_lists.add(RunListName.LOST_RESULT_WEDGES)
         status.truncated_lists = [name for name in RunListName if name in truncated_lists]
         status.is_complete = run.is_drained and not blocking_frames and not has_unreadable_data(status)
-        self._observer.add_observations(run, status, pool)
+        self._observer.add_observations(run, status, pool, nonblocking_frames)
         status.findings += defects
         assess_run(status, storage)
         return status
