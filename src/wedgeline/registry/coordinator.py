@@ -9,6 +9,7 @@ import secrets
 import socket
 import time
 from collections.abc import Callable, Coroutine, Iterable
+from dataclasses import astuple
 from functools import partial
 from typing import NamedTuple
 
@@ -27,7 +28,7 @@ from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
 from wedgeline.registry.relay import MAX_RELAY_HANDSHAKE_COUNT, relay_connection
 from wedgeline.registry.state import Settings
-from wedgeline.registry.store import ReadHead, ReadPage, StoreRequest, StoreResult
+from wedgeline.registry.store import Page, ReadHead, ReadPage, StoreRequest, StoreResult
 from wedgeline.rpc.record_client import RecordClient
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 from wedgeline.transport.listener import Listener
@@ -71,6 +72,9 @@ class Coordinator:
         self._relay_tasks: dict[int, asyncio.Task[None]] = {}  # The tasks are keyed by connection id.
         self._connection_ids = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._prefetch: tuple[tuple[object, ...], asyncio.Task[Page]] | None = (
+            None  # A `ReadPage`'s fields, and its task.
+        )
         self._is_flush_scheduled = False
         self._deferral_timer: asyncio.TimerHandle | None = None
         self._relay_handshake_slots = asyncio.Semaphore(MAX_RELAY_HANDSHAKE_COUNT)
@@ -264,7 +268,7 @@ class Coordinator:
             if isinstance(request, ReadHead):
                 result = await self._store.read_head()
             elif isinstance(request, ReadPage):
-                result = await self._store.read_page(request)
+                result = await self._read_page(request)
             else:
                 result = await self._store.commit_transaction(request)
         except RevisionCompactedError:  # Another coordinator has reclaimed space during the load.
@@ -278,6 +282,20 @@ class Coordinator:
             level = logging.DEBUG if isinstance(request, ReadHead) else logging.WARNING
             logger.log(level, "etcd request failed", extra={"request": type(request).__name__, "error": str(error)})
         self._deliver_event(self._core.finish_store_request, request, result)
+
+    async def _read_page(self, request: ReadPage) -> Page:
+        """Also start the next read, so that etcd works on that while the core loads this page."""
+        prefetch, self._prefetch = self._prefetch, None
+        if prefetch and prefetch[0] == astuple(request):
+            page = await prefetch[1]
+        else:
+            page = await self._store.read_page(request)
+        if next_request := self._core.create_next_read(request, page):
+            task = asyncio.create_task(self._store.read_page(next_request))
+            task.add_done_callback(lambda _: task.cancelled() or task.exception())  # The load may end without it.
+            self._prefetch = astuple(next_request), task
+            await asyncio.sleep(TIMER_RESOLUTION)  # The request leaves only in later turns of the loop.
+        return page
 
     async def _watch_store(self) -> None:
         status = self._core.store_status

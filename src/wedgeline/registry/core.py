@@ -545,8 +545,16 @@ class CoordinatorCore:
         prefix, page_size = load.record_types[0].format_key(), min(load.record_types[0].PAGE_SIZE, FIRST_PAGE_SIZE)
         self._start_read(ReadPage(prefix, prefix, page_size, load.revision, load.member_indexes[0]))
 
+    def create_next_read(self, request: ReadPage, page: Page) -> ReadPage | None:
+        """Return the next request for the records of `request`, if any. The driver may start it in advance."""
+        if page.next_key is None or request is not self._read:
+            return None
+        fitting_count = LOAD_PAGE_BYTES * len(page.values) // max(sum(map(len, page.values.values())), 1)
+        limit = min(max(fitting_count, 1), PAGE_GROWTH_FACTOR * request.limit, self._load.record_types[0].PAGE_SIZE)
+        return replace(request, start_key=page.next_key, limit=limit)
+
     def _load_page(self, request: ReadPage, page: Page) -> None:
-        machine, self._read = self.machine, None
+        machine, next_request, self._read = self.machine, self.create_next_read(request, page), None
         assert machine is not None
         load = self._load
         self._digest.apply_writes(page.values)
@@ -555,10 +563,8 @@ class CoordinatorCore:
                 machine.restore_page(load.record_types[0], page.values, is_retry=self._load_error is not None)
         except Exception as error:
             load.error = error
-        if page.next_key is not None:
-            fitting_count = LOAD_PAGE_BYTES * len(page.values) // max(sum(map(len, page.values.values())), 1)
-            limit = min(max(fitting_count, 1), PAGE_GROWTH_FACTOR * request.limit, load.record_types[0].PAGE_SIZE)
-            self._start_read(replace(request, start_key=page.next_key, limit=limit))
+        if next_request:
+            self._start_read(next_request)
             return
         del load.record_types[0]
         if load.record_types:
