@@ -13,6 +13,7 @@ import re
 from collections import defaultdict
 
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.records import ROW
 
 FINISH_SEEDS = range(500_000_000, 600_000_000)  # These have the races of finishing_races.py.
 OPERATOR_SEEDS = range(700_000_000, 800_000_000)  # These have a disorderly operator, as do those 10**9 higher.
@@ -26,6 +27,7 @@ class FinishLedger:
         self._accepted_extents = defaultdict(int)  # By frame set id.
         self._sender_extents = {}  # Of the latest confirmed report, by sender.
         self._session_extents = defaultdict(dict)  # The durable extents are keyed by frame set id and session id.
+        self._saved_extents = defaultdict(int)  # The extents of the durable frames are keyed by frame set id.
         self._requests = defaultdict(list)  # Each `FinishRun` that may have taken effect, by frame set id.
         self._silent_senders = {}  # By frame set id: the senders that had died without a close before any request.
         self._lost_results = defaultdict(set)  # Contents without a copy that status has listed, by run id.
@@ -49,12 +51,18 @@ class FinishLedger:
                 if not sender.is_alive and not sender.is_closing
             ]
 
+    def record_frame_log(self, record):
+        """An adopted frame can be past the extent that its sender has reported."""
+        extents = [number + 1 for table in record.tables.values() for number, *_ in ROW.iter_unpack(table)]
+        self._saved_extents[record.frame_set_id] = max([self._saved_extents[record.frame_set_id], *extents])
+
     def record_session(self, session, is_newly_sealed):
         """At a seal, a waiting request derives its count, which a session can withdraw within the same transaction."""
         extents = self._session_extents[session.frame_set_id]
         extents[session.session_id] = session.frame_extent
+        extent = max(self._saved_extents[session.frame_set_id], *extents.values())
         if is_newly_sealed and any(request.frame_count is None for request in self._requests[session.frame_set_id]):
-            self._history.frame_sets[session.frame_set_id].stored_counts.add(max(extents.values()))
+            self._history.frame_sets[session.frame_set_id].stored_counts.add(extent)
 
     def is_requested(self, run):
         return bool(self._requests[run.frame_set_id])

@@ -140,6 +140,7 @@ class Store(Process):
                 elif record.disk_loss_domains:
                     self.record_event("registry: disk loss during a session", record)
             case schema.FrameLogRecord():
+                self.history.finishing.record_frame_log(record)
                 states = {self._session_states.get(session_id) for session_id in record.tables}
                 if schema.SessionState.SEALED in states:
                     self.record_event("registry: frames adopted after the seal", record)
