@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import itertools
 import logging
 import secrets
@@ -23,6 +22,7 @@ from wedgeline.protocol.placement import Membership, ReceiverInfo
 from wedgeline.registry.connections import ClientConnection, TurnQueue, abort_slow_readers
 from wedgeline.registry.core import TICK_INTERVAL, CloseConnection, CoordinatorCore, Phase, SendAnswer, StartRelay
 from wedgeline.registry.etcd import EtcdStore, RevisionCompactedError, TransactionRefusedError
+from wedgeline.registry.garbage_collection import collect_frozen_cycles, limit_collections
 from wedgeline.registry.head_toucher import HeadToucher
 from wedgeline.registry.machine import StateMachine
 from wedgeline.registry.model.packed_parts import ReadPart, WritePart
@@ -43,9 +43,6 @@ COMPACTION_INTERVAL = 2.0  # etcd blocks writes while it compacts, for longer th
 COMPACTION_KEYS_PER_SECOND = 10_000  # It also scans every live key, so with many of them the interval is longer.
 PART_TIMEOUT = 10.0
 TIMER_RESOLUTION = 0.001  # A timer of uvloop can fire this much too early.
-# The garbage collector runs after this many allocations. With the default, full collections scan every connection
-# often.
-GC_THRESHOLD = 50_000
 
 
 class GuardFindings(NamedTuple):
@@ -169,6 +166,9 @@ class Coordinator:
             delay = core.deferral_deadline - time.monotonic() + TIMER_RESOLUTION
             self._deferral_timer = asyncio.get_running_loop().call_later(delay, self._end_deferral)
         if (core.phase, core.is_active) != self._logged_state:
+            if core.machine is None and self._logged_state[0] in (Phase.LOADING, Phase.ACTIVE):
+                # The delay lets the connections close first.
+                asyncio.get_running_loop().call_later(TICK_INTERVAL, collect_frozen_cycles)
             self._logged_state = (core.phase, core.is_active)
             epoch = core.head.position.epoch if core.head else 0
             logger.info("phase changed", extra={"phase": core.phase.value, "is_active": core.is_active, "epoch": epoch})
@@ -222,7 +222,7 @@ class Coordinator:
         finally:
             connection.abort()
             del self._connections[connection_id]
-            del connection.receive_calls  # It refers to the connection, and the garbage collector seldom runs.
+            del connection.receive_calls  # It refers to the connection, and no frozen cycle is collected.
             if relay_task := self._relay_tasks.pop(connection_id, None):
                 relay_task.cancel()
             self._deliver_event(self._core.close_connection, connection_id)
@@ -410,6 +410,5 @@ def _compute_health_metrics(machine: StateMachine) -> dict[str, MetricValue]:
 
 async def serve_coordinator(config: ClusterConfig, node_name: str, probe_guards: GuardProbe) -> None:
     """Serve until cancelled. Raise `RegistryMismatchError` if the registry has a later format."""
-    gc.set_threshold(GC_THRESHOLD)
-    gc.freeze()  # A full collection would otherwise scan the imported modules, which takes 40 ms.
+    limit_collections()
     await Coordinator(config, node_name).serve_forever(probe_guards)

@@ -41,6 +41,7 @@ from wedgeline.registry.state import State
 
 MAX_JOB_COUNT = 4
 MAX_INLINE_PART_COUNT = 32  # One step makes at most this many inline parts.
+MAX_PASS_COUNT = 500  # After a takeover, one step examines this many of the loaded frame sets.
 MAX_MERGE_COUNT = 4  # One step merges at most this many blocks of non-hits.
 MAX_LOG_KEY_COUNT = 1000  # One job stops adding log sections once it has this many keys to delete.
 FREE_SMALL_PART_COUNT = 4  # A collection gets this many parts under half their full size after the plain `pack_delay`.
@@ -99,7 +100,7 @@ class Packer:
     def start_jobs(self) -> None:
         state = self._state
         self._replace_lost_parts()
-        for frame_set in filter(None, map(state.frame_sets.get, self._subscription.take_changes())):
+        for frame_set in filter(None, map(state.frame_sets.get, self._subscription.take_changes(MAX_PASS_COUNT))):
             self._add_changed_ids([frame_set.frame_set_id, *frame_set.run_ids])
             self._merging_run_ids |= {run.run_id: None for run in state.list_runs(frame_set) if _needs_merge(run)}
         self._merge_non_hits()

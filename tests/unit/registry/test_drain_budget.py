@@ -57,7 +57,6 @@ def test_drain_examines_a_run_again_after_the_loss_of_a_verified_copy(harness, a
     assert harness.list_holders(series_list[0], 9) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The start of a drain sums and marks every series")
 def test_start_of_a_drain_examines_few_series(harness, admin, series_list):
     locations = harness.active_node.core.machine.state.locations
     with mock.patch.object(locations, "get_mean_size", wraps=locations.get_mean_size) as get_mean_size:

@@ -210,6 +210,7 @@ def test_repair_is_shared_by_every_target():
 
 
 def test_drain_that_cannot_fit_is_refused(harness, admin, run, series):
+    harness.receivers[0].used_bytes = 10_000
     harness.receivers[2].free_bytes = 10_500  # The ten frames would fit, but not with the headroom.
     harness.restart_coordinator()
     with pytest.raises(PreconditionError, match="lack 550 B for the copies on receiver-0"):

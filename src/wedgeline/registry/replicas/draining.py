@@ -138,7 +138,7 @@ class Drainer:
                 f"without {name}, fewer than two failure domains would accept copies; add a receiver first"
             )
         targets = [other for other in others if other.is_up]
-        if self._space.has_space_for_all_copies(receiver.inventory, targets):  # This needs no count of copies.
+        if self._space.has_space_for_all_copies(receiver, targets):  # This needs no count of copies.
             return
         records: Inventory = {}
         for series, numbers in receiver.inventory.items():

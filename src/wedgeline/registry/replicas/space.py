@@ -117,12 +117,12 @@ class SpaceBudget:
             spare_bytes[target.info.failure_domain] += self.compute_spare_bytes(target, reservation, keeps_headroom)
         return spare_bytes
 
-    def has_space_for_all_copies(self, records: Inventory, targets: list[Receiver]) -> bool:
-        """Return whether two failure domains could each take all `records`, wherever the present copies are."""
-        get_mean_size = self._state.locations.get_mean_size
-        record_bytes = sum(len(numbers) * get_mean_size(series) for series, numbers in records.items())
-        spare_bytes = self._count_spare_bytes(records, targets, keeps_headroom=True)
-        return sum(spare >= record_bytes for spare in spare_bytes.values()) >= COPY_COUNT
+    def has_space_for_all_copies(self, source: Receiver, targets: list[Receiver]) -> bool:
+        """Return whether its last report proves that two failure domains could each take all that `source` stores."""
+        if source.health is None or source.lists_failed_disk:
+            return False
+        spare_bytes = self._count_spare_bytes(source.inventory, targets, keeps_headroom=True)
+        return sum(spare > source.health.used_bytes for spare in spare_bytes.values()) >= COPY_COUNT
 
     def compute_shortfall(self, records: Inventory, targets: list[Receiver], keeps_headroom: bool = True) -> int:
         """Estimate the bytes that `targets` lack for two copies of `records`, which have fewer than two on them."""
