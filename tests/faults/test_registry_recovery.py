@@ -88,7 +88,8 @@ def test_recover_needs_no_key_of_etcd(create_cluster, tmp_path):
     config = replace(config, etcd=replace(config.etcd, tls_directory=tmp_path / "absent"))
     members.kill(1, 2)
     members.start(1)
-    assert "continues without registry-2" in recover_registry(config)
+    outcome = recover_registry(config)
+    assert "continues without registry-2" in outcome and "That is unverified for registry-" in outcome
 
 
 def test_open_sender_outlasts_a_refused_recovery_and_continues_when_the_disks_return(create_cluster, tmp_path):

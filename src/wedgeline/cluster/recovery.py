@@ -59,11 +59,15 @@ def recover_registry(config: ClusterConfig, lost_names: Sequence[str] = ()) -> s
         raise UnavailableError(f"etcd has no quorum after {START_TIMEOUT:g} s; see `wedgeline cluster check`")
     if not absent_nodes:
         return "Every registry node answers, and the registry has started by itself."
-    return (
-        f"The registry continues without {', '.join(node.name for node in absent_nodes)}. It has lost nothing, "
-        "provided that no survivor's disk is an older copy. Start or replace each lost node, on an empty disk or on "
-        "its old one."
-    )
+    sentences = [
+        f"The registry continues without {', '.join(node.name for node in absent_nodes)}.",
+        "It has lost nothing, provided that no survivor's disk is an older copy.",
+    ]
+    if restarted_names := [name for name, report in sorted(reports.items()) if not report.state.is_running]:
+        sentences.append(f"That is unverified for {', '.join(restarted_names)}, whose etcd had stopped.")
+        if silent_names := [each.name for each in config.receivers if each.name not in receiver_probe.result()]:
+            sentences.append(f"No answer came from {', '.join(silent_names)}, which may have seen a lost write.")
+    return " ".join([*sentences, "Start or replace each lost node, on an empty disk or on its old one."])
 
 
 def _wait_for_quorum(nodes: Sequence[RegistryNodeConfig], credential: Credential, timeout: float) -> bool:

@@ -24,10 +24,13 @@ from wedgeline.protocol.status import RunListName
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.core import CoordinatorCore, SendAnswer
 from wedgeline.registry.status.catalog import MAX_LISTED_GAP_COUNT
-from wedgeline.registry.status.overview import MAX_SEARCH_LIMIT
+from wedgeline.registry.status.overview import MAX_RUN_COUNT, MAX_SEARCH_LIMIT
 from wedgeline.registry.status.queries import MAX_PAGE_SIZE
 
-MAX_STEP_SECONDS = 2.0
+MAX_STEP_SECONDS = 0.8  # On a quiet host, the steps take at most 0.1 s.
+MAX_SLOW_STEP_SECONDS = 2.0
+# The known issues list a longer step for each of these states.
+SLOW_STATES = (large_states.build_high_frame_numbers, large_states.build_many_runs, large_states.build_many_senders)
 MAX_REPLY_SIZE = limits.MAX_CONTROL_MESSAGE_SIZE * 3 // 4
 
 
@@ -129,7 +132,8 @@ def test_steps_and_replies_are_bounded(monkeypatch, use_bulk_receivers, disable_
     harness.advance_time(0.5)
     print({kind: round(seconds, 2) for kind, seconds in recorder.seconds.items() if seconds > 0.05})
     print(dict(recorder.reply_sizes))
-    assert {kind: seconds for kind, seconds in recorder.seconds.items() if seconds > MAX_STEP_SECONDS} == {}
+    max_seconds = MAX_SLOW_STEP_SECONDS if build_state in SLOW_STATES else MAX_STEP_SECONDS
+    assert {kind: seconds for kind, seconds in recorder.seconds.items() if seconds > max_seconds} == {}
     assert {kind: size for kind, size in recorder.reply_sizes.items() if size > MAX_REPLY_SIZE} == {}
 
 
@@ -206,3 +210,36 @@ def test_status_after_a_report_classifies_only_the_new_frames(harness, admin, ru
     admin.report_frames(session_id, [(1 << 20) + 2])
     admin.get_status(run)
     assert max(sizes, default=0) < 1 << 17
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each status copies and counts the bitmaps of all gaps")
+def test_status_after_a_report_copies_no_bitmap_of_all_gaps(admin, run, monkeypatch):
+    def record_union(operands):
+        sizes.append(len(union := compute_union(operands)))
+        return union
+
+    sizes, compute_union = [], bitmaps.compute_union
+    admin.report_frames(admin.open_session(run, Partition(0, 2)), [1 << 20])
+    monkeypatch.setattr(bitmaps, "compute_union", record_union)
+    admin.get_status(run)
+    assert max(sizes) < 1 << 17
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The limit of runs in a status does not count stages")
+def test_status_of_the_cluster_describes_few_stages(use_bulk_receivers):
+    admin = harness_module.Harness().create_client()
+    for index in range(30):
+        admin.save_frames(large_states.create_staged_run(admin, name=f"run-{index}"), range(10))
+    assert sum(1 + len(status.stage_statuses) for status in admin.get_cluster_status().runs) <= 2 * MAX_RUN_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One step examines and ends every sealing session")
+def test_sealing_examines_few_sessions_in_one_step(use_bulk_receivers):
+    harness = harness_module.Harness()
+    admin = harness.create_client()
+    run, sessions = admin.create_run(), harness.active_node.core.machine.sessions.active
+    for index in range(600):
+        admin.open_session(run, Partition(index, 600))
+    admin.disconnect()
+    harness.wait_until(lambda: len(sessions) < 600)
+    assert sessions

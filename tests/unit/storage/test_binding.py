@@ -160,6 +160,12 @@ def test_directory_follows_no_registry_without_a_later_reset(tmp_path, identity)
         store.binding.validate_registry(identity)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The id of a cluster is a digest of its secret")
+def test_directory_of_another_cluster_with_the_same_secret_is_refused(tmp_path):
+    with open_store(create_directory(tmp_path)) as store, pytest.raises(RegistryMismatchError):
+        store.binding.validate_registry(RegistryIdentity("other-second", 20, ["other-first"]))
+
+
 @pytest.mark.parametrize("stored_cluster_id", ["other", None], ids=["0.4", "0.3"])
 def test_directory_of_another_cluster_is_refused_and_unchanged(tmp_path, stored_cluster_id):
     with open_store(
