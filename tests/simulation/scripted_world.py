@@ -18,7 +18,7 @@ class ScriptedUser(User):
     """Acts only when the script calls it."""
 
     create_first_runs, create_run = User._create_first_runs, User._create_run
-    exclude_frames = User._exclude_frames
+    exclude_frames, delete_without_force = User._exclude_frames, User._delete_without_force
 
     def _run_script(self):
         self._gap_policy = "wait"

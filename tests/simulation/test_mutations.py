@@ -65,7 +65,6 @@ FIRST_SEEDS = {
         (archive_mutations.drop_repeats_of_released_frames, "drop: "),
         pytest.param(archive_mutations.keep_repeats_released, "drop: ", marks=pytest.mark.starts_first),
         (archive_mutations.release_unverified_frames, "release: frame .* is in no file"),
-        (archive_mutations.delete_before_adoption, "deletion: frame .* is in no file"),
         (archive_mutations.discard_unclassified_frames, "release: frame .* is in no file"),
         (archive_mutations.discard_without_any_hit, "has no hit at all"),
         (archive_mutations.discard_after_incomplete_results, "no complete result of run"),

@@ -7,10 +7,12 @@ from functools import partial
 
 import pytest
 
+from tests.simulation import archive_mutations
 from tests.simulation.archive_files import WedgeFile
 from tests.simulation.receiver import Receiver
 from tests.simulation.scripted_world import Script, ScriptedWorld
 from tests.simulation.sender import create_row
+from tests.simulation.world import SimulationError
 from wedgeline.protocol import control
 from wedgeline.protocol.records import pack_rows
 from wedgeline.registry.frame_sets.sealing import REPEAT_COPY_TIMEOUT
@@ -268,6 +270,25 @@ class CorruptLastCopyOfAnUnacknowledgedFrame(Script):
         yield from self.user.request_finish(run)
 
 
+class DeletionBeforeTheAdoptionOfAFrame(Script):
+    """The archive has every frame that the registry knows, and a crashed sender has filled a gap without a report."""
+
+    HAS_ARCHIVE = True
+
+    def run_race(self):
+        [run] = yield from self.user.create_first_runs()
+        yield from self.send_frames(run, range(3))
+        yield from self.user.request_finish(run, 4)
+        while not (yield from self.user.read_status(run)).is_archived:
+            yield 0.5
+        sender = self.start_sender(run, [3])
+        yield from self.wait_for_event("receiver: records synced", lambda detail: detail[0].holds_frames)
+        self.world.network.block_links([(sender.name, name) for name in self.world.coordinator_names])
+        yield from self.wait_until(lambda: sender.acknowledged_rows, "the acknowledgment")
+        sender.crash()
+        assert not (yield from self.user.delete_without_force(run)), "race: the run is deleted"
+
+
 @pytest.mark.parametrize(
     "script_type",
     [
@@ -281,8 +302,17 @@ class CorruptLastCopyOfAnUnacknowledgedFrame(Script):
         LateReportWhileTwoDomainsAreDown,
         DrainDuringAStalledDrop,
         CorruptLastCopyOfAnUnacknowledgedFrame,
+        DeletionBeforeTheAdoptionOfAFrame,
     ],
 )
 def test_race_occurs_and_breaks_no_promise(script_type):
     for seed in range(SEED_COUNT):
         assert ScriptedWorld(seed, script_type).run()["script: race completed"]
+
+
+def test_deletion_before_adoption_is_caught(monkeypatch):
+    """Fewer than one in 800 random seeds catch this mutation."""
+    archive_mutations.delete_before_adoption(monkeypatch)
+    for seed in range(SEED_COUNT):
+        with pytest.raises(SimulationError, match=r"deletion: frame .* is in no file"):
+            ScriptedWorld(seed, DeletionBeforeTheAdoptionOfAFrame).run()
