@@ -99,3 +99,9 @@ time says more. Each cell has the three runs in order.
 | 9 MB | 63, 60, 71 | 61, 54, 65 | 10,583, 10,083, 10,250 | 10,583, 11,500, 9,667 |
 
 No difference exceeds the spread between runs.
+
+## Two clusters with one secret
+
+This was listed as a limit, but the product neither refuses nor marks it, so it is a known issue. A receiver could refuse a registry whose list of predecessors shares no id with its own.
+That list is incomplete after a reset during which no receiver and no log answered. If such a reset is repeated, as after an interruption, the list names only the empty registry in between, and every
+receiver would be refused until a third reset. A fix needs each head and each directory to store whether its list reaches back to the first registry, which existing ones do not say.

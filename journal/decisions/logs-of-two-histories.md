@@ -71,6 +71,8 @@ The summary of a log now has the skips among its transactions, and a rejoining g
 
 ## What remains
 
+The first two cases now halt too, unless the coordinator changes before the witness calls: see [the nonces](../bugs/registry/reverted-coordinator-accepts-every-witness.md).
+
 **A snapshot that also includes the memory of every receiver that was up.** Their connections survive, so nothing is skipped. A worker or a sender that saw a lost position halts the registry only if it
 calls before the reverted coordinator has issued as many batches as were lost.
 
