@@ -14,7 +14,7 @@ from tests.unit.registry.model_archiver import ModelArchiver
 from tests.unit.registry.test_archive_files import complete_all_jobs
 from wedgeline.protocol import control
 from wedgeline.protocol.records import Series
-from wedgeline.registry import history, schema
+from wedgeline.registry import history, position_proofs, schema
 from wedgeline.registry.packing import FREE_SMALL_PART_COUNT
 from wedgeline.registry.replicas import orphans
 
@@ -126,6 +126,7 @@ def test_idle_coordinator_with_an_archive_leaks_no_iterator_of_a_bitmap(harness,
         return get_malloc_info().used_bytes
 
     monkeypatch.setattr(harness_module, "check_invariants", lambda _: None)
+    monkeypatch.setattr(position_proofs, "MAX_NONCE_COUNT", 16)  # The nonces would still be growing to their limit.
     get_malloc_info = ctypes.CDLL(None).mallinfo2
     get_malloc_info.restype = MallocInfo
     archiver = ModelArchiver(harness)

@@ -13,7 +13,7 @@ from wedgeline.errors import InvalidRequestError
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.status import Gap, RunListName, WedgeState
-from wedgeline.registry import bitmaps, core, packing, paging
+from wedgeline.registry import bitmaps, core, packing, paging, schema
 from wedgeline.registry.schema import ExclusionRecord
 from wedgeline.registry.status import queries
 from wedgeline.rpc.control_channel import OutgoingCall
@@ -130,6 +130,7 @@ def test_non_hits_of_a_drained_stage_are_merged_into_few_records(bulk_admin):
 
 def test_load_reads_large_records_in_small_pages(bulk_admin, monkeypatch):
     monkeypatch.setattr(core, "LOAD_PAGE_BYTES", 1 << 20)
+    monkeypatch.setattr(schema, "MIN_COMPRESSED_ERROR_SIZE", 1 << 20)  # The records must stay large.
     harness, run = bulk_admin.harness, bulk_admin.create_run(wedge_size=1)
     large_states.save_frames(bulk_admin, run, np.arange(1500))
     while grants := bulk_admin.claim_wedges(limits.MAX_CLAIM_WEDGE_COUNT, duration=3600):

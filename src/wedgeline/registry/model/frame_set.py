@@ -11,7 +11,7 @@ import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,7 +19,6 @@ from pyroaring import BitMap
 
 from wedgeline.protocol.control import FailedFrames
 from wedgeline.protocol.messages import Position
-from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import ROW, ROW_FIELDS, decode_bitmap, validate_table
 from wedgeline.protocol.status import UNREPORTED_REASON, Gap
 from wedgeline.registry import bitmaps
@@ -152,15 +151,6 @@ class GapClass:
             yield Gap(first, last, reason, self.is_pending)
 
 
-class GapClassification(NamedTuple):
-    """The gaps below `extent` of a frame set at `version`."""
-
-    version: int
-    basis: tuple[int, list[Partition]] | None  # The class of each gap depends only on the state that this identifies.
-    extent: int
-    classes: list[GapClass]
-
-
 def list_gaps(gap_classes: list[GapClass], first_frame: int, limit: int) -> list[Gap]:
     gap_count = min(limit, sum(len(gap_class.frames) for gap_class in gap_classes))
     if not gap_count:
@@ -208,8 +198,7 @@ class FrameSet:
         self.last_frame_time = 0.0  # The service time of the last saved frame, or of the takeover if that is later.
         self.frame_rate = RateMeter()
         self.byte_rate = RateMeter()
-        self._failure_count = 0  # This counts the changes of `failures`.
-        self._gap_classification = GapClassification(-1, None, 0, [])
+        self._gap_classes: tuple[int, list[GapClass]] = (-1, [])
 
     @property
     def frame_count(self) -> int | None:
@@ -248,10 +237,8 @@ class FrameSet:
 
     def select_pending_frames(self, numbers: BitMap) -> BitMap:
         """Return the `numbers` in the partitions of the active sessions and of the awaited senders."""
-        return bitmaps.select_partitions(numbers, self._list_pending_partitions()) if numbers else BitMap()
-
-    def _list_pending_partitions(self) -> list[Partition]:
-        return [record.partition for record in (self.active_sessions | self.awaited_sessions).values()]
+        records = (self.active_sessions | self.awaited_sessions).values()
+        return bitmaps.select_partitions(numbers, (record.partition for record in records))
 
     @property
     def extent(self) -> int:
@@ -292,7 +279,6 @@ class FrameSet:
                 bitmaps.remove_numbers(self.failures, reason, frames)
             has_entry = failure.reason in self.failures or len(self.failures) < MAX_RUN_FAILURE_REASON_COUNT
             bitmaps.add_numbers(self.failures, failure.reason if has_entry else OTHER_REASON, frames)
-            self._failure_count += 1
             self.version += 1
 
     def get_rows(self, numbers: BitMap) -> Rows:
@@ -384,20 +370,12 @@ class FrameSet:
         return self.find_final_gaps() - self.find_failed_frames()
 
     def classify_gaps(self) -> list[GapClass]:
-        """Gaps are derived from the saved frames. Reports only supply their reasons.
-
-        While the failures and the pending partitions stay the same, a gap keeps its class until it is saved.
-        """
-        if (previous := self._gap_classification).version != self.version:
-            basis, extent = (self._failure_count, self._list_pending_partitions()), self.extent
-            is_incremental = basis == previous.basis and extent >= previous.extent
-            missing = bitmaps.create_range(previous.extent if is_incremental else 0, extent) - self.saved
-            groups = {(reason, False): missing & self.failures[reason] for reason in sorted(self.failures)}
+        """Gaps are derived from the saved frames. Reports only supply their reasons."""
+        if self._gap_classes[0] != self.version:
+            missing = bitmaps.create_range(0, self.extent) - self.saved
+            groups = [(reason, False, missing & self.failures[reason]) for reason in sorted(self.failures)]
             missing -= self.find_failed_frames()
-            groups[PENDING_REASON, True] = pending = self.select_pending_frames(missing)
-            groups[UNREPORTED_REASON, False] = groups.get((UNREPORTED_REASON, False), BitMap()) | (missing - pending)
-            for each in previous.classes if is_incremental else ():
-                groups[each.reason, each.is_pending] |= each.frames - self.saved
-            classes = [GapClass(*key, frames) for key, frames in groups.items() if frames]
-            self._gap_classification = GapClassification(self.version, basis, extent, classes)
-        return self._gap_classification.classes
+            pending = self.select_pending_frames(missing)
+            groups += [(PENDING_REASON, True, pending), (UNREPORTED_REASON, False, missing - pending)]
+            self._gap_classes = (self.version, [GapClass(*group) for group in groups if group[2]])
+        return self._gap_classes[1]
