@@ -310,6 +310,8 @@ def check_sender(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
     if run.is_finished:
         return
     remedy = f"start it again, or if the acquisition has ended, use `{_format_finish_command(run)}`"
+    if run.is_finish_pending and (run.sender_count or not run.has_partitions):  # A further finish would change nothing.
+        remedy = "start it again, or wait for the finish, which takes effect when no other sender is expected"
     frame_count, expected_count = run.saved_frame_count + run.missing_frame_count, run.expected_frame_count or 0
     is_partial = 0 < frame_count < expected_count
     has_short_wedge = 0 < expected_count <= frame_count and frame_count % run.wedge_size > 0

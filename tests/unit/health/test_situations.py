@@ -10,6 +10,7 @@ from tests.unit.health.beamline import list_title_changes
 from wedgeline.health import indicators
 from wedgeline.health.run_rules import select_current_run
 from wedgeline.protocol import control
+from wedgeline.protocol.placement import Partition
 
 
 def keep_up(beamline):
@@ -458,3 +459,16 @@ def test_many_idle_runs_do_not_hide_an_older_one_that_fails(beamline):
     for index in range(101):
         beamline.admin.create_run(f"planned-{index}")
     assert beamline.admin.get_cluster_status().summary.startswith("Retrying: run run:")
+
+
+def test_lost_sender_gets_no_advice_to_finish_while_the_finish_waits_for_another_sender(beamline):
+    admin = beamline.admin
+    run, lost_sender = admin.create_run(), admin.harness.create_client()
+    lost_sender.open_session(run, Partition(0, 2))
+    admin.open_session(run, Partition(1, 2))
+    lost_sender.disconnect()
+    admin.harness.wait_until(lambda: admin.get_status(run).lost_sender_count)
+    assert "`wedgeline run finish run --stopped-early`" in admin.get_status(run).summary
+    admin.finish_run(run, stopped_early=True)
+    status = admin.get_status(run)
+    assert status.is_finish_pending and re.fullmatch("Sender lost: [^`]* wait for the finish[^`]*", status.summary)
