@@ -41,12 +41,7 @@ Nobody here has seen a physical module's timestamps, so a wrong verdict must be 
 
 ## What cannot be known
 
-A module that misses the first of periodic triggers sends the same headers as one that has started a period earlier, because its clock counts from its own start. The same holds for a trigger that it missed before the first frame that the gateway
-has of both modules, and across a new start. After a pause of 2,000 periods, a drift of 250 ppm equals half a period. Marking these cases would mark every healthy run.
-
-A module whose counter is one lower, and which loses its first frame, starts at the others' number. Only its absent last frame differs, as after any loss.
-
-Nothing in a scan's first acquisition shows that its headers will repeat. Nobody else has checked these arguments yet.
+[The limits](jungfrau-limits.md) have their proofs in an entry of their own.
 
 ## Tests
 

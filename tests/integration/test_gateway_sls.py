@@ -23,7 +23,7 @@ from wedgeline.formats.hdf5 import h5py
 from wedgeline.formats.pixel_validity import has_raw_pixels
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image, parse_start
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES
-from wedgeline.gateway.sls.doubts import REPEAT_REASON
+from wedgeline.gateway.sls.doubts import REPEAT_REASON, SHIFT_REASON, UNREAD_FRAMES_REASON
 from wedgeline.jungfrau.calibration import CALIBRATION_ATTACHMENT, Calibration, encode_calibration
 from wedgeline.jungfrau.conversion import INVALID_COUNT
 from wedgeline.jungfrau.detector import ReadoutMode
@@ -44,13 +44,23 @@ import logging
 from datetime import timedelta
 from wedgeline.__main__ import main
 from wedgeline.gateway import overlap
+from wedgeline.gateway.sls import service
 
 def update_and_log_runs(*arguments, update_runs=overlap.PredecessorRuns.update_runs):
     update_runs(*arguments)
     logging.getLogger("wedgeline").info("the runs of the predecessors are listed", extra={"event": "runs_listed"})
 
 overlap.PredecessorRuns.update_runs = update_and_log_runs
-overlap.PREDECESSOR_TIMEOUT = overlap.MAX_ARRIVAL_DIFFERENCE = timedelta(hours=1)
+overlap.PREDECESSOR_TIMEOUT = timedelta(hours=1)
+service.SUCCESSOR_TIMEOUT = service.LOOKUP_TIMEOUT = 3600
+main()
+"""
+BLOCKED_LOOKUP_PROGRAM = """
+import threading
+from wedgeline.__main__ import main
+from wedgeline.gateway.sls import continuation
+
+continuation.wait_for_earlier_runs = lambda _: threading.Event().wait()
 main()
 """
 LARGE_CALIBRATION_PROGRAM = """
@@ -142,6 +152,8 @@ def test_raw_frames_have_their_rows_metadata_and_losses(start_gateway, client):
             "event_code": 7,
             "gain_mode": "forceswitchg1",
             "missing_row_count": len(rows),
+            "exposure_check": "bunch_id" if number else "none",  # One bunch id does not show that the ids change.
+            **({} if number else {"timestamp_offsets": [None, 0, 0, 0]}),
             **({"incomplete_ports": [rows.start // 256]} if rows else {}),
         }
     assert sum(event["frame_count"] for event in gateway.list_events("incomplete_frames")) == 4
@@ -755,11 +767,11 @@ def test_large_calibration_is_stored_when_it_is_loaded_and_no_run_uploads_it(
 
 @pytest.fixture
 def start_two_gateways(start_gateway, monkeypatch):
-    """The successor waits for its predecessor without a timeout, and takes any two arrival times for equal."""
+    """Each gateway waits for the other, and for the registry, without a timeout."""
     monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", UNLIMITED_OVERLAP_PROGRAM])
 
-    def start_both(ports, *successor_arguments, predecessor_arguments=LONG_TIMEOUT):
-        (gateway := start_gateway(ports, *predecessor_arguments)).wait_for_events("granted")
+    def start_both(ports, *successor_arguments):
+        (gateway := start_gateway(ports, *LONG_TIMEOUT)).wait_for_events("granted")
         ports.send_acquisition([499])
         gateway.wait_for_events("run_finished")
         successor = start_gateway(ports, *LONG_TIMEOUT, *successor_arguments, prefix=gateway.prefix)
@@ -802,7 +814,7 @@ def test_successor_pauses_its_run_if_numbers_repeat_or_it_describes_the_acquisit
     assert second.get_status().pause_reason == DUPLICATE_REASON.format(first.name)
 
 
-def test_successor_that_cannot_resume_the_running_acquisition_pauses_its_run(start_gateway, client):
+def test_running_acquisition_that_a_successor_cannot_resume_pauses_one_of_the_two_runs(start_gateway, client):
     with ScriptedPorts((1, 1), 512) as ports:
         gateway = start_gateway(ports, *LONG_TIMEOUT)
         ports.send_frames([1, 2], origin=1)
@@ -811,13 +823,27 @@ def test_successor_that_cannot_resume_the_running_acquisition_pauses_its_run(sta
         successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
         ports.send_frames([3, 4], origin=1)
         other = client.get_run(successor.wait_for_events("run_created")[0]["run"])
-    assert (run.get_status().pause_reason, other.get_status().pause_reason) == (None, DUPLICATE_REASON.format(run.name))
+        wait_until(lambda: run.get_status().saved_frame_count == 4)
+    reasons = run.get_status().pause_reason, other.get_status().pause_reason
+    assert reasons in [(None, DUPLICATE_REASON.format(run.name)), (DUPLICATE_REASON.format(other.name), None)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The stopping gateway stores its partial frames")
+def test_repeated_acquisition_of_a_single_port_after_a_hand_over_is_not_paused(start_two_gateways, client):
+    with ScriptedPorts((1, 1), 512) as ports:
+        gateway, successor = start_two_gateways(ports)
+        ports.send_acquisition([1, 2])
+        gateway.wait_for_events("run_finished", 2)
+        successor.wait_for_events("run_finished")
+        gateway.stop()
+        ports.send_acquisition([1, 2], pixels=create_pixels(0, 77, 512))
+        successor.wait_for_events("run_finished", 2)
+    runs = [client.get_run(f"{gateway.prefix}-{name}") for name in ("1", "1.2", "1.3")]
+    assert [run.get_status().is_paused for run in runs] == [False, True, False]
+
+
 def test_hand_over_stores_no_partial_frame_that_the_successor_has_whole(start_two_gateways, client):
     with ScriptedPorts((1, 2), 256) as ports:
-        gateway, successor = start_two_gateways(ports, predecessor_arguments=("--reorder-timeout", "3s"))
+        gateway, successor = start_two_gateways(ports)
         # Frame 501 is saved once port 0 is past it, which shows that the predecessor has a piece of frame 502.
         ports.send_frames(range(500, 504), origin=500, omitted={(0, 501), (1, 502), (1, 503)})
         successor.wait_for_events("run_shared")
@@ -828,21 +854,68 @@ def test_hand_over_stores_no_partial_frame_that_the_successor_has_whole(start_tw
         ports.send_ends()
         wait_until(lambda: run.get_status().saved_frame_count == 4)
     assert [metadata["missing_row_count"] for _, metadata in read_images(run).values()] == [0, 256, 0, 0]
+    (side_run,) = (each for each in gateway.list_runs(client) if each.metadata["source"] == "sls-side")
+    assert [metadata["detector_frame_number"] for _, metadata in read_images(side_run).values()] == [502, 503]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A successor does not learn of the shifted ports")
-def test_rest_of_an_acquisition_with_a_missed_trigger_is_paused_after_a_restart(start_gateway, client):
+def restart_during_acquisition(start_gateway, client, ports, origin, missed_index):
+    """Return the last run. The gateways get the frames 0 to 7 and 12 to 15, and module 1 misses one trigger."""
+
+    def send_frames(indexes):
+        for index, port_index in itertools.product(indexes, range(2)):
+            timestamp = 1000 * (1 + index + (port_index == 1 and index >= missed_index)) + 7300 * port_index
+            ports.send_image(port_index, origin + index, origin=origin, timestamp=timestamp)
+
+    def list_main_runs():
+        return [run for run in gateway.list_runs(client) if run.metadata["source"] == "sls"]
+
+    gateway = start_gateway(ports, *LONG_TIMEOUT)
+    send_frames(range(8))
+    wait_until(lambda: [run.get_status().saved_frame_count for run in list_main_runs()] == [8])
+    gateway.stop()
+    start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+    send_frames(range(12, 16))
+    wait_until(lambda: sum(run.get_status().saved_frame_count for run in list_main_runs()) == 12)
+    return list_main_runs()[-1]
+
+
+@pytest.mark.parametrize(("origin", "missed_index", "shifted_count"), [(1, 4, 4), (500, 4, 4), (1, 10, 3), (1, 99, 0)])
+@pytest.mark.usefixtures("unlimited_lookup")
+def test_rest_of_an_acquisition_with_a_missed_trigger_is_paused_after_a_restart(
+    start_gateway, client, origin, missed_index, shifted_count
+):
+    """If the trigger is missed during the restart, the first piece that disagrees goes to a side run."""
+    with ScriptedPorts((1, 2), 512) as ports:
+        run = restart_during_acquisition(start_gateway, client, ports, origin, missed_index)
+    assert run.get_status().pause_reason == (SHIFT_REASON.format(1) if shifted_count else None)
+    entries = [each for number, (_, each) in read_images(run).items() if number >= 12 and not each["missing_row_count"]]
+    facts = [(each.get("other_exposure_ports"), each["timestamp_offsets"]) for each in entries]
+    assert facts == ([([1], [0, 8300])] * shifted_count or [(None, [0, 7300])] * 4)
+    assert entries[-1]["exposure_check"] == ("none" if shifted_count else "timestamp")
+
+
+def test_successor_whose_lookup_times_out_pauses_the_rest_of_the_acquisition(start_gateway, client, monkeypatch):
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", BLOCKED_LOOKUP_PROGRAM])
+    with ScriptedPorts((1, 2), 512) as ports:
+        run = restart_during_acquisition(start_gateway, client, ports, origin=500, missed_index=4)
+    assert (run.metadata["first_received_image_id"], run.get_status().pause_reason) == (12, UNREAD_FRAMES_REASON)
+
+
+@pytest.mark.usefixtures("unlimited_lookup")
+def test_successor_ends_the_inherited_pause_for_a_lost_first_frame(start_gateway, client):
     def send_frames(numbers):
-        for number, index in itertools.product(numbers, range(2)):
-            ports.send_image(index, number, origin=1, timestamp=1000 * (number + (index == 1 and number >= 5)))
+        for index, origin in enumerate((11, 12)):
+            ports.send_frames([each for each in numbers if each >= origin], [index], origin=origin, timestamp=0)
 
     with ScriptedPorts((1, 2), 512) as ports:
         gateway = start_gateway(ports, *LONG_TIMEOUT)
-        send_frames(range(1, 9))
-        gateway.wait_for_events("ambiguous_series")
+        send_frames([11, 12, 13])
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 3)
         gateway.stop()
+        assert run.get_status().is_paused
         successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
-        send_frames(range(9, 13))
-        run = client.get_run(successor.wait_for_events("run_created")[0]["run"])
-        wait_until(lambda: run.get_status().saved_frame_count == 4)
-    assert run.get_status().is_paused
+        send_frames([14, 15])
+        ports.send_ends()
+        successor.wait_for_events("run_finished")
+    assert (run.get_status().saved_frame_count, run.get_status().is_paused) == (5, False)

@@ -8,6 +8,6 @@
 Treating disconnected gateways as predecessors was rejected: each restart after a kill would delay runs by 10 s, and a gateway that never returns has its runs bound without its successor's knowledge.
 
 **Cost.** The frames are still stored twice. The first JUNGFRAU run of a new coordinator decodes the metadata of up to 10,000 runs.
-The check omits the acquisition during which a gateway starts, because its first image has another time. It also needs the two hosts' clocks to agree within 2 s.
+The check omitted the acquisition during which a gateway starts, and needed the two hosts' clocks to agree within 2 s. [Both are fixed](duplicates-were-found-by-clocks.md).
 
 **Tests.** `test_later_run_of_an_acquisition_that_two_gateways_have_stored_is_paused` and `test_acquisitions_of_one_gateway_are_no_duplicates`.

@@ -6,6 +6,6 @@
 
 **Fix.** In a resumed run, a writer counts only the incomplete frames that it has saved itself. It reads its predecessor's count again whenever it reads the saved ids.
 
-**Open.** A stopping gateway stores its partial frames, although its successor gets them whole. It could discard them only if it knew that the successor has each piece, and no message says so.
+The [partial frames of a stopping gateway](hand-over-stores-partial-frames.md) were a bug of their own.
 
-**Tests.** `test_successor_that_overlaps_with_its_predecessor_continues_the_run`, which counted 5 for 2. `test_hand_over_stores_no_partial_frame_that_the_successor_has_whole` is expected to fail.
+**Test.** `test_successor_that_overlaps_with_its_predecessor_continues_the_run`, which counted 5 for 2.

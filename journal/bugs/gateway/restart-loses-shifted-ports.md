@@ -4,8 +4,20 @@
 
 **Cause.** A successor compares timestamps from its own first frame on, so it sees no shift, and its frames name no port.
 
-**Partial fix.** The reason and the manual now say to exclude the first frame that names a port and every later one. That is right for a resumed run, which stays paused.
+**First fix, which was partial.** The reason and the manual said to exclude the first frame that names a port and every later one. A successor that did not resume the run still gave the rest a run that was not paused.
+And a trigger that was missed while no gateway ran was never noticed.
 
-**Open.** The successor does not learn the shifted ports. If it does not resume the run, the rest gets a run that is not paused.
+**Fix.** Each frame records its ports' timestamps, and a starting gateway reads the last saved frames (`sls/continuation.py`). It takes their shifted ports and the run's pause, and compares its clocks with theirs.
+An early frame of the same start gives the drift. If the lookup fails or takes over 2 s, the rest is paused, because unknown is not good.
 
-**Test.** `test_rest_of_an_acquisition_with_a_missed_trigger_is_paused_after_a_restart` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Pause the rest after every restart | Not built. Every healthy restart would need a `run resume` |
+| Take the shifted ports from the text of the pause | Not built. An operator's resume removes it, and it lacks a miss during the restart |
+| Record the clocks in the gateway's backlog | Not built. It would write to the registry ten times a second, and would not be in step with the saved frames |
+| Read the frames at distances that grow fourfold | 3 of 400 schedules failed, because the last frames had one port and the run was shorter than the next distance. The distances now double, and end at the first frame |
+
+**Cost.** A frame's metadata has up to nine more bytes for each port, and an export has two more datasets. A gateway that finds an undeclared run reads one or two frames before it subscribes, or up to 28 if a port is dead.
+A restart during both an acquisition and an outage of the registry pauses the rest.
+
+**Tests.** `test_rest_of_an_acquisition_with_a_missed_trigger_is_paused_after_a_restart`, `test_successor_whose_lookup_times_out_pauses_the_rest_of_the_acquisition`, and the seeded `test_trigger_that_is_missed_before_or_during_a_restart_marks_every_later_frame`.

@@ -45,6 +45,7 @@ class BacklogKeeper(threading.Thread):
         self._earlier_run_id = 0
         self._adopted_ids: list[int] = []
         self._awaits_predecessor = False  # An earlier gateway is still connected.
+        self._is_refresh_requested = False
 
     def wait_for_predecessors(self, timeout: float) -> None:
         self._index.is_backlog_loaded.wait(timeout)
@@ -66,6 +67,13 @@ class BacklogKeeper(threading.Thread):
         with self._changed:
             self._changed.notify_all()
             return self._changed.wait_for(is_recorded, timeout)
+
+    def has_connected_peer(self, timeout: float) -> bool:
+        """Return whether the registry says within `timeout` that another gateway of these endpoints is connected."""
+        with self._changed:
+            self._is_refresh_requested = True
+            self._changed.notify_all()
+            return self._changed.wait_for(lambda: not self._is_refresh_requested, timeout) and self._awaits_predecessor
 
     def start(self) -> None:
         self._index.is_backlog_loaded.clear()
@@ -103,7 +111,8 @@ class BacklogKeeper(threading.Thread):
 
     def _update_record(self, client: Client) -> None:
         backlog, is_loaded = self._describe_backlog(), self._index.is_backlog_loaded.is_set()
-        is_polling = self._awaits_predecessor or self._index.predecessor_runs.needs_updates
+        is_refresh = self._is_refresh_requested
+        is_polling = is_refresh or self._awaits_predecessor or self._index.predecessor_runs.needs_updates
         if is_loaded and self._recorded == (client, backlog) and not self._adopted_ids and not is_polling:
             return
         if self._recorded and self._recorded[0] is not client:  # The run ids of another registry mean nothing here.
@@ -112,6 +121,8 @@ class BacklogKeeper(threading.Thread):
         entries = client.registry.call(request, control.EarlierBacklogs, NO_TIMEOUT).backlogs
         self._recorded, self._adopted_ids = (client, backlog), []
         self._awaits_predecessor = any(entry.is_connected for entry in entries)
+        if is_refresh:
+            self._is_refresh_requested = False
         self._index.predecessor_runs.update_runs(client, entries)
         if not is_loaded or not all(entry.is_connected for entry in entries):
             runs = self._index.load_runs(client)

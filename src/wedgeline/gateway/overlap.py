@@ -5,15 +5,14 @@ Every subscriber gets every image, and no header names an acquisition. So the tw
 Rules:
 - A gateway's *predecessors* are those with the same endpoints that were connected to the registry when it started. They
   create their runs as if they were alone.
-- While one of them is connected, a new acquisition waits in the buffer for their run with its first `frameNumber` and
-  its `rx_jsonpara` values. It waits for at most `PREDECESSOR_TIMEOUT`, and until the buffer is half full.
-- It resumes that run if their descriptions are equal, the numbers do not repeat, and both have begun at the same time
+- While one of them is connected, a new acquisition waits in the buffer for their run with its first `frameNumber`, its
+  `rx_jsonpara` values and no other first piece. It waits for at most `PREDECESSOR_TIMEOUT`, and until the buffer is
+  half full.
+- It resumes that run if their descriptions are equal, the numbers do not repeat, and both have the same first piece
   or this gateway has started during the acquisition. Only the frames that the run lacks are then saved.
 - Otherwise nothing proves that the run has the frames, or it has another format or other settings. The acquisition then
-  gets its own run, which is created paused, unless the other run has ended before this gateway's first frame.
-- A predecessor's run that appears after the wait has ended is paused instead.
-- A gateway without a connection to the registry is not awaited. `registry/runs/recent_acquisitions.py` then finds the
-  later of the two runs, and the registry pauses it.
+  gets its own run, as it does if a predecessor is too slow or has no connection to the registry.
+  `registry/runs/recent_acquisitions.py` pauses one of the two runs if they get the same frames.
 """
 
 import json
@@ -29,7 +28,7 @@ from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.user_data import describe_user_data
 from wedgeline.protocol import control
-from wedgeline.protocol.duplicates import DUPLICATE_REASON, MAX_ARRIVAL_DIFFERENCE
+from wedgeline.protocol.duplicates import FIRST_CHECKSUMS_KEY, compare_first_pieces
 from wedgeline.rpc.registry_waits import record_registry_wait
 
 PREDECESSOR_TIMEOUT = timedelta(seconds=10)  # It counts from the first image of the acquisition.
@@ -39,11 +38,10 @@ POLL_INTERVAL = 0.1
 def is_same_acquisition(run: Run, start: SeriesStart) -> bool:
     """Return whether `start` may resume `run`, which `PredecessorRuns.wait_for_run` has returned for it."""
     entries = run.metadata, start.metadata
-    first_time, second_time = (datetime.fromisoformat(each["acquisition_time"]) for each in entries)
     return (
         run.metadata.get("start_fingerprint") == start.fingerprint
         and not any(each.get("may_repeat_frame_numbers", True) for each in entries)
-        and (FIRST_RECEIVED_ID_KEY in start.metadata or abs(first_time - second_time) <= MAX_ARRIVAL_DIFFERENCE)
+        and (FIRST_RECEIVED_ID_KEY in start.metadata or bool(_compare_first_pieces(run, start)))
     )
 
 
@@ -59,9 +57,8 @@ class PredecessorRuns:
         self._after_run_id = 0  # Each run of a predecessor that has not been listed yet has a higher id.
         # These runs are no candidates: they existed when this gateway started, or are its own.
         self._ignored_unique_ids: set[str] = set()
-        self._runs: dict[str, Run] = {}  # This has the latest run of a predecessor for each key of `_format_key`.
-        self._first_runs: dict[str, Run] = {}  # The same for the latest runs when this gateway started.
-        self._unmatched_times: dict[str, str] = {}  # This has the `acquisition_time` of each wait that found no run.
+        self._runs: dict[str, dict[int, Run]] = {}  # These runs of predecessors are by `_format_key`, and then by id.
+        self._first_runs: dict[str, Run] = {}  # This has the latest run for each key when this gateway started.
         self._end_time = datetime.min  # The last predecessor had ended by this time.
 
     @property
@@ -89,10 +86,8 @@ class PredecessorRuns:
         with self._changed:
             for run in runs:
                 if str(run.metadata["series_unique_id"]) not in self._ignored_unique_ids:
-                    self._runs[key := _format_key(run.metadata.get("series_id"), run.metadata)] = run
-                    if own_time := self._unmatched_times.pop(key, None):
-                        reason = DUPLICATE_REASON.format(f"with the acquisition_time {own_time}")
-                        client.registry.start_call(control.SetPaused(run.info.run_id, True, reason))
+                    key = _format_key(run.metadata.get("series_id"), run.metadata)
+                    self._runs.setdefault(key, {})[run.info.run_id] = run
             self._after_run_id = min((each.earlier_run_id for each in backlogs), default=self._after_run_id)
             self._backlogs, self._end_time = backlogs, end_time
             self._changed.notify_all()
@@ -101,19 +96,21 @@ class PredecessorRuns:
         """Return the run of a predecessor that may have the acquisition of `start`, or None if it has created none."""
         if self.needs_updates:
             self._ignored_unique_ids.add(str(start.message.series.series_unique_id))
-        if arrival_time - MAX_ARRIVAL_DIFFERENCE > self._end_time:
+        if arrival_time - PREDECESSOR_TIMEOUT > self._end_time:
             return None
         key = _format_key(start.message.series.series_id, describe_user_data(start.message.fields.get("user_data")))
         if FIRST_RECEIVED_ID_KEY in start.metadata and key in self._first_runs:
             return self._first_runs[key]
         with self._changed, record_registry_wait():
-            while key not in self._runs and self._backlogs and may_wait():
+            while (run := self._find_run(key, start)) is None and self._backlogs and may_wait():
                 if datetime.now() - arrival_time >= PREDECESSOR_TIMEOUT:
                     break
                 self._changed.wait(POLL_INTERVAL)
-            if key not in self._runs:
-                self._unmatched_times[key] = start.metadata["acquisition_time"]
-            return self._runs.get(key)
+            return run
+
+    def _find_run(self, key: str, start: SeriesStart) -> Run | None:
+        runs = reversed(self._runs.get(key, {}).values())
+        return next((run for run in runs if _compare_first_pieces(run, start) is not False), None)
 
     def _list_runs(self, client: Client) -> list[Run]:
         """Return the runs of whole acquisitions that gateways of these endpoints have created after `_after_run_id`."""
@@ -131,6 +128,10 @@ class PredecessorRuns:
             and not {UNCONVERTED_PART_KEY, IMPORTED_KEY, "refused_by"} & run.metadata.keys()
             and sorted(run.metadata.get("endpoints", ())) == sorted(self._settings.endpoints)
         ]
+
+
+def _compare_first_pieces(run: Run, start: SeriesStart) -> bool | None:
+    return compare_first_pieces(*(each.get(FIRST_CHECKSUMS_KEY, ()) for each in (run.metadata, start.metadata)))
 
 
 def _format_key(first_frame_number: object, metadata: Mapping[str, Any]) -> str:

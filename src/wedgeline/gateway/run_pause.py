@@ -14,7 +14,7 @@ from concurrent import futures
 from wedgeline.client.run import Run
 from wedgeline.errors import UnavailableError
 from wedgeline.protocol import control
-from wedgeline.protocol.limits import MAX_TEXT_LENGTH
+from wedgeline.protocol.pause_reasons import join_reasons, split_reasons
 from wedgeline.rpc.record_client import RecordClient
 
 logger = logging.getLogger(__name__)
@@ -29,19 +29,23 @@ class RunPause:
 
     def __init__(self) -> None:
         self.reason: str | None = None  # The tracker can change and withdraw this reason.
-        self.fixed_reason: str | None = None  # Nothing that the series shows ends this one. Set it before `add_run`.
+        # The run of an earlier gateway has this reason. Set it before `add_run`. A part of it ends only if the tracker
+        # has found the same reason, and has changed or withdrawn that.
+        self.fixed_reason: str | None = None
+        self._own_reasons: set[str | None] = set()  # These have been values of `reason`.
         self._runs: list[tuple[Run, RecordClient]] = []
         self._threads: list[threading.Thread] = []  # Each ends once one pause is durable.
         self._lock = threading.Lock()
 
     def get_full_reason(self) -> str | None:
-        reasons = filter(None, dict.fromkeys((self.fixed_reason, self.reason)))
-        return "; also, ".join(reasons)[:MAX_TEXT_LENGTH] or None
+        inherited_reasons = [each for each in split_reasons(self.fixed_reason) if each not in self._own_reasons]
+        return join_reasons([*inherited_reasons, *split_reasons(self.reason)])
 
     def set_reason(self, reason: str | None) -> None:
         """None resumes the runs that are still paused for the previous reason."""
         with self._lock:
             previous_reason, self.reason = self.get_full_reason(), reason
+            self._own_reasons.add(reason)
             for run, records in self._runs:
                 self._update_run(run, records, previous_reason)
 

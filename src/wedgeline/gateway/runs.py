@@ -56,10 +56,9 @@ from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.gateway.granted_run import GrantedRun
 from wedgeline.gateway.overlap import is_same_acquisition
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
-from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, DetectorSeries, Finish, FrameCount
+from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.protocol import control
-from wedgeline.protocol.duplicates import DUPLICATE_REASON
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import Payload
 from wedgeline.protocol.status import RunStatus
@@ -224,17 +223,13 @@ class SeriesRuns:
         run = self._index.predecessor_runs.wait_for_run(
             start, series.arrival_time, lambda: self._buffer.get_occupancy() <= FALLBACK_OCCUPANCY
         )
-        if run is None:
-            return
-        with contextlib.suppress(RunNotFoundError):
-            saved_ids = get_saved_ids(status := run.get_status(None, NO_TIMEOUT))
-            if is_same_acquisition(run, start) and not series.hand_over:
-                self._resume_run(run, status, saved_ids, start.fingerprint, [])
+        if run and is_same_acquisition(run, start) and not series.hand_over:
+            with contextlib.suppress(RunNotFoundError):
+                status = run.get_status(None, NO_TIMEOUT)
+                self._resume_run(run, status, get_saved_ids(status), start.fingerprint, [])
                 series.creation_turn.close()
                 fields = {"event": "run_shared", "run": run.name}
                 logger.info("the previous gateway has created the run of this acquisition", extra=fields)
-            elif status.sender_count or (saved_ids and saved_ids.max() >= start.metadata.get(FIRST_RECEIVED_ID_KEY, 0)):
-                series.pause.fixed_reason = DUPLICATE_REASON.format(run.name)
 
     def _resume_run(
         self, run: Run, status: RunStatus, saved_ids: BitMap, fingerprint: str | None, stored_dates: list[str] | None

@@ -221,6 +221,8 @@ class FrameSetRecord(Record):
     is_order_unknown: bool = False
     # The registry has applied a gateway's doubt marker, or the gateway has withdrawn a doubt. See `pauses.py`.
     is_doubt_marker_settled: bool = False
+    # Another gateway's run with this id has the same acquisition from this frame on. See `recent_acquisitions.py`.
+    continuation: tuple[int, int] | None = None
 
     @property
     def awaited_finish_id(self) -> int | None:

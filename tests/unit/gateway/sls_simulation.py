@@ -6,6 +6,7 @@ order, and delays each message by a random time.
 
 import heapq
 import itertools
+import math
 import random
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -13,13 +14,15 @@ from types import SimpleNamespace
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from wedgeline.formats.stream_v2 import SeriesKey
 from wedgeline.gateway.buffer import ImageBuffer
-from wedgeline.gateway.series import SeriesStart
+from wedgeline.gateway.series import FrameCount, SeriesStart
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.assembly import FrameCollector
+from wedgeline.gateway.sls.continuation import EarlierAcquisition, continue_acquisition, read_clocks
 from wedgeline.gateway.sls.header import Header, ImageReceived
 from wedgeline.gateway.sls.port import PortState
 from wedgeline.gateway.sls.tracker import AcquisitionTracker, Description
@@ -64,10 +67,11 @@ class StoredRun:
     frames: dict = field(default_factory=dict)  # By image id and port: the true acquisition index and frame number.
     unpaused_ids: set = field(default_factory=set)  # These frames reached the writer while the run was not paused.
     shifted_ids: set = field(default_factory=set)  # These frames name a port in `other_exposure_ports`.
+    metadata: dict = field(default_factory=dict)  # By image id: the entries that concern the ports and their clocks.
 
     @property
     def is_paused(self):
-        return self.series.pause.reason is not None
+        return self.series.pause.get_full_reason() is not None
 
     @property
     def mixed_ids(self):
@@ -76,6 +80,14 @@ class StoredRun:
     @property
     def acquisition_indexes(self):
         return {index for pieces in self.frames.values() for index, _ in pieces.values()}
+
+    def describe_for_successor(self):
+        """Return what the lookup of the next gateway finds, or None if the frame count is declared."""
+        if self.series.finish and self.series.finish.frame_count is not FrameCount.UNDECLARED:
+            return None
+        clocks = read_clocks(BitMap(self.frames), self.series.armed_count, self.metadata.get)
+        reason = self.series.pause.get_full_reason()
+        return EarlierAcquisition(self.first_frame_number, None, self.series.extent, reason, clocks)
 
 
 class Simulation:
@@ -104,6 +116,8 @@ class Simulation:
         self.clocks = [(0, 1.0)] * port_count  # Each port's timestamps have this offset, and this factor.
         self.pause = 0.0, 0.0  # The last port delivers nothing between these times, and then its backlog.
         self.stall = 0.0, 0.0  # The link from the first reader to the first assembler stalls between these times.
+        self.subscription = 0.0, math.inf  # The readers get the messages that would reach them between these times.
+        self.earlier_acquisition, self.is_lookup_complete = None, True
         self.skipped_numbers = {}  # By the first frame number of each acquisition.
         self.rejections = []  # Each is a port and the error.
         self.assembler_names = {}  # By image id.
@@ -127,18 +141,27 @@ class Simulation:
     def run(self, duration=SILENCE_TIMEOUT + 4 * TIMEOUT):
         """Run until `duration` after the last message, or until everything is closed."""
         while self.now < self.end_time + duration:
-            tick_time = self.now + TICK_INTERVAL
-            while self._queue and self._queue[0][0] <= tick_time:
-                self.now, _, function, arguments = heapq.heappop(self._queue)
-                function(*arguments)
-            self.now = tick_time
-            self._tick()
+            self._advance_time()
             is_idle = not (self.tracker.open_acquisitions or self.tracker.matcher.pending or self._queue)
             is_idle = is_idle and not self.tracker.side_runs.list_series()
             is_idle = is_idle and not self.tracker.outlier_filter.list_held_ports()
             if is_idle and self.now > self.end_time:
                 break
         return self.runs
+
+    def stop_gateway(self, has_successor):
+        """Run until the end of `subscription`, and stop as after SIGTERM."""
+        self._run_while(lambda: self.now < self.subscription[1])
+        self.tracker.has_successor = has_successor
+        self.tracker.outlier_filter.stop_holding()
+        self._run_while(lambda: self._queue or any(reader.has_images for reader in self._readers.values()))
+        self._tick()
+        self._run_while(lambda: self._queue)
+        for port in range(self._port_count):
+            del self._readers[port]
+            self.tracker.remove_reader(str(port), self.now)
+        self._run_while(self.tracker.has_unassembled_frames)
+        self.tracker.close_all()
 
     def kill_reader(self, port):
         if self._readers.pop(port, None):
@@ -178,6 +201,20 @@ class Simulation:
         header = replace(self._latest_headers[port], **changes)
         self._receive_message(port, ("inserted", header.frame_number), header)
 
+    def _advance_time(self):
+        tick_time = self.now + TICK_INTERVAL
+        while self._queue and self._queue[0][0] <= tick_time:
+            self.now, _, function, arguments = heapq.heappop(self._queue)
+            function(*arguments)
+        self.now = tick_time
+        self._tick()
+
+    def _run_while(self, condition):
+        deadline = max(self.now, self.end_time) + 2 * SILENCE_TIMEOUT
+        while condition():
+            assert self.now < deadline
+            self._advance_time()
+
     def _send(self, link, function, *arguments, has_time=False):
         self._link_times[link] = time = max(self._link_times[link], self.now + self._random.uniform(0, 0.004))
         if link == (0, next(iter(self._collectors), None)) and self.stall[0] <= time < self.stall[1]:
@@ -194,9 +231,9 @@ class Simulation:
             )
             if port == self._port_count - 1 and self.pause[0] <= time < self.pause[1]:
                 time = self.pause[1]
-            self.schedule(
-                time, self._receive_message, port, (index, acquisition.first_frame_number + frame_index), header
-            )
+            if self.subscription[0] <= time < self.subscription[1]:
+                truth = index, acquisition.first_frame_number + frame_index
+                self.schedule(time, self._receive_message, port, truth, header)
 
         missed_index = acquisition.missed_triggers.get(port, acquisition.frame_count)
         for frame_index in range(acquisition.frame_count):
@@ -280,7 +317,12 @@ class Simulation:
         armed_count = next(filter(None, (each.start.armed_count for each in acquisition.members.values())), None)
         position = acquisition.number, acquisition.first_frame_number, acquisition.layout
         self.skipped_numbers[acquisition.first_frame_number] = acquisition.skipped_numbers
-        info = messages.AcquisitionInfo(*position, armed_count=armed_count)
+        clocks, starts = None, [member.start for member in acquisition.members.values()]
+        if not acquisition.number and all(each.first_frame_number > acquisition.first_frame_number for each in starts):
+            earlier = self.earlier_acquisition
+            earlier = earlier if earlier and earlier.is_continued_by(acquisition) else None
+            clocks = continue_acquisition(acquisition, earlier, self.is_lookup_complete)
+        info = messages.AcquisitionInfo(*position, armed_count=armed_count, earlier_clocks=clocks)
         return Description(info, SeriesKey(None, acquisition.first_frame_number), None, armed_count)
 
     def _describe_side_run(self, request, _):
@@ -327,6 +369,8 @@ class Simulation:
             for watermark, name in itertools.product(reader.collect_watermarks(), self._collectors):
                 self._send((port, name), self._collectors[name].add_watermark, watermark, has_time=True)
         self.tracker.expire_timers(self.now)
+        if self.tracker.has_successor and not self._readers:
+            self.tracker.hand_over_acquisitions()
         for name, collector in self._collectors.items():
             collector.set_acquisitions(self.tracker.describe_acquisitions(self.now), self.now)
             floors = collector.expire_frames(self.now)
@@ -341,7 +385,11 @@ class Simulation:
                 if is_new and frame.image_id in run.series.received_ids:
                     assert all(index == pixels.port for index, (_, pixels) in frame.pieces.items())
                     run.frames[frame.image_id] = {port: pixels.truth for port, (_, pixels) in frame.pieces.items()}
-                    if frame.report and frame.report.shifted_ports:
+                    metadata = {"timestamp": frame.pieces[min(frame.pieces)][0].timestamp, **frame.exposure_metadata}
+                    if absent_ports := sorted(set(range(self._port_count)) - frame.pieces.keys()):
+                        metadata["incomplete_ports"] = absent_ports
+                    run.metadata[frame.image_id] = metadata
+                    if "other_exposure_ports" in metadata:
                         run.shifted_ids.add(frame.image_id)
                     if not run.is_paused:
                         run.unpaused_ids.add(frame.image_id)

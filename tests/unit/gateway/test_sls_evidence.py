@@ -377,3 +377,38 @@ def test_late_pieces_of_most_ports_open_no_second_run():
     simulation.lags = [0, 4, 4]
     simulation.add_acquisitions([TrueAcquisition(501, 10)])
     assert len(simulation.run()) == 1 and len(simulation.side_pieces) == 20
+
+
+def test_trigger_that_is_missed_while_the_modules_lose_frames_in_turn_pauses_the_run():
+    """Each of the two modules has two ports. The second misses exposure 12, and its later numbers are one lower."""
+    dropped = {(2, 0), (3, 0), (2, 11), (3, 11), (0, 12), (1, 12)}
+    simulation = Simulation(4, assembler_count=1)
+    acquisition = TrueAcquisition(101, 30, period=0.2, dropped=dropped, missed_triggers={2: 12, 3: 12})
+    simulation.add_acquisitions([acquisition])
+    (run,) = simulation.run()
+    assert run.mixed_ids == run.shifted_ids == set(range(14, 29)) and not run.mixed_ids & run.unpaused_ids
+
+
+@pytest.mark.parametrize(
+    ("fields", "unchecked_ids", "other_check"),
+    [
+        ({}, [0], "timestamp"),
+        ({"first_bunch_id": 70}, [0], "bunch_id"),
+        ({"has_timestamps": False}, range(30), None),
+        ({"start_frame_count": 10}, [0, 10, 20], "timestamp"),
+        ({"omitted": {(1, 0)}}, range(30), None),
+        ({"missed_triggers": {1: 20}}, [0, *range(21, 29)], "timestamp"),
+        (
+            {"header_changes": {(p, i): {"timestamp": i * 10**6 + 10**10} for p in range(3) for i in range(20, 30)}},
+            [0, 20],
+            "timestamp",
+        ),
+    ],
+)
+def test_each_frame_records_what_was_checked(fields, unchecked_ids, other_check):
+    simulation = Simulation(3, assembler_count=1)
+    simulation.clocks = [(1000, 1.0)] * 3
+    simulation.add_acquisitions([TrueAcquisition(101, 30, period=0.1, **fields)])
+    (run,) = simulation.run()
+    checks = [run.metadata[image_id]["exposure_check"] for image_id in range(30)]
+    assert checks == ["none" if image_id in unchecked_ids else other_check for image_id in range(30)]

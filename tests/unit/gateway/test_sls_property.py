@@ -3,6 +3,9 @@
 A frame that reaches its writer while the run is not paused counts as granted at once.
 """
 
+import functools
+import itertools
+import math
 import os
 import random
 
@@ -147,3 +150,84 @@ def check_schedule(simulation, naming):
         mixed_ids = {image_id for image_id in run.mixed_ids if has_two_exposures(run.frames[image_id].values())}
         assert run.is_paused or not mixed_ids
         assert not mixed_ids & run.unpaused_ids
+
+
+def run_two_gateways(seed, create_schedule, stop_time, start_time, is_lookup_complete=True):
+    """Return a gateway that is stopped at `stop_time`, and its successor, which subscribes at `start_time`."""
+    first, lookup_state, second = (create_schedule(random.Random(seed)) for _ in range(3))
+    for (simulation, acquisitions), subscription in zip(
+        (first, lookup_state, second),
+        ((0, stop_time), (0, min(stop_time, start_time)), (start_time, math.inf)),
+        strict=True,
+    ):
+        simulation.subscription = subscription
+        simulation.add_acquisitions(acquisitions)
+    first[0].stop_gateway(has_successor=start_time < stop_time)
+    lookup_state[0].stop_gateway(has_successor=start_time < stop_time)
+    if is_lookup_complete and lookup_state[0].runs:
+        second[0].earlier_acquisition = lookup_state[0].runs[-1].describe_for_successor()
+    second[0].is_lookup_complete = is_lookup_complete
+    second[0].run(duration=20)
+    return first[0], second[0]
+
+
+def create_long_schedule(generator, seed, misses_trigger):
+    """The acquisition lasts from 0.1 s to 3.1 s. The trigger is missed after a frame that the first gateway has."""
+    simulation, port_count = create_simulation(generator, seed)
+    frame_count = generator.choice([60, 300])
+    acquisition = TrueAcquisition(generator.choice([1, 4000]), frame_count, period=3 / frame_count)
+    acquisition.armed_count = generator.choice([None, frame_count])
+    if misses_trigger:
+        acquisition.missed_triggers[generator.randrange(port_count)] = generator.randrange(1, frame_count)
+    return simulation, [acquisition]
+
+
+def test_trigger_that_is_missed_before_or_during_a_restart_marks_every_later_frame():
+    for seed in range(SEED_COUNT):
+        print("seed", seed)
+        generator = random.Random(-seed)
+        stop_time, is_lookup_complete = generator.uniform(0.7, 2), generator.random() < 0.8
+        start_time, misses_trigger = max(stop_time + generator.uniform(-0.5, 0.8), 0.7), generator.random() < 0.7
+        create_schedule = functools.partial(create_long_schedule, seed=seed, misses_trigger=misses_trigger)
+        for simulation in run_two_gateways(seed, create_schedule, stop_time, start_time, is_lookup_complete):
+            assert_every_piece_is_stored(simulation)
+            (run,) = simulation.runs
+            assert not run.mixed_ids & run.unpaused_ids
+            if is_lookup_complete:
+                assert run.mixed_ids <= run.shifted_ids and (misses_trigger or not run.is_paused)
+
+
+def test_hand_over_leaves_each_frame_whole_in_one_of_the_two_gateways():
+    """A run keeps the first gateway's frame, and takes only those from the successor that it lacks."""
+    for seed in range(SEED_COUNT):
+        print("seed", seed)
+        create_schedule = functools.partial(create_long_schedule, seed=seed, misses_trigger=False)
+        first, second = run_two_gateways(seed, create_schedule, random.Random(-seed).uniform(0.1, 3.5), start_time=0)
+        assert_every_piece_is_stored(first)
+        assert not first.tracker.lost_frame_count
+        frames = second.runs[0].frames
+        for run in first.runs:
+            assert not run.series.queue.missing_frames and not run.series.skipped_ids
+            assert run.frames == {image_id: frames[image_id] for image_id in range(len(run.frames))}
+            assert run.series.finish is None or len(run.frames) == len(frames)
+
+
+def test_leading_port_that_loses_the_first_boundary_of_a_scan_mixes_no_frame_before_the_pause():
+    """The lead keeps within the limit that docs/guarantees.md names."""
+    for seed in range(SEED_COUNT):
+        print("seed", seed)
+        generator = random.Random(seed)
+        port_count, pause = generator.choice([2, 3, 4]), generator.choice([0.1, 0.3, 1, 3])
+        simulation = Simulation(port_count, generator.randint(1, 3), seed)
+        leading_ports = generator.sample(range(port_count), generator.randint(1, port_count - 1))
+        lead = generator.uniform(0, min(pause / 2, 0.35))
+        simulation.lags = [0 if port in leading_ports else lead for port in range(port_count)]
+        first_number, count, period = map(generator.choice, ([1, 5001], [1, 20, 80], [0.001, 0.01, 0.05]))
+        first, second = (TrueAcquisition(first_number, count, pause, period) for _ in range(2))
+        first_lost_index, next_index = (generator.choice([0, generator.randrange(count)]) for _ in range(2))
+        first.dropped = set(itertools.product(leading_ports, range(first_lost_index, count)))
+        first.end_counts = {port: port not in leading_ports and generator.randint(0, 1) for port in range(port_count)}
+        second.dropped = set(itertools.product(leading_ports, range(next_index)))
+        simulation.add_acquisitions([first, second])
+        simulation.run(duration=20)
+        check_schedule(simulation, "equal headers")

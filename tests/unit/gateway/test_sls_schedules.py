@@ -226,7 +226,7 @@ def test_first_run_of_a_scan_is_paused_as_soon_as_a_port_begins_the_second(first
     runs = simulation.run()
     assert_every_piece_is_stored(simulation)
     assert all(run.is_paused for run in runs)
-    assert len(runs[0].mixed_ids) == 20 and runs[0].unpaused_ids <= {0, 1, 2}
+    assert len(runs[0].mixed_ids) == 20 and not runs[0].unpaused_ids
 
 
 @pytest.mark.parametrize("kills_reader", [False, True])

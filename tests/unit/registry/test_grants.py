@@ -272,7 +272,11 @@ ACQUISITION_METADATA = {
     "series_id": 500,
     "acquisition_time": "2027-01-10T12:00:01.900+00:00",
     "user_data": {"point": "3"},
+    "gateway_id": "first",
+    "first_piece_checksums": ["a0", "a1"],
 }
+SECOND_METADATA = ACQUISITION_METADATA | {"gateway_id": "second"}
+REST_METADATA = SECOND_METADATA | {"first_piece_checksums": [None, None], "first_received_image_id": 7}
 
 
 def list_pause_reasons(harness):
@@ -285,9 +289,13 @@ def list_pause_reasons(harness):
     ("changes", "is_duplicate"),
     [
         ({}, True),
-        ({"acquisition_time": "2027-01-10T12:00:02.100+00:00"}, True),
+        ({"acquisition_time": "2027-01-10T13:00:02.100+00:00"}, True),
+        ({"first_piece_checksums": [None, "a1"]}, True),
+        ({"first_piece_checksums": [None, None], "first_received_image_id": 2}, True),
+        ({"earlier_run_id": 1 << 62}, True),  # The registry was reset since the gateway has started.
         ({"endpoints": ACQUISITION_METADATA["endpoints"][::-1]}, True),
-        ({"acquisition_time": "2027-01-10T12:00:03.950+00:00"}, False),
+        ({"first_piece_checksums": [None, "b1"]}, False),
+        ({"gateway_id": "first"}, False),
         ({"endpoints": ["tcp://other:30001"]}, False),
         ({"series_id": 505}, False),
         ({"user_data": {"point": "4"}}, False),
@@ -301,9 +309,10 @@ def test_later_run_of_an_acquisition_that_two_gateways_have_stored_is_paused(
 ):
     first, second = ModelGateway(harness), ModelGateway(harness)
     first.client.call(first.store_series("first", metadata=ACQUISITION_METADATA))
+    first.client.report_frames(first.grant.session_id, range(3))
     if is_restarted:
         harness.restart_coordinator()
-    second.client.call(second.store_series("second", metadata=ACQUISITION_METADATA | changes))
+    second.client.call(second.store_series("second", metadata=SECOND_METADATA | changes))
     expected_names = ["second", "second.index"] if is_duplicate else []
     assert list_pause_reasons(harness) == dict.fromkeys(expected_names, DUPLICATE_REASON.format("first"))
 
@@ -313,3 +322,44 @@ def test_acquisitions_of_one_gateway_are_no_duplicates(harness):
     for name in ("first", "second"):
         gateway.client.call(gateway.store_series(name, metadata=ACQUISITION_METADATA))
     assert list_pause_reasons(harness) == {}
+
+
+def test_run_that_was_over_before_a_gateway_subscribed_is_no_duplicate(harness):
+    first, second = ModelGateway(harness), ModelGateway(harness)
+    info = first.client.call(first.store_series("first", metadata=ACQUISITION_METADATA))
+    second.client.call(second.store_series("second", metadata=SECOND_METADATA | {"earlier_run_id": info.run_id}))
+    assert list_pause_reasons(harness) == {}
+
+
+@pytest.mark.parametrize("names", [("first", "rest"), ("rest", "first")])
+@pytest.mark.parametrize("is_reported", [False, True])
+@pytest.mark.parametrize(("frame_count", "is_duplicate"), [(7, False), (8, True)])
+def test_run_is_paused_when_it_gets_a_frame_of_the_run_of_a_later_gateway(
+    harness, names, is_reported, frame_count, is_duplicate
+):
+    gateways, parts = {}, {"first": (range(frame_count), ACQUISITION_METADATA), "rest": ([7, 8], REST_METADATA)}
+    for name in names:
+        gateways[name] = gateway = ModelGateway(harness)
+        gateway.client.call(gateway.store_series(name, parts[name][0], metadata=parts[name][1]))
+    assert list_pause_reasons(harness) == {}
+    harness.restart_coordinator()
+    gateway = gateways["first"]
+    if is_reported:
+        gateway.client.report_frames(gateway.grant.session_id, range(frame_count))
+    else:
+        gateway.client.disconnect()
+    harness.advance_time(100)
+    run = harness.active_node.core.machine.state.runs[gateway.grant.run_id]
+    assert len(run.frame_set.saved) == frame_count
+    expected_names = ["first", "first.index"] if is_duplicate else []
+    assert list_pause_reasons(harness) == dict.fromkeys(expected_names, DUPLICATE_REASON.format("rest"))
+
+
+def test_gateway_that_withdraws_its_doubt_leaves_the_pause_of_a_duplicate(harness):
+    first, second = ModelGateway(harness), ModelGateway(harness)
+    first.client.call(first.store_series("first", metadata=ACQUISITION_METADATA))
+    info = second.client.call(second.store_series("second", metadata=SECOND_METADATA))
+    second.client.call(control.SetPaused(info.run_id, True, "doubt"))
+    assert list_pause_reasons(harness)["second"] == f"{DUPLICATE_REASON.format('first')}; also, doubt"
+    second.client.call(control.SetPaused(info.run_id, False, "doubt"))
+    assert list_pause_reasons(harness)["second"] == DUPLICATE_REASON.format("first")

@@ -11,8 +11,9 @@ Rules:
 """
 
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -30,6 +31,9 @@ from wedgeline.gateway.sls.messages import (
 from wedgeline.protocol.records import Payload
 
 DUPLICATE_REASON = "its port has delivered that frameNumber before"
+CLOSED_REASON = (
+    "its frame awaited another port when the gateway closed its acquisition, or left the rest to a successor"
+)
 
 
 class Frame(NamedTuple):
@@ -37,6 +41,7 @@ class Frame(NamedTuple):
     image_id: int
     pieces: dict[int, tuple[Piece, Payload]]  # The keys are port indexes.
     report: ExposureReport | None = None
+    exposure_metadata: Mapping[str, Any] = {}
 
     @property
     def size(self) -> int:
@@ -118,7 +123,7 @@ class FrameCollector:
                 for _, frame in self._acquisitions.pop(number).frames.values():
                     self._waiting_bytes -= frame.size
                     for piece, blocks in frame.pieces.values():
-                        self._add_side_piece(piece, blocks, LATE_REASON)
+                        self._add_side_piece(piece, blocks, CLOSED_REASON)
 
     def expire_frames(self, now: float) -> dict[int, int]:
         """Emit the frames that await no port. Return the floors, which cover every frame that has been emitted."""
@@ -168,5 +173,5 @@ class FrameCollector:
         verdict = acquisition.checker.check_frame(image_id, {index: entry[0] for index, entry in frame.pieces.items()})
         for index, reason in verdict.side_reasons.items():
             self._add_side_piece(*frame.pieces.pop(index), reason)
-        self.emitted_frames.append(frame._replace(report=verdict.report))
+        self.emitted_frames.append(frame._replace(report=verdict.report, exposure_metadata=verdict.metadata))
         self.emitted_bytes += frame.size

@@ -8,7 +8,6 @@ from typing import Any
 
 import msgspec
 
-from wedgeline.client.client import Client
 from wedgeline.errors import InvalidRequestError
 from wedgeline.formats.cbor import replace_map_entries
 from wedgeline.formats.continuation import SIDE_SOURCE
@@ -17,17 +16,10 @@ from wedgeline.formats.geometry_correction import ENERGY_WAVELENGTH_PRODUCT
 from wedgeline.formats.image_format import ImageFormat
 from wedgeline.formats.pixel_validity import ENCODING_FIELD, RAW_JUNGFRAU_ENCODING
 from wedgeline.formats.stream_v2 import SeriesKey, parse_start
-from wedgeline.gateway.earlier_runs import (
-    EarlierRun,
-    describe_earlier_run,
-    list_gateway_runs,
-    shares_endpoint,
-    wait_for_earlier_runs,
-)
-from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY, SeriesStart
-from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
+from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls.calibration_store import CalibrationStore, get_run_name
+from wedgeline.gateway.sls.continuation import EarlierRunLookup, continue_acquisition
 from wedgeline.gateway.sls.detector_files import DetectorFiles, LoadedCalibration, WatchedFile, validate_geometry_shape
 from wedgeline.gateway.sls.messages import AcquisitionInfo, ReserveSideIds
 from wedgeline.gateway.sls.sequences import Acquisition
@@ -36,20 +28,10 @@ from wedgeline.gateway.user_data import STORE_ONLY_KEY, is_store_only
 from wedgeline.jungfrau.attachments import split_calibration
 from wedgeline.jungfrau.calibration import Calibration
 from wedgeline.jungfrau.conversion import COUNT_DTYPE, PHOTON_ENERGY_KEY, RAW_DTYPE, get_photon_energy
+from wedgeline.protocol.duplicates import FIRST_CHECKSUMS_KEY
 from wedgeline.protocol.records import Payload, compute_checksum, format_ranges
 
 logger = logging.getLogger(__name__)
-
-
-def find_earlier_run(client: Client, settings: GatewaySettings) -> EarlierRun | None:
-    """Return the latest run of the previous gateway, if this gateway may resume it."""
-    wait_for_earlier_runs(client)
-    runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, settings)]
-    runs = [run for run in runs if not {UNCONVERTED_PART_KEY, "refused_by"} & run.metadata.keys()]
-    runs = [run for run in runs if run.metadata["source"] != SIDE_SOURCE]
-    if not runs or is_declared(status := runs[-1].get_status(0, NO_TIMEOUT)):
-        return None
-    return describe_earlier_run(runs[-1], status)
 
 
 def _validate_calibration(
@@ -109,13 +91,13 @@ class AcquisitionDescriber:
     def __init__(
         self,
         settings: GatewaySettings,
+        lookup: EarlierRunLookup,
         store: CalibrationStore,
         calibration_file: WatchedFile[LoadedCalibration] | None,
         geometry_file: WatchedFile[Geometry] | None,
     ) -> None:
         self._settings, self._calibration_file, self._geometry_file = settings, calibration_file, geometry_file
-        self.earlier_run: EarlierRun | None = None
-        self._store = store
+        self._lookup, self._store, self._gateway_id = lookup, store, secrets.token_hex(8)
         self.skipped_number_count = 0
         files = self.get_files()
         if files.calibration:  # This checks the files against each other, and compiles the kernels.
@@ -143,12 +125,18 @@ class AcquisitionDescriber:
             logger.warning(
                 message, extra={"event": "few_ports", "series_id": first_frame_number, "endpoints": endpoints}
             )
-        parameters = {key: value for member in reversed(members) for key, value in member.start.parameters.items()}
+        parameters = acquisition.parameters
         armed_count = next(filter(None, (member.start.armed_count for member in members)), None)
         module_ids: list[int | None] = [None] * layout.image_shape[0]
         for member in members:
             module_ids[member.start.port_index // layout.ports_per_module] = member.start.module_id
-        metadata: dict[str, Any] = {"may_repeat_frame_numbers": any(member.may_repeat_numbers for member in members)}
+        checksums = {each.start.port_index: f"{each.start.checksum:016x}" for each in members if each.start.checksum}
+        metadata: dict[str, Any] = {
+            "may_repeat_frame_numbers": any(member.may_repeat_numbers for member in members),
+            "gateway_id": self._gateway_id,
+            "earlier_run_id": self._lookup.earlier_run_id,
+            FIRST_CHECKSUMS_KEY: [checksums.get(index) for index in range(layout.port_count)],
+        }
         if numbers := acquisition.skipped_numbers:
             metadata["skipped_frame_numbers"] = [numbers[0], numbers[-1]]
             self.skipped_number_count += len(numbers)
@@ -170,17 +158,23 @@ class AcquisitionDescriber:
             metadata[PHOTON_ENERGY_KEY] = energy
         checksum = calibration and calibration.checksum
         stated_energy = parameters.get(PHOTON_ENERGY_KEY)
-        info = AcquisitionInfo(
-            acquisition.number, first_frame_number, layout, checksum, energy or 0.0, stated_energy, armed_count
-        )
         identity = first_frame_number, layout, checksum, energy, geometry, parameters, members[0].start.file_index
         fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
         first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number
-        key, is_resumed = SeriesKey(secrets.token_hex(8), first_frame_number), False
+        key, is_resumed, clocks = SeriesKey(secrets.token_hex(8), first_frame_number), False, None
         if not acquisition.number and first_image_id > 0:
             metadata[FIRST_RECEIVED_ID_KEY] = first_image_id
-            if (run := self.earlier_run) and run.is_continued_by(fingerprint, first_image_id):
+            is_complete = self._lookup.is_complete  # It is read first, because the lookup sets it last.
+            earlier = self._lookup.acquisition
+            earlier = earlier if earlier and earlier.is_continued_by(acquisition) else None
+            clocks = continue_acquisition(acquisition, earlier, is_complete)
+            if earlier and metadata["earlier_run_id"]:  # Its gateway may still be running.
+                metadata["earlier_run_id"] -= 1
+            if (run := self._lookup.resumable_run) and run.is_continued_by(fingerprint, first_image_id):
                 key, is_resumed = run.key, True
+        info = AcquisitionInfo(
+            acquisition.number, first_frame_number, layout, checksum, energy or 0.0, stated_energy, armed_count, clocks
+        )
         start_fields = {
             **key._asdict(),
             "arm_date": datetime.now(UTC),

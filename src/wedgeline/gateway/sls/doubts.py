@@ -26,12 +26,20 @@ OFFSET_REASON = (
     "the ports {} have started at another frameNumber than the others, so they have lost their first frames or count "
     "differently; in the second case, each frame has pieces of two exposures"
 )
+COUNTER_REASON = (
+    "the ports {} have started at another frameNumber than the others, and their timestamps or last numbers show that "
+    "they count differently, so each frame has pieces of two exposures"
+)
+UNREAD_FRAMES_REASON = (
+    "the gateway started during this acquisition, and could not read its earlier frames in time, so it does not know "
+    "whether a module has missed a trigger; compare timestamp_offsets in the frames before and after the restart"
+)
 
 
 class Doubts:
     def __init__(self) -> None:
         self.pause = RunPause()
-        self.is_repeated = self._has_unequal_counts = self._has_conflict = False
+        self.is_repeated = self._has_unequal_counts = self._has_conflict = self._has_unread_frames = False
         self._shifted_ports: set[int] = set()
         # These ports have another origin than the acquisition. The verified ones are known to count like the others.
         self._offset_ports: set[int] = set()
@@ -44,6 +52,10 @@ class Doubts:
 
     def record_conflict(self) -> None:
         self._has_conflict = True
+        self._update_pause()
+
+    def record_unread_frames(self) -> None:
+        self._has_unread_frames = True
         self._update_pause()
 
     def record_report(self, report: ExposureReport) -> None:
@@ -68,7 +80,11 @@ class Doubts:
             reason = CONFLICT_REASON
         elif self._shifted_ports:
             reason = SHIFT_REASON.format(format_numbers(sorted(self._shifted_ports)))
-        elif ports := (self._offset_ports - self._verified_ports) | self._refuted_ports:
+        elif self._refuted_ports:
+            reason = COUNTER_REASON.format(format_numbers(sorted(self._refuted_ports)))
+        elif self._has_unread_frames:
+            reason = UNREAD_FRAMES_REASON
+        elif ports := self._offset_ports - self._verified_ports:
             reason = OFFSET_REASON.format(format_numbers(sorted(ports)))
         elif self.is_repeated:
             reason = REPEAT_REASON

@@ -211,8 +211,7 @@ def encode_frame(frame: Frame, pool: FramePool) -> tuple[memoryview, int]:
         metadata[OTHER_ENERGY_KEY] = energy
     if first_piece.exposure_length:
         metadata[EXPOSURE_LENGTH_KEY] = first_piece.exposure_length
-    if frame.report and frame.report.shifted_ports:
-        metadata["other_exposure_ports"] = frame.report.shifted_ports
+    metadata.update(frame.exposure_metadata)
     if first_piece.side_reason:
         metadata["port_index"], metadata["side_reason"] = first_piece.port_index, first_piece.side_reason
         metadata["first_frame_number"] = info.first_frame_number + first_piece.origin_id

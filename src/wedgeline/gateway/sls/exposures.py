@@ -7,8 +7,9 @@ new start shows as a timestamp that falls, or as a multiple of the armed count.
 Rules:
 - Pieces with different nonzero bunch ids are of different pulses, and a frame keeps those of the most common one. Equal
   ids prove one exposure if they change from frame to frame. Otherwise the clocks are compared.
-- The *reference* of a port is the latest frame in which it agreed with the others or, failing that, the first frame of
-  the start. The time since then must agree to within half of the smallest interval between two frames, plus the drift.
+- The *reference* of some ports is the latest frame in which they agreed with each other or, failing that, the first
+  frame of the start.
+  The time since then must agree to within half of the smallest interval between two frames, plus the drift.
   Unless every frame since the reference was checked, the drift that was measured before it is extrapolated, and any
   further drift counts for at most a quarter of that interval, so that a shift by a whole one is not accepted.
 - The timestamps of the ports must fall at the same frame.
@@ -19,6 +20,9 @@ Rules:
   timestamps that are almost equal to those of the others, *verify* the first. An almost equal timestamp of its own
   first frame and of theirs *refutes* it.
 - A zero timestamp contradicts nothing, and verifies nothing.
+- A gateway that continues an acquisition begins with the reference and the shifted ports of `continuation.py`.
+- Each frame with several pieces records which check it has passed. That is none if a shift by one interval could have
+  passed, or if the modules' origins differ and no bunch id proves that they count alike.
 """
 
 import math
@@ -26,18 +30,21 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from wedgeline.gateway.sls.header import Header
-from wedgeline.gateway.sls.messages import AcquisitionInfo, ClockState, ExposureReport, Piece
+from wedgeline.gateway.sls.messages import AcquisitionInfo, ClockState, EarlierClocks, ExposureReport, Piece
 
 Pieces = Mapping[int, Piece]  # The keys are port indexes.
 
 MAX_RELATIVE_DRIFT = 250e-6  # The oscillators of two modules differ by at most this share.
 MIN_TOLERANCE = 20  # Ticks, which are 2 microseconds.
+MAX_REFERENCE_COUNT = 16  # Past this count, the reference with the fewest ports is forgotten.
 VERIFYING_SHARE = 1 / 50  # Two timestamps verify a module if they differ by less than this share of an interval.
+SHIFTED_PORTS_KEY = "other_exposure_ports"  # This key and the next one are in the metadata of a frame.
+TIMESTAMP_OFFSETS_KEY = "timestamp_offsets"
 BUNCH_REASON = "its bunch id differs from that of the other pieces of its frame"
 CLOCK_REASON = "its timestamp shows another exposure than that of the other pieces of its frame"
 
@@ -97,6 +104,7 @@ class _Reference:
 class Verdict(NamedTuple):
     side_reasons: dict[int, str]  # The pieces of these ports are not of the frame.
     report: ExposureReport | None
+    metadata: dict[str, Any]  # The frame gets these entries.
 
 
 class ExposureChecker:
@@ -104,10 +112,14 @@ class ExposureChecker:
 
     def __init__(self, info: AcquisitionInfo) -> None:
         self._info = info
-        self._references: dict[int, _Reference] = {}  # The keys are port indexes.
+        # The oldest reference is first, and each has a port that every later one lacks.
+        self._references: list[_Reference] = []
         self._latest_reference: _Reference | None = None
         self._removals: dict[int, _Reference] = {}  # The latest piece of each of these ports disagreed in that frame.
         self._shift_ids: dict[int, int] = {}  # Each of these ports is shifted from this image id on.
+        if clocks := info.earlier_clocks:
+            self._references.append(_create_reference(info, clocks))
+            self._shift_ids = dict.fromkeys(clocks.shifted_ports, 0)
 
     def check_frame(self, image_id: int, pieces: Pieces) -> Verdict:
         side_reasons = dict.fromkeys(_find_other_pulses(pieces), BUNCH_REASON)
@@ -120,10 +132,11 @@ class ExposureChecker:
         }
         intervals = [piece.clock.min_interval for piece in pieces.values() if piece.clock.min_interval]
         interval = statistics.median_low(intervals) if intervals else 0
-        disagreeing_ports = set() if is_proved else self._compare_clocks(timed_pieces, interval)
+        disagreeing_ports, is_conclusive = (set(), True) if is_proved else self._compare_clocks(timed_pieces, interval)
         reference = _Reference(image_id, {i: piece for i, piece in timed_pieces.items() if i not in disagreeing_ports})
         self._latest_reference = reference
-        self._references.update(dict.fromkeys(reference.pieces, reference))
+        if interval or not self._info.earlier_clocks:  # The mean interval of bursts is too long to replace those.
+            self._add_reference(reference)
         for index in disagreeing_ports | (self._removals.keys() & timed_pieces.keys()):
             self._record_comparison(index, reference, has_disagreed=index in disagreeing_ports)
             if self._is_shifted(index, image_id):
@@ -133,7 +146,21 @@ class ExposureChecker:
                 del pieces[index]
         shifted_ports = [] if is_proved or len(pieces) < 2 else shifted_ports
         port_lists = shifted_ports, *self._compare_origins(pieces, interval, is_proved)
-        return Verdict(side_reasons, ExposureReport(*port_lists) if any(port_lists) else None)
+        metadata: dict[str, Any] = {SHIFTED_PORTS_KEY: shifted_ports} if shifted_ports else {}
+        if len(pieces) > 1:
+            has_one_origin = len({piece.origin_id for piece in pieces.values()}) == 1
+            is_checked = is_conclusive and has_one_origin and pieces.keys() == reference.pieces.keys()
+            metadata["exposure_check"] = "bunch_id" if is_proved else "timestamp" if is_checked else "none"
+            if timed_pieces and not is_proved:
+                metadata[TIMESTAMP_OFFSETS_KEY] = _list_timestamp_offsets(pieces, self._info.layout.port_count)
+        return Verdict(side_reasons, ExposureReport(*port_lists) if any(port_lists) else None, metadata)
+
+    def _add_reference(self, new: _Reference) -> None:
+        if len(new.pieces) > 1:
+            references = [each for each in self._references if not each.pieces.keys() <= new.pieces.keys()]
+            if len(references) == MAX_REFERENCE_COUNT:
+                references.remove(min(references, key=lambda each: len(each.pieces)))
+            self._references = [*references, new]
 
     def _is_shifted(self, port_index: int, image_id: int) -> bool:
         return self._shift_ids.get(port_index, math.inf) <= image_id
@@ -150,13 +177,20 @@ class ExposureChecker:
         elif frame.image_id > removal.image_id:
             del self._removals[port_index]
 
-    def _compare_clocks(self, pieces: Pieces, interval: int) -> set[int]:
-        """Return the ports that disagree with the others. At least one port agrees."""
+    def _compare_clocks(self, pieces: Pieces, interval: int) -> tuple[set[int], bool]:
+        """Return the ports that disagree with the others, and whether a shift of any port by `interval` would have.
+
+        At least one port agrees.
+        """
+        is_conclusive = False
         disagreeing_ports, unchecked_ports = _compare_falls(pieces, self._info.armed_count), set(pieces)
-        for reference in dict.fromkeys(self._references[index] for index in pieces if index in self._references):
+        compared_ports: list[set[int]] = []
+        for reference in reversed(self._references):
             pairs = {i: (reference.pieces[i], piece) for i, piece in pieces.items() if i in reference.pieces}
+            is_needed = len(pairs) > 1 and not any(pairs.keys() <= ports for ports in compared_ports)
             # A port that has lost images may have missed the new start that another has seen.
-            if not _has_new_start(reference, pieces):
+            if is_needed and not _has_new_start(reference, pieces):
+                compared_ports.append(set(pairs))
                 is_unbroken = reference is self._latest_reference and all(
                     max(earlier.clock.unbroken_id, piece.clock.unbroken_id) <= min(earlier.image_id, piece.image_id)
                     for earlier, piece in pairs.values()
@@ -165,18 +199,26 @@ class ExposureChecker:
                 if not is_unbroken:
                     rates = _measure_rates({index: earlier for index, (earlier, _) in pairs.items()})
                     durations = {index: round(each / rates.get(index, 1)) for index, each in durations.items()}
-                disagreeing_ports |= _find_outliers(durations, interval, math.inf if is_unbroken else interval / 4)
-                unchecked_ports -= pairs.keys() if len(pairs) == len(pieces) else set()
+                # A gateway's first frame has only the mean interval since the earlier gateway's frame.
+                frame_count = next(iter(pairs.values()))[1].image_id - reference.image_id
+                known_interval = interval or max(min(durations.values()) // (frame_count or 1), 0)
+                tolerance = _get_tolerance(durations, known_interval, math.inf if is_unbroken else known_interval / 4)
+                disagreeing_ports |= _find_outliers(durations, tolerance)
+                if len(pairs) == len(pieces):
+                    unchecked_ports.clear()
+                    is_conclusive |= _is_conclusive(durations, tolerance, interval)
         if unchecked_ports:
             durations_by_start: dict[tuple[int, bool], dict[int, int]] = defaultdict(dict)
             for index, piece in pieces.items():
                 start_id, start_timestamp = piece.clock.start_id, piece.clock.start_timestamp
                 durations_by_start[start_id, bool(start_timestamp)][index] = piece.timestamp - start_timestamp
             for durations in durations_by_start.values():
-                disagreeing_ports |= _find_outliers(durations, interval, math.inf)
-        return (
-            disagreeing_ports - {min(pieces)} if pieces and len(disagreeing_ports) == len(pieces) else disagreeing_ports
-        )
+                tolerance = _get_tolerance(durations, interval, math.inf)
+                disagreeing_ports |= _find_outliers(durations, tolerance)
+                is_conclusive |= len(durations) == len(pieces) and _is_conclusive(durations, tolerance, interval)
+        if pieces and len(disagreeing_ports) == len(pieces):
+            disagreeing_ports.remove(min(pieces))
+        return disagreeing_ports, is_conclusive
 
     def _compare_origins(
         self, pieces: Pieces, interval: int, is_proved: bool
@@ -198,6 +240,22 @@ class ExposureChecker:
                 elif base.origin_id == 0:
                     verified_ports.append(index)
         return verified_ports, unverified_ports, refuted_ports
+
+
+def _create_reference(info: AcquisitionInfo, clocks: EarlierClocks) -> _Reference:
+    start_timestamps, pieces = dict(enumerate(clocks.start_timestamps)), {}
+    for index, timestamp in enumerate(clocks.timestamps):
+        if timestamp and index not in clocks.shifted_ports:
+            start = (clocks.start_id, each) if (each := start_timestamps.get(index)) else (clocks.image_id, timestamp)
+            pieces[index] = Piece(info, index, clocks.image_id, 0, 0, 0, 0, timestamp, 0, clock=ClockState(*start))
+    return _Reference(clocks.image_id, pieces)
+
+
+def _list_timestamp_offsets(pieces: Pieces, port_count: int) -> list[int | None]:
+    """Return by port index how much each timestamp exceeds that of the first piece, which is that of the frame."""
+    frame_timestamp = pieces[min(pieces)].timestamp
+    offsets = {index: piece.timestamp - frame_timestamp for index, piece in pieces.items() if piece.timestamp}
+    return [offsets.get(index) for index in range(port_count)]
 
 
 def _have_simultaneous_origins(first: Piece, second: Piece, interval: int) -> bool:
@@ -236,11 +294,19 @@ def _find_other_pulses(pieces: Pieces) -> list[int]:
     return [index for index, bunch_id in bunch_ids.items() if bunch_id != common_id]
 
 
-def _find_outliers(durations: dict[int, int], interval: int, max_drift: float) -> set[int]:
+def _get_tolerance(durations: dict[int, int], interval: int, max_drift: float) -> float:
+    duration = min(abs(min(durations.values())), abs(max(durations.values())))
+    return max(interval / 2, MIN_TOLERANCE) + min(MAX_RELATIVE_DRIFT * duration, max_drift)
+
+
+def _is_conclusive(durations: dict[int, int], tolerance: float, interval: int) -> bool:
+    """Return whether a shift by `interval` exceeds `tolerance`, even if the drift opposes it."""
+    return any(durations.values()) and tolerance <= interval * 3 / 4
+
+
+def _find_outliers(durations: dict[int, int], tolerance: float) -> set[int]:
     """Return the ports whose durations, in ticks, are outside the largest group that agrees."""
-    lowest, highest = min(durations.values()), max(durations.values())
-    tolerance = max(interval / 2, MIN_TOLERANCE) + min(MAX_RELATIVE_DRIFT * min(abs(lowest), abs(highest)), max_drift)
-    if highest - lowest <= tolerance:
+    if max(durations.values()) - min(durations.values()) <= tolerance:
         return set()
     groups = [
         {index for index, other in durations.items() if 0 <= other - duration <= tolerance}

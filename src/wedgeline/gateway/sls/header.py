@@ -8,6 +8,7 @@ import contextlib
 import functools
 import math
 import re
+import struct
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -19,7 +20,7 @@ from wedgeline.gateway.messages import MessageRejected
 from wedgeline.jungfrau.conversion import RAW_DTYPE
 from wedgeline.jungfrau.detector import MODULE_SHAPE, PADDING_VALUE
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
-from wedgeline.protocol.records import Payload
+from wedgeline.protocol.records import Payload, compute_checksum
 
 JUNGFRAU_TYPE = 3
 DETECTOR_TYPES = {1: "EIGER", 2: "GOTTHARD", 4: "CHIPTESTBOARD", 5: "MOENCH", 6: "MYTHEN3", 7: "GOTTHARD2"}
@@ -125,6 +126,7 @@ class Header(msgspec.Struct, rename="camel", kw_only=True):
 class ImageReceived(NamedTuple):
     header: Header
     pixels: Payload
+    checksum: int | None = None  # Only a port's first image of an acquisition has one. It identifies the exposure.
 
 
 class EndReceived(NamedTuple):
@@ -222,7 +224,7 @@ class PortParser:
         header, follows_rejected_header = self._header, self._follows_rejected_header
         self.reset()
         if header is not None and len(part) == header.size:
-            return [ImageReceived(header, part)]
+            return [ImageReceived(header, part, None if header.frame_index else _compute_identity(header, part))]
         events: list[ImageReceived | EndReceived | MessageRejected] = []
         is_json = len(part) <= MAX_HEADER_SIZE and part[:2] == b'{"'
         if header is not None:
@@ -239,6 +241,10 @@ class PortParser:
             events.append(MessageRejected(len(part), str(error)))
             self._follows_rejected_header = len(part) <= MAX_HEADER_SIZE
         return events
+
+
+def _compute_identity(header: Header, pixels: Payload) -> int:
+    return compute_checksum(struct.pack("<3Q", compute_checksum(pixels), header.timestamp, header.bunch_id))
 
 
 def count_missing_rows(header: Header, pixels: NDArray[np.uint16]) -> int:

@@ -27,13 +27,14 @@ from wedgeline.gateway.sls.detector_files import DetectorFiles
 from wedgeline.gateway.sls.lag import TICKS_PER_SECOND
 from wedgeline.gateway.sls.messages import LATE_REASON, PortEnded, PortEvent, SegmentAdvanced, SegmentStarted
 from wedgeline.gateway.sls.outliers import have_same_source
-from wedgeline.gateway.sls.repeats import AcquisitionHistory
+from wedgeline.gateway.sls.repeats import AcquisitionHistory, awaits_restart
 from wedgeline.gateway.sls.sequences import (
     LEAD_FRAME_COUNT,
     Acquisition,
     Break,
     Port,
     Sequence,
+    UnassignedSegment,
     have_other_armed_counts,
 )
 
@@ -92,7 +93,7 @@ class SequenceMatcher:
         """The images of the reader are lost, but its sequences still show which frames existed."""
         port = self._ports[endpoint]
         for sequence in (*port.pending, *(each for each in self._deferred if each.port is port)):
-            sequence.unassigned_indexes.clear()
+            sequence.unassigned_segments.clear()
 
     def close_acquisition(self, acquisition: Acquisition) -> None:
         acquisition.is_closed = True
@@ -106,7 +107,7 @@ class SequenceMatcher:
             if member := acquisition.members.get(port):
                 head = port.pending[0] if port.pending else None
                 has_break = head is not None and head.unexplained_break and head.predecessor is member
-                sequences = [member] if has_break or member.unassigned_indexes else []
+                sequences = [member] if has_break or member.unassigned_segments else []
             else:
                 members = acquisition.members.values()
                 sequences = [each for each in port.pending if any(self._may_join(each, other) for other in members)]
@@ -200,12 +201,12 @@ class SequenceMatcher:
         return Break.JUMP if skipped_count > LEAD_FRAME_COUNT and start.layout.port_count > 1 else None
 
     def _extend_sequence(self, sequence: Sequence, start: SegmentStarted, now: float) -> None:
+        may_follow_loss = not (sequence.frame_indexes and start.follows(sequence.last_frame_number))
+        sequence.unassigned_segments.append(UnassignedSegment(start, now, may_follow_loss))
         sequence.last_frame_number, sequence.activity_time = start.first_frame_number, now
         sequence.last_timestamp, sequence.last_bunch_id = start.timestamp, start.bunch_id
         sequence.last_parameters, sequence.port.current = start.parameters, sequence
-        sequence.segment_time = now
         sequence.frame_indexes.add(start.first_frame_number - start.origin)
-        sequence.unassigned_indexes.append(start.index)
         self._assign_segments(sequence)
 
     def _assign_deferred_segments(self) -> None:
@@ -214,14 +215,20 @@ class SequenceMatcher:
             self._assign_segments(sequence)
 
     def _assign_segments(self, sequence: Sequence) -> None:
-        if sequence.unassigned_indexes and (acquisition := sequence.acquisition):
+        segments, acquisition = sequence.unassigned_segments, sequence.acquisition
+        if segments and acquisition:
             self._history.mark_if_ambiguous(sequence, acquisition)
-            is_latest = sequence.port.acquisition is acquisition  # A reader gets its acquisitions in their order.
-            if is_latest and not self._is_flushing and self._history.awaits_restart(sequence, acquisition, self._now):
+        # A reader gets its acquisitions in their order.
+        may_wait = sequence.port.acquisition is acquisition and not self._is_flushing
+        while segments and (acquisition or sequence.side_reason):
+            if (
+                acquisition
+                and may_wait
+                and awaits_restart(segments[0], sequence, acquisition, self._timeout, self._now)
+            ):
                 self._deferred += [] if sequence in self._deferred else [sequence]
                 return
-        while sequence.unassigned_indexes and (sequence.acquisition or sequence.side_reason):
-            self._on_assign(sequence, sequence.unassigned_indexes.pop(0))
+            self._on_assign(sequence, segments.pop(0).start.index)
 
     def _resolve_break(self, sequence: Sequence) -> bool:
         """Return whether the other ports have decided if `sequence` is the rest of its predecessor."""
@@ -258,12 +265,11 @@ class SequenceMatcher:
 
     def _merge_sequence(self, sequence: Sequence, predecessor: Sequence) -> None:
         predecessor.frame_indexes |= sequence.frame_indexes
-        predecessor.unassigned_indexes += sequence.unassigned_indexes
+        predecessor.unassigned_segments += sequence.unassigned_segments
         predecessor.last_frame_number, predecessor.activity_time = sequence.last_frame_number, sequence.activity_time
         predecessor.last_timestamp, predecessor.last_bunch_id = sequence.last_timestamp, sequence.last_bunch_id
         predecessor.last_parameters, predecessor.is_interrupted = sequence.last_parameters, sequence.is_interrupted
         predecessor.has_ended, predecessor.is_tail_known = sequence.has_ended, sequence.is_tail_known
-        predecessor.segment_time = sequence.segment_time
         if sequence.port.current is sequence:
             sequence.port.current = predecessor
         _unlink_sequence(sequence)

@@ -20,6 +20,16 @@ SIDE_NUMBER = -1  # This acquisition number has the route of the pieces that joi
 LATE_REASON = "it arrived after its frame was complete"
 
 
+class EarlierClocks(msgspec.Struct, frozen=True, array_like=True):
+    """What the frames of an earlier gateway say about an acquisition. A port without a timestamp has 0."""
+
+    shifted_ports: tuple[int, ...] = ()
+    image_id: int = 0  # This is one of the last frames. It has `timestamps`, by port index.
+    timestamps: tuple[int, ...] = ()
+    start_id: int = 0  # This is an early frame of the same start of the detector. It has `start_timestamps`.
+    start_timestamps: tuple[int, ...] = ()
+
+
 class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
     number: int  # The number is unique within the leader.
     first_frame_number: int  # The frame with this `frameNumber` has the image id 0.
@@ -28,6 +38,7 @@ class AcquisitionInfo(msgspec.Struct, frozen=True, array_like=True):
     photon_energy: float = 0.0  # keV.
     stated_energy: str | None = None  # This is `photon_energy_kev` in the `rx_jsonpara` values of the first frame.
     armed_count: int | None = None
+    earlier_clocks: EarlierClocks | None = None
 
 
 # Each entry has a first image id, and the names of the assemblers that get the stripes from there on in turn.
@@ -62,6 +73,7 @@ class SegmentStarted(Message, frozen=True, kw_only=True):
     exposure_length: int = 0
     module_id: int | None = None
     parameters: dict[str, Any] = {}
+    checksum: int | None = None  # This is `ImageReceived.checksum`.
 
     @property
     def armed_count(self) -> int | None:

@@ -99,7 +99,7 @@ class PortState:
             self.interrupt_segment()
             self._segments[index := next(self._indexes)] = self._current = segment = Segment(header, 0)
             self._reported_frame_number = header.frame_number
-            self._send_event(_describe_segment(index, header, padded_count))
+            self._send_event(_describe_segment(index, image, padded_count))
         segment.last_frame_number = header.frame_number
         segment.last_timestamp, segment.last_bunch_id = header.timestamp, header.bunch_id
         if header.frame_number == segment.first_header.frame_number + 1:  # The leader may be holding the first image.
@@ -174,7 +174,7 @@ class PortState:
 
     def _queue_images(self, segment: Segment) -> None:
         while segment.assignment and segment.waiting_images:
-            header, pixels = segment.waiting_images.popleft()
+            header, pixels, _ = segment.waiting_images.popleft()
             info = segment.assignment.acquisition
             image_id = header.frame_number - info.first_frame_number
             side_reason = segment.side_reason or (None if 0 <= image_id < MAX_FRAME_COUNT else RANGE_REASON)
@@ -203,7 +203,8 @@ def _is_successor(header: Header, segment: Segment) -> bool:
     )
 
 
-def _describe_segment(index: int, header: Header, padded_count: int) -> messages.SegmentStarted:
+def _describe_segment(index: int, image: ImageReceived, padded_count: int) -> messages.SegmentStarted:
+    header = image.header
     return messages.SegmentStarted(
         index=index,
         first_frame_number=header.frame_number,
@@ -219,4 +220,5 @@ def _describe_segment(index: int, header: Header, padded_count: int) -> messages
         exposure_length=header.exposure_length,
         module_id=header.mod_id,
         parameters={key: str(value) for key, value in header.add_json_header.items()},
+        checksum=image.checksum,
     )

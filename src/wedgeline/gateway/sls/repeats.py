@@ -10,8 +10,10 @@ Rules:
 - Both are marked, unless the earlier one is no longer recent. So is an acquisition whose ports were joined despite
   conflicting names before the first restart.
 - A port's first image, and one after a skip, may already be of a later acquisition. So before such an image joins a
-  frame, its acquisition is marked if another port has begun a later one that the image fits too. If another port was
-  idle when the image arrived, and the numbers can repeat, it first waits up to `MAX_RESTART_WAIT` for the next one.
+  frame, its acquisition is marked if another port has begun a later one that the image fits too.
+- If another port has had the image's number, and has been silent since the image arrived, the image's port either lags,
+  or leads in the next acquisition. So the image first waits for that port's next message, for as long as it would lag,
+  and at most for `MAX_RESTART_WAIT`. After an end message, it waits that long if the numbers can repeat.
 - An open acquisition is also marked as soon as one port begins a later one that fits a port which still delivers it.
 - Marked acquisitions without a long pause between them are a *scan*. If one of them closes without a port that another
   has, the ports' counts of acquisitions differ. That marks the later ones, and the earlier ones since the last time
@@ -19,10 +21,11 @@ Rules:
 """
 
 import itertools
+import math
 from collections import deque
 from dataclasses import dataclass, field
 
-from wedgeline.gateway.sls.sequences import LEAD_FRAME_COUNT, Acquisition, Port, Sequence
+from wedgeline.gateway.sls.sequences import LEAD_FRAME_COUNT, Acquisition, Port, Sequence, UnassignedSegment
 
 MAX_HISTORY_COUNT = 256  # Each new acquisition is compared with at most this many.
 MAX_UNCONFIRMED_COUNT = 4096  # A difference in the counts marks at most this many earlier acquisitions.
@@ -100,19 +103,6 @@ class AcquisitionHistory:
             for other in (each for each in acquisition.members.values() if not each.is_over):
                 self.mark_if_ambiguous(other, acquisition)
 
-    def awaits_restart(self, sequence: Sequence, acquisition: Acquisition, now: float) -> bool:
-        """Return whether the latest segment of `sequence` must wait, because another port may be about to repeat it."""
-        others, time = [each for each in acquisition.members.values() if each is not sequence], sequence.segment_time
-        latest_ones = [other.port.latest or other for other in others]
-        return (
-            now - time < min(MAX_RESTART_WAIT, self._timeout / 2)
-            and not acquisition.doubts.is_repeated
-            and any(other.may_repeat_numbers for other in others)
-            and any(each.has_ended and each.activity_time <= time for each in latest_ones)
-            and not any(each.arrival_time > time and each not in others for each in latest_ones)
-            and not all(member.start.bunch_id for member in acquisition.members.values())
-        )
-
     def record_close(self, acquisition: Acquisition) -> None:
         if acquisition.doubts.is_repeated:
             self._count_ports(acquisition)
@@ -153,6 +143,26 @@ class AcquisitionHistory:
         if scan.min_port_count is not None and scan.min_port_count < len(scan.ports):
             while scan.unconfirmed:
                 scan.unconfirmed.popleft().doubts.record_repeat(has_unequal_counts=True)
+
+
+def awaits_restart(
+    segment: UnassignedSegment, sequence: Sequence, acquisition: Acquisition, timeout: float, now: float
+) -> bool:
+    """Return whether `segment` of `sequence` must wait, because another port may be about to repeat `acquisition`."""
+    members, time = acquisition.members.values(), segment.arrival_time
+    if not segment.may_follow_loss or acquisition.doubts.is_repeated or all(each.start.bunch_id for each in members):
+        return False
+    others, wait_seconds = [each for each in members if each is not sequence], 0.0
+    for other in others:
+        latest = other.port.latest or other
+        if latest.activity_time > time:
+            if latest is not other and latest.arrival_time > time and not latest.unexplained_break:
+                return False
+        elif latest.has_ended and other.may_repeat_numbers:
+            wait_seconds = math.inf
+        elif latest is other and other.last_frame_number >= segment.start.first_frame_number:
+            wait_seconds = max(wait_seconds, time - other.arrival_time)
+    return now - time < min(wait_seconds, MAX_RESTART_WAIT, timeout / 2)
 
 
 def _may_repeat(later: Sequence, member: Sequence, sequence: Sequence) -> bool:

@@ -11,7 +11,7 @@ import enum
 import math
 from collections import deque
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from pyroaring import BitMap
 
@@ -31,6 +31,12 @@ class Break(enum.Enum):
 
     BOUNDARY = enum.auto()  # The numbers can repeat, and the port may have lost an end and a start.
     JUMP = enum.auto()  # The numbers skip far ahead, so the headers may be wrong.
+
+
+class UnassignedSegment(NamedTuple):
+    start: SegmentStarted
+    arrival_time: float
+    may_follow_loss: bool  # Messages of its port may be lost directly before it.
 
 
 @dataclass(slots=True, eq=False)
@@ -67,9 +73,8 @@ class Sequence:
     last_timestamp: int = 0
     last_bunch_id: int = 0
     last_parameters: dict[str, Any] = field(default_factory=dict)
-    segment_time: float = 0.0  # The latest segment has started at this time.
     frame_indexes: BitMap = field(default_factory=BitMap)  # The port has delivered these, counted from the origin.
-    unassigned_indexes: list[int] = field(default_factory=list)  # These are indexes of segments.
+    unassigned_segments: list[UnassignedSegment] = field(default_factory=list)
     acquisition: "Acquisition | None" = None
     side_reason: str | None = None  # The pieces go to a side run for this reason.
     has_ended: bool = False
@@ -171,6 +176,12 @@ class Acquisition:
     @property
     def activity_time(self) -> float:
         return max(member.activity_time for member in self.members.values())
+
+    @property
+    def parameters(self) -> dict[str, Any]:
+        """The `rx_jsonpara` values of the first images. Where the ports differ, the lowest index has precedence."""
+        starts = sorted((member.start for member in self.members.values()), key=lambda start: -start.port_index)
+        return {key: value for start in starts for key, value in start.parameters.items()}
 
     def compare_counters(self) -> tuple[set[int], set[int]]:
         """Return the ports with another origin that have proved to count like the others, and those that have not.

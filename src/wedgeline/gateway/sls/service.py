@@ -12,7 +12,7 @@ from pathlib import Path
 
 from wedgeline.client.client import Client
 from wedgeline.config import Credential
-from wedgeline.errors import InvalidRequestError, ProtocolError, UnavailableError, WedgelineError
+from wedgeline.errors import InvalidRequestError, ProtocolError, UnavailableError
 from wedgeline.gateway import link
 from wedgeline.gateway.buffer import ImagePayload
 from wedgeline.gateway.messages import MessageRejected
@@ -22,7 +22,8 @@ from wedgeline.gateway.service import REPORT_INTERVAL, GatewayService
 from wedgeline.gateway.settings import DEFAULT_BUFFER_BYTES, MAX_ENDPOINT_COUNT, GatewaySettings
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.calibration_store import CalibrationStore
-from wedgeline.gateway.sls.description import AcquisitionDescriber, describe_side_run, find_earlier_run
+from wedgeline.gateway.sls.continuation import EarlierRunLookup
+from wedgeline.gateway.sls.description import AcquisitionDescriber, describe_side_run
 from wedgeline.gateway.sls.detector_files import LoadedCalibration, WatchedFile, load_calibration, load_geometry
 from wedgeline.gateway.sls.shedding import compute_period_size
 from wedgeline.gateway.sls.tracker import AcquisitionTracker
@@ -32,9 +33,10 @@ from wedgeline.protocol.records import format_ranges, iter_ranges
 
 logger = logging.getLogger(__name__)
 
-LOOKUP_TIMEOUT = 2.0  # The readers wait this long for the lookup of a run to resume.
+LOOKUP_TIMEOUT = 2.0  # The readers wait this long for the lookup of the earlier gateway's run.
 TRANSIT_SHARE = 1 / 8  # The limit of a queue of pieces is this share of the buffer, within `TRANSIT_RANGE`.
 TRANSIT_RANGE = (128 << 20, 1 << 30)
+SUCCESSOR_TIMEOUT = 1.0  # A stop during an acquisition waits this long to learn whether a successor is connected.
 ANNOUNCEMENT_INTERVAL = 0.1  # The assemblers need the extents only for their timeouts.
 MAX_LOGGED_RANGE_COUNT = 1000
 OVERLOAD_SECONDS = 2 * REPORT_INTERVAL  # A reader counts as overloaded for this long after it has said so.
@@ -119,7 +121,10 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         calibration_file = WatchedFile(calibration_path, self._load_calibration) if calibration_path else None
         geometry_file = WatchedFile(geometry_path, load_geometry) if geometry_path else None
         self._files = [file for file in (calibration_file, geometry_file) if file]
-        self._describer = AcquisitionDescriber(settings, self._calibration_store, calibration_file, geometry_file)
+        self._lookup = EarlierRunLookup(self.get_client, settings)
+        self._describer = AcquisitionDescriber(
+            settings, self._lookup, self._calibration_store, calibration_file, geometry_file
+        )
         super().__init__(client, settings)
         self._tracker = AcquisitionTracker(
             settings,
@@ -139,7 +144,6 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         self._reader_supervisors, self._assembler_supervisors = create_supervisors(
             sls_settings, sls_settings.listen_host or "127.0.0.1", client.registry.credential, self._open_link
         )
-        self._lookup = threading.Thread(target=self._find_earlier_run, name="wedgeline-lookup", daemon=True)
         self._may_start_readers = False
         self._shed_piece_count = self._overloaded_reader_count = 0
         self._reported_side_count, self._side_reason = 0, ""
@@ -224,10 +228,6 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         leader_socket, process_socket = socket.socketpair()
         self.accept_link(leader_socket)
         return process_socket
-
-    def _find_earlier_run(self) -> None:
-        with contextlib.suppress(WedgelineError):  # The rest of a running acquisition then gets a run of its own.
-            self._describer.earlier_run = find_earlier_run(self._index.client, self._settings)
 
     def _start_sources(self) -> None:
         self._calibration_store.start()
@@ -329,6 +329,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         # The route of the first acquisition should have every assembler.
         has_assemblers = len(self._assemblers) >= len(self._assembler_supervisors)
         self._may_start_readers |= has_assemblers and (now >= LOOKUP_TIMEOUT or not self._lookup.is_alive())
+        self._lookup.is_late = self._may_start_readers
         for reader in self._readers.values():
             if self._may_start_readers and not reader.is_started:
                 self._start_process(reader)
@@ -337,6 +338,9 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
                 process.response_time = now
         self._update_assemblers(now)
         self._tracker.expire_timers(now)
+        if self._tracker.has_successor and not self._readers:
+            self._tracker.hand_over_acquisitions()
+            self._next_announcement_time = now  # The assemblers must learn of a close before they are flushed.
         if not self._count_connected_endpoints() and not self._is_stopping:
             has_pending_series = bool(self._tracker.matcher.pending or self._tracker.outlier_filter.list_held_ports())
             self._next_run_slot.record_disconnection(now, has_pending_series)
@@ -410,6 +414,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         """An assembler that has had its own SIGTERM first is restarted, because the readers may still hold pieces."""
         for supervisor in self._reader_supervisors:
             supervisor.prevent_restart()
+        if self._tracker.open_acquisitions or self._tracker.matcher.pending:
+            self._tracker.has_successor = self.backlog_keeper.has_connected_peer(SUCCESSOR_TIMEOUT)
         self._tracker.outlier_filter.stop_holding()
         for process in self._list_processes():
             process.send_message(link.StopReading())

@@ -20,6 +20,8 @@ Rules:
 - The matcher can open acquisitions out of order. A series is *announced* to its writer, which creates its run, after
   every earlier acquisition of its ports. Its images wait in the buffer for at most `MAX_ORDER_WAIT_FACTOR` timeouts,
   and until that is half full.
+- A stop cuts each port at another frame. If a successor is connected, it gets the frames past the lowest cut whole, so
+  they await their ports until the acquisition is closed, and their pieces go to a side run.
 - A frame that no port has delivered is *lost* if a later one has arrived, because a detector skips no `frameNumber`.
 """
 
@@ -63,7 +65,8 @@ MAX_ORDER_WAIT_FACTOR = 3  # A sequence that is held, and then pending, is decid
 KEPT_CALIBRATION_COUNT = 2  # A late piece that was converted with an older calibration is discarded.
 LOSS_REASON = (
     "no port delivered the frame to this run: slsReceiver dropped it while the gateway was slow, paused or not "
-    "connected, or did not receive it"
+    "connected, or did not receive it; a later header with a wrong frameNumber looks the same, and so do the later "
+    "frames of another acquisition with the same frame numbers and rx_jsonpara values"
 )
 
 
@@ -113,6 +116,15 @@ class TrackedAcquisition:
         """A full buffer can drop a frame after it has taken it."""
         return self.incomplete_ids - self.series.queue.missing_frames
 
+    def find_port_cuts(self) -> dict[int, int]:
+        """Return the next image id of each port that is not past the acquisition, and that no frame has given up."""
+        next_ids = dict.fromkeys(range(self.info.layout.port_count), 0)
+        for member in self.acquisition.members.values():
+            next_id = member.last_frame_number + 1 - self.info.first_frame_number
+            next_ids[member.start.port_index] = -1 if member.is_over else next_id
+        assembled_extent = max(series.extent for series in self.list_series())
+        return {index: next_id for index, next_id in next_ids.items() if next_id >= assembled_extent}
+
     @property
     def is_assembled(self) -> bool:
         return min(self.floors.values(), default=0) >= self.extent
@@ -149,6 +161,8 @@ class AcquisitionTracker:
         self._stop_number, self._series_numbers = 0, itertools.count()
         self._assemblers: dict[str, bool] = {}  # This maps each live assembler to whether it can take new frames.
         self._has_new_series = False
+        self.has_successor = False  # A stop sets this before the readers end.
+        self._hand_over_deadline = math.inf
         self._now = 0.0  # This is the time of the latest call of `expire_timers`.
         # These incomplete frames have not been logged yet. The caller clears the map.
         self.unreported_ids: dict[TrackedAcquisition, BitMap] = {}
@@ -173,7 +187,7 @@ class AcquisitionTracker:
 
     def describe_acquisitions(self, now: float) -> messages.SetAcquisitions:
         acquisitions = [
-            (tracked.info, tracked.extent, self._list_awaited_ports(tracked.acquisition, now))
+            (tracked.info, tracked.extent, self._list_awaited_ports(tracked, now))
             for tracked in self.open_acquisitions.values()
         ]
         return messages.SetAcquisitions(acquisitions, self._stop_number)
@@ -268,6 +282,20 @@ class AcquisitionTracker:
             self._close_series(tracked, tracked.series.finish)
         self.side_runs.expire_timers(now, is_idle=len(undeclared) >= len(self.open_acquisitions))
 
+    def hand_over_acquisitions(self) -> None:
+        """Close each acquisition that is assembled up to its lowest cut. Call repeatedly once every reader has ended.
+
+        The pieces of a reader that has failed never arrive. So after a timeout, the frames no longer await any port.
+        """
+        self._hand_over_deadline = min(self._hand_over_deadline, self._now + 2 * self._settings.reorder_timeout)
+        self.has_successor &= self._now < self._hand_over_deadline
+        for tracked in list(self.open_acquisitions.values()) if self.has_successor else ():
+            stop_id = min(tracked.find_port_cuts().values(), default=tracked.extent)
+            is_ready = tracked.order_metadata is not None and min(tracked.floors.values(), default=0) >= stop_id
+            if is_ready and stop_id < tracked.extent:
+                self._record_gaps(tracked, stop_id)
+                self._close_series(tracked, tracked.series.finish)
+
     def close_all(self) -> None:
         """Call when every reader has ended. An acquisition that no port is past is left to the next gateway."""
         self.matcher.flush_sequences(self._now)
@@ -282,11 +310,12 @@ class AcquisitionTracker:
             self._close_series(tracked, finish)
         self.side_runs.close_all()
 
-    def _list_awaited_ports(self, acquisition: Acquisition, now: float) -> list[int]:
+    def _list_awaited_ports(self, tracked: TrackedAcquisition, now: float) -> list[int]:
         """A port that delivers to its reader is not silent, even if the connection to one assembler has stalled."""
-        deadline = now - self._settings.reorder_timeout / 4
+        acquisition, deadline = tracked.acquisition, now - self._settings.reorder_timeout / 4
         indexes = [each.start.port_index for each in acquisition.members.values() if each.activity_time > deadline]
         indexes += [index for index in self.outlier_filter.list_held_ports() if index < acquisition.layout.port_count]
+        indexes += tracked.find_port_cuts() if self.has_successor else ()
         return indexes + self.matcher.list_awaited_ports(acquisition)
 
     def _create_series(self, key: SeriesKey, start: SeriesStart | None, armed_count: int | None) -> DetectorSeries:
@@ -416,7 +445,7 @@ class AcquisitionTracker:
         carriers = [member for member in members if not member.is_over]
         if not tracked.is_assembled or any(map(self._has_undecided_image, carriers)):
             return None
-        if any(member.unassigned_indexes for member in members):
+        if any(member.unassigned_segments for member in members):
             return None
         if not carriers:
             return self._create_declaration(tracked)

@@ -5,6 +5,7 @@ Rules:
 - A reason is a doubt about the frames. It pauses every run over them, and a new run takes that of its source.
 - A resume with a reason ends that pause on every run over the frames. An operator's resume applies to one run, and ends
   the same reason on its stages.
+- A gateway's reason replaces its previous one. Only an operator ends the reason that another run has the same frames.
 - A gateway whose pause gets no answer stores a *doubt marker* on the receivers before it sends a further frame. That is
   an object in the collection of its run, whose id is that of the frame set. The first listing of a marker pauses the
   frames, unless the gateway has withdrawn a doubt by then.
@@ -15,8 +16,10 @@ receiver then lists the marker, which is in two. A listed marker pauses the fram
 happened to an earlier doubt.
 """
 
+from wedgeline.protocol.duplicates import DUPLICATE_REASON, is_duplicate_reason
+from wedgeline.protocol.pause_reasons import join_reasons, split_reasons
 from wedgeline.protocol.records import Series, split_object_id
-from wedgeline.registry.model.frame_set import FrameSet
+from wedgeline.registry.model.frame_set import FrameSet, Rows
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.state import State
 
@@ -70,20 +73,35 @@ def apply_doubt_marker(state: State, frame_set: FrameSet, is_adopting: bool = Fa
         _settle_marker(state, frame_set)
 
 
+def pause_before_duplicates(state: State, frame_set: FrameSet, rows: Rows) -> None:
+    """Call before the sorted `rows` are saved. Pause the runs of `frame_set` if another run has one of those frames."""
+    if (continuation := frame_set.record.continuation) and len(rows) and rows["number"][-1] >= continuation[1]:
+        if other := state.runs.get(continuation[0]):
+            for run in state.list_runs(frame_set):
+                reasons = DUPLICATE_REASON.format(other.info.name), *split_reasons(run.record.pause_reason)
+                store_pause(state, run, True, join_reasons(reasons))
+                state.batches.end_group()
+        frame_set.record.continuation = None
+        state.batches.put_record(frame_set.record)
+
+
 def is_doubt_marker_needed(frame_set: FrameSet) -> bool:
     return bool(frame_set.active_sessions) or not frame_set.record.is_doubt_marker_settled
 
 
 def _start_doubt(state: State, runs: list[Run], reason: str) -> None:
     for run in runs:
-        store_pause(state, run, True, reason)
+        duplicate_reasons = filter(is_duplicate_reason, split_reasons(run.record.pause_reason))
+        store_pause(state, run, True, join_reasons([*duplicate_reasons, *split_reasons(reason)]))
         state.batches.end_group()
 
 
 def _end_doubt(state: State, runs: list[Run], reason: str) -> None:
     for run in runs:
-        if run.record.pause_reason == reason:
-            store_pause(state, run, False, reason)
+        present_reasons, ended_reasons = split_reasons(run.record.pause_reason), split_reasons(reason)
+        if set(ended_reasons).intersection(present_reasons):
+            remainder = join_reasons(each for each in present_reasons if each not in ended_reasons)
+            store_pause(state, run, remainder is not None, remainder or reason)
             state.batches.end_group()
 
 

@@ -14,6 +14,7 @@ from wedgeline.protocol.messages import Failure
 from wedgeline.protocol.placement import Partition
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps
+from wedgeline.registry.frame_sets.pauses import pause_before_duplicates
 from wedgeline.registry.frame_sets.report_barrier import is_whole_report, record_report
 from wedgeline.registry.frame_sets.sessions import SENDER_SILENCE_TIMEOUT, ActiveSession, Sessions, is_superseded
 from wedgeline.registry.model.frame_set import (
@@ -71,6 +72,7 @@ class ReportHandler:
         rows = self._select_new_rows(session, reported_rows)
         failures = normalize_failures(request.failures, record.partition)
         retried_frames = decode_bitmap(request.retried_frames) if request.retried_frames else BitMap()
+        pause_before_duplicates(self._state, session.frame_set, rows)
         self._fix_stripe_size(session.frame_set, request.stripe_size)
         if len(rows) < len(reported_rows):
             repeats = bitmaps.convert_to_bitmap(np.setdiff1d(reported_rows["number"], rows["number"]))

@@ -26,7 +26,7 @@ from wedgeline.errors import UnavailableError
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_REPORT_ROW_COUNT
 from wedgeline.protocol.records import RecordSet, RecordTable, Series, count_overlaps, format_numbers
 from wedgeline.registry import bitmaps
-from wedgeline.registry.frame_sets.pauses import apply_doubt_marker
+from wedgeline.registry.frame_sets.pauses import apply_doubt_marker, pause_before_duplicates
 from wedgeline.registry.frame_sets.report_barrier import request_frame_reports
 from wedgeline.registry.frame_sets.sessions import ActiveSession, Sessions
 from wedgeline.registry.model.frame_set import FrameSet, Rows, parse_rows, select_rows, sort_unique_rows
@@ -215,7 +215,8 @@ class Sealer:
         if rows is None or elapsed < SECOND_COPY_TIMEOUT or session.series in self._adoptable_frames:
             return
         if frames := self.find_blocking_frames(session) & bitmaps.convert_to_bitmap(rows["number"]):
-            self._state.save_frames(session.frame_set, session.series.origin, select_rows(rows, frames), [])
+            pause_before_duplicates(self._state, session.frame_set, rows := select_rows(rows, frames))
+            self._state.save_frames(session.frame_set, session.series.origin, rows, [])
             self._state.batches.end_group()
 
     def list_unanswered_receivers(self, session: ActiveSession) -> list[Receiver]:
@@ -317,7 +318,8 @@ class Sealer:
             frames = bitmaps.convert_to_bitmap(rows["number"]) & adoptable_frames
             if frames and self._check_doubt_marker(series):
                 frame_set = self._state.frame_sets[series.collection_id]
-                self._state.save_frames(frame_set, series.origin, select_rows(rows, frames), [])
+                pause_before_duplicates(self._state, frame_set, adopted_rows := select_rows(rows, frames))
+                self._state.save_frames(frame_set, series.origin, adopted_rows, [])
                 self._state.batches.end_group()
                 bitmaps.remove_numbers(self._adoptable_frames, series, frames)
             if series in self._restorable_frames:

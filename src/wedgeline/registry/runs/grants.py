@@ -25,8 +25,8 @@ from msgspec.structs import replace
 from wedgeline.errors import InvalidRequestError, RunNotFoundError
 from wedgeline.formats.series_finish import SeriesFinish
 from wedgeline.protocol import control
-from wedgeline.protocol.duplicates import DUPLICATE_REASON
-from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT, MAX_TEXT_LENGTH
+from wedgeline.protocol.limits import MAX_ATTACHMENT_COUNT
+from wedgeline.protocol.pause_reasons import join_reasons
 from wedgeline.protocol.placement import Partition
 from wedgeline.registry.frame_sets.pauses import store_pause
 from wedgeline.registry.frame_sets.sessions import Sessions
@@ -160,12 +160,11 @@ class GrantIssuer:
         state, name = self._state, self._find_unused_name(creation)
         info = self._run_requests.add_runs(replace(creation, name=name), primaries)
         frame_set = state.frame_sets[record.frame_set_id]
-        pause_reason = state.runs[info.run_id].acquisition_facts.initial_pause_reason
-        if earlier_run := self._acquisitions.add_run(state.runs[info.run_id], record.client_id):
-            pause_reason = pause_reason or DUPLICATE_REASON.format(earlier_run.info.name)
+        initial_reason = state.runs[info.run_id].acquisition_facts.initial_pause_reason
+        pause_reason = join_reasons(filter(None, [self._acquisitions.add_run(state.runs[info.run_id]), initial_reason]))
         for run in state.list_runs(frame_set):
             if pause_reason:
-                store_pause(state, run, True, pause_reason[:MAX_TEXT_LENGTH])
+                store_pause(state, run, True, pause_reason)
             if name != creation.name or run.record.descriptor is None:
                 run.record.needs_descriptor = True
                 state.undescribed_run_ids.add(run.run_id)
