@@ -17,6 +17,7 @@ import wedgeline
 from tests.faults import test_archive
 from tests.support import WEDGELINE_COMMAND, run_cli, wait_until
 from tests.support.etcd import EtcdMembers
+from wedgeline.archive.destination import UNCONFIRMED_NAME
 
 archive, client, start_archiver = test_archive.archive, test_archive.client, test_archive.start_archiver
 
@@ -129,6 +130,7 @@ def test_shift_with_gaps_absent_workers_a_recovery_and_a_reprocess(cluster, clie
             run.wait_until_complete(timeout=120)
             wait_until(lambda run=run: run.get_status().is_archived, description=f"is_archived of {run.name}")
     assert len(client.list_runs()) == RUN_COUNT + 1
+    (archive / UNCONFIRMED_NAME).unlink()
     wait_until(lambda: not client.get_status().problems)
     for run in client.list_runs():
         run_index = 3 if run.name == "again" else int(run.name.removeprefix("run-"))

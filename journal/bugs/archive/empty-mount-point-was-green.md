@@ -13,4 +13,4 @@ Refusing to release was rejected too, because it would stop acquisition on a rig
 **Cost.** One `rm` for an archive in a fresh local directory. A mount point with files gets no warning: it has the inputs of every healthy archive on a local disk, so a mark would cover all of those.
 At first, one with empty subdirectories got none either, which a second reader (a model) noticed. A setup script's `mkdir -p` creates those without the mount, so they now count as empty.
 
-**Tests.** `test_new_archive_in_an_empty_local_directory_is_unconfirmed`, and `test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved`.
+**Tests.** `test_new_archive_in_a_local_directory_is_unconfirmed`, and `test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved`.

@@ -6,4 +6,4 @@
 
 **Fix.** The file counts as removed only if the marker is beside it, and both are read through one descriptor. The test now expects the warning to last, and removes the file.
 
-**Tests.** That test, and `test_new_archive_in_an_empty_local_directory_is_unconfirmed`.
+**Tests.** That test, and `test_new_archive_in_a_local_directory_is_unconfirmed`.

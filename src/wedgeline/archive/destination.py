@@ -24,11 +24,11 @@ from wedgeline.protocol import control
 from wedgeline.storage.disk_reader import DiskReader
 from wedgeline.storage.fenced_file import Staging, name_path_in_errors, update_file
 from wedgeline.storage.files import open_descriptor
-from wedgeline.storage.mounts import describe_missing_mount, find_mount_point, find_possible_mount_point
+from wedgeline.storage.mounts import describe_missing_mount, find_local_parent_mount, find_mount_point
 
 DESCRIPTION_PATTERN = "*/*_run.json"
 UNMOUNTED_HINT = "mount the archive, or, if it is gone for good, run `wedgeline archive DIR --forget` and start again"
-UNCONFIRMED_NAME = ".wedgeline-unconfirmed"  # This file names the possible mount point in which the archive began.
+UNCONFIRMED_NAME = ".wedgeline-unconfirmed"  # This file names the local file system on which the archive began.
 
 logger = logging.getLogger(__name__)
 
@@ -70,10 +70,9 @@ def open_archive(
         if reply.expects_runs and not any(directory.glob(DESCRIPTION_PATTERN)):
             raise StorageError(f"{directory} lacks the runs that were archived there; {UNMOUNTED_HINT}")
         with name_path_in_errors("create", directory):
-            possible_mount_point = find_possible_mount_point(directory)
             create_directory(directory)
-            if possible_mount_point:
-                (directory / UNCONFIRMED_NAME).write_bytes(bytes(possible_mount_point))
+            if local_mount_point := find_local_parent_mount(directory):
+                (directory / UNCONFIRMED_NAME).write_bytes(bytes(local_mount_point))
         check_file_system(directory)
         _create_marker(directory)
 
@@ -151,7 +150,7 @@ class Destination:
         return marker_id
 
     def describe_unconfirmed_mount(self) -> str | None:
-        """Return why the archive may be in an empty mount point, or an empty string if that is ruled out.
+        """Return why the archive may be below an unmounted mount point, or an empty string if that is ruled out.
 
         Return None if the path does not lead to the archive now. With one descriptor, no mount comes between the reads.
         """
@@ -168,9 +167,9 @@ class Destination:
         except OSError as error:
             return f"it is unknown whether the archive is mounted: {error}"
         return (
-            f"the archive began in {mount_point}, a directory without files on a local disk of {os.uname().nodename}. "
-            "If that is a mount point, released frames have their only copy below it: stop the archiver, and move the "
-            f"files to the mount. Then, or if the disk is the right one, remove {self.path / UNCONFIRMED_NAME}"
+            f"the archive began in a directory of the local file system {mount_point} of {os.uname().nodename}, which "
+            f"gets the only copy of released frames. If that is the right disk, remove {self.path / UNCONFIRMED_NAME}. "
+            "If a mount is missing, first stop the archiver, and move the files to that mount"
         )
 
     def find_marker_conflict(self) -> str:

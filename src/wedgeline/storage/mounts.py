@@ -27,21 +27,15 @@ def describe_missing_mount(path: Path) -> str | None:
     return None
 
 
-def find_possible_mount_point(path: Path) -> Path | None:
-    """Return the nearest existing ancestor of `path`, or `path`, if that is on a local disk and has no file below it.
+def find_local_parent_mount(path: Path) -> Path | None:
+    """Return the mount point of the local file system that has `path` as a plain directory, or would get it as one.
 
-    Nothing tells such a directory from a mount point that no configuration names, and that is not mounted yet.
+    Nothing tells whether `path` or one of its ancestors there is a mount point that no configuration names, and that is
+    not mounted yet. Return None if `path` is itself a mount point, or is on a shared file system.
     """
-    real_path = Path(os.path.realpath(path))
-    directory = next(ancestor for ancestor in (real_path, *real_path.parents) if ancestor.is_dir())
-    mount_point = find_mount_point(directory)
+    mount_point = find_mount_point(path)
     is_shared = _read_mount_table(MOUNTS_PATH).get(mount_point, b"").startswith(SHARED_FILE_SYSTEM_TYPES)
-    if is_shared or directory == mount_point:
-        return None
-    has_files = any(
-        file_names for _, _, file_names in os.walk(directory)
-    )  # `mkdir -p` also succeeds without the mount.
-    return None if has_files else directory
+    return None if is_shared or mount_point == Path(os.path.realpath(path)) else mount_point
 
 
 def _iter_configured_mounts() -> Iterator[tuple[Path, Path]]:

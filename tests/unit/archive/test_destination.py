@@ -81,37 +81,29 @@ def test_start_tests_the_hard_links_of_the_file_system(tmp_path, monkeypatch, ca
     ("mount_table", "file_names", "is_unconfirmed"),
     [
         ("", [], True),
-        ("", ["other"], False),
+        ("", ["NOT_MOUNTED"], True),
         ("", ["raw/", "processed/", "processed/logs/"], True),
-        ("", ["raw/", "raw/other"], False),
-        ("/dev/sdb {0}/empty xfs", [], False),
+        ("", ["beamtime/", "beamtime/notes.txt"], True),
+        ("tmpfs {0}/local tmpfs", [], True),  # An automounter creates its mount points only when it mounts.
+        ("/dev/sdb {0}/local/beamtime xfs", ["beamtime/"], False),
         ("server:/data {0} nfs4", [], False),
     ],
 )
-def test_new_archive_in_an_empty_local_directory_is_unconfirmed(mount_point, mount_table, file_names, is_unconfirmed):
+def test_new_archive_in_a_local_directory_is_unconfirmed(mount_point, mount_table, file_names, is_unconfirmed):
     mounts.MOUNTS_PATH.write_text(mount_table.format(mount_point.parent))
-    (parent := mount_point.with_name("empty")).mkdir()
+    (parent := mount_point.with_name("local")).mkdir()
     for name in file_names:
         (parent / name).mkdir() if name.endswith("/") else (parent / name).touch()
     destination = Destination(
         parent / "beamtime", open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
     )
-    assert destination.describe_unconfirmed_mount().startswith(f"the archive began in {parent},") == is_unconfirmed
+    assert destination.describe_unconfirmed_mount().startswith("the archive began in ") == is_unconfirmed
     unmounted_path = destination.path.rename(parent / "unmounted")
     destination.path.mkdir()
     assert destination.describe_unconfirmed_mount() is None
     unmounted_path.rename(destination.path)
     (destination.path / UNCONFIRMED_NAME).unlink(missing_ok=True)
     assert destination.describe_unconfirmed_mount() == ""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file makes a mount point pass for a local archive")
-def test_new_archive_on_a_mount_point_that_holds_a_file_is_unconfirmed(mount_point):
-    mounts.MOUNTS_PATH.write_text("")
-    (parent := mount_point.with_name("unmounted")).mkdir()
-    (parent / "NOT_MOUNTED").touch()
-    marker_id = open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
-    assert Destination(parent / "beamtime", marker_id).describe_unconfirmed_mount()
 
 
 def test_job_notices_that_the_path_leads_to_a_copy(tmp_path):
