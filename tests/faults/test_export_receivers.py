@@ -142,3 +142,40 @@ def test_disk_that_a_receiver_had_before_its_replacement_is_named(create_cluster
     cluster.start_node("receiver-1")
     (problem,) = export_cluster(cluster.config, tmp_path, job_count=1).problems
     assert problem.startswith("receiver-1: its data directory is new or outdated")
+
+
+def test_export_from_outdated_files_on_every_receiver_says_that_later_runs_can_be_lacking(create_cluster, tmp_path):
+    cluster, names = create_cluster(receiver_count=2), ("receiver-0", "receiver-1")
+
+    def move_directories(move_directory):
+        for name in names:
+            cluster.signal_node(name, signal.SIGKILL)
+        for name in names:
+            move_directory(cluster.directory / name, cluster.directory / f"outdated-{name}")
+            cluster.start_node(name)
+
+    def unmount_disk(path, outdated_path):
+        shutil.rmtree(path)
+        outdated_path.rename(path)
+
+    with wedgeline.connect(cluster.config_path) as client:
+        run_cli("registry", "dump", tmp_path / "old.dump", cluster=cluster)
+        create_run(client, "early", range(4))
+        move_directories(shutil.copytree)
+        create_run(client, "late", range(4))
+        run_cli("registry", "dump", tmp_path / "new.dump", cluster=cluster)
+    destroy_registry(cluster)
+    move_directories(unmount_disk)
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+
+    def run_export(*options, expected_status=0):
+        arguments = "export", "cluster", tmp_path / "export", "--jobs", 1, *options
+        return run_cli(*arguments, cluster=cluster, expected_status=expected_status)
+
+    for options in ((), ("--dump", tmp_path / "old.dump")):
+        result = run_export(*options)
+        assert "the newest run that was found is early, created 2" in result.stdout
+        assert "nothing confirms that the receivers are on the disks" in result.stderr
+    result = run_export("--dump", tmp_path / "new.dump", expected_status=3)
+    assert ("late: 0 of 4 frames" in result.stdout, "nothing confirms" in result.stderr) == (True, False)

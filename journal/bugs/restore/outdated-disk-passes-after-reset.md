@@ -14,3 +14,5 @@ disks from the newest list. The export names a directory that has another cluste
 every export. With a dump, the export lists the saved frames that they lack, and exits with 3. The purge frees only the outdated files, so the hidden disks keep their records.
 
 **Tests.** `test_outdated_files_below_a_mount_point_do_not_pass_for_the_disk`, `test_disk_that_a_receiver_had_before_its_replacement_is_named`.
+
+That remainder is [now marked](outdated-files-on-every-receiver.md).

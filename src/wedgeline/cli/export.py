@@ -1,6 +1,7 @@
 """`wedgeline export`."""
 
 import shlex
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -23,7 +24,7 @@ from wedgeline.cli.common import (
 from wedgeline.cli.partition import parse_partition
 from wedgeline.cli.progress import show_progress
 from wedgeline.cli.source import ArchiveDirectory, GroupKeys, open_source
-from wedgeline.cli.terminal import escape_text, print_diagnostic
+from wedgeline.cli.terminal import escape_text, format_time, print_diagnostic
 from wedgeline.cluster_export.report import ClusterExport
 from wedgeline.config import load_config
 from wedgeline.formats.json_checksum import encode_with_checksum
@@ -227,6 +228,8 @@ def write_cluster(
         print_json(export)
     else:
         _print_cluster_export(export, directory)
+    for warning in export.warnings:
+        print_diagnostic(f"warning: {escape_text(warning)}")
     for problem in export.problems:
         print_diagnostic(f"error: {escape_text(problem)}")
     if export.problems:
@@ -260,6 +263,11 @@ def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
     written_size = format_size(sum(run.written_bytes for run in export.runs))
     runs = format_count(len(export.runs), "run")
     print(f"exported {runs} of registry {', '.join(export.registry_ids)}, and wrote {written_size}")
+    if newest := max((run for run in export.runs if not run.is_unnamed), key=attrgetter("creation_time"), default=None):
+        print(
+            f"the newest run that was found is {newest.name}, created {format_time(newest.creation_time)}; if there "
+            "were later ones, mount every disk, restart its receiver, and repeat the command"
+        )
     if export.unassigned_object_count:
         objects = format_count(export.unassigned_object_count, "object")
         print(f"the files unassigned-*.tar keep {objects} that only the registry could name, such as results")

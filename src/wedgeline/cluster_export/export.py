@@ -110,8 +110,29 @@ def export_cluster(
             _RegistryExporter(source, pool, root, own_dump, report, may_return).export_runs(directories[each_id])
             source.list_registries()  # A disk that has failed meanwhile can have made its frames look corrupt.
         problems |= source.problems
+        if warning := _describe_unconfirmed_disks(survey, each_id, report.runs, own_dump):
+            report.warnings.append(warning)
     report.problems = list(problems)
     return report
+
+
+def _describe_unconfirmed_disks(
+    survey: Survey, registry_id: str, runs: Sequence[RunExport], dump: DumpReader | None
+) -> str | None:
+    """Return a warning, unless `dump` has the newest of the `runs` of `registry_id`.
+
+    The receivers confirm each other's disks. But if all of them are on outdated files, they are byte for byte a healthy
+    cluster of an earlier day. Only a dump that is at least as new as those files can contradict them.
+    """
+    newest_time = max((run.creation_time for run in runs if run.registry_id == registry_id), default=0.0)
+    if dump and any(descriptor.creation_time >= newest_time for descriptor in dump.list_descriptors()):
+        return None
+    mount_points = sorted({path for reply in survey.replies.values() for path in (reply.disks or {}).values()})
+    return (
+        f"{'the dump lacks the newest run, so nothing' if dump else 'without a dump, nothing'} confirms that the "
+        f"receivers are on the disks that registry {registry_id} used last. They were read on the file systems "
+        f"{', '.join(mount_points)}. If a disk is not mounted over outdated files, later runs can be lacking"
+    )
 
 
 def _find_running_registries(config: ClusterConfig) -> set[str | None]:
@@ -430,6 +451,7 @@ class _RegistryExporter:
                 name=descriptor.name,
                 registry_id=self.source.registry_id,
                 directory=bytes(directory.path).decode(errors="replace"),
+                creation_time=descriptor.creation_time,
                 frame_count=manifest.frame_count,
                 is_frame_count_uncertain=manifest.is_frame_count_uncertain,
                 exported_frame_count=len(derived.frames - derived.corrupt_frames),

@@ -12,6 +12,7 @@ class RunExport(msgspec.Struct, kw_only=True):
     name: str
     registry_id: str
     directory: str
+    creation_time: float  # The time is in seconds since 1970, and is 0 if `is_unnamed`.
     frame_count: int
     is_frame_count_uncertain: bool
     exported_frame_count: int
@@ -40,6 +41,7 @@ class ClusterExport(msgspec.Struct, kw_only=True):
     runs: list[RunExport] = []
     unassigned_object_count: int = 0
     problems: list[str] = []  # Each can be the cause of frames that are lacking without a gap that shows it.
+    warnings: list[str] = []  # Each says why runs can be lacking although every receiver and disk has answered.
 
     @property
     def has_omissions(self) -> bool:

@@ -168,20 +168,6 @@ def test_outdated_files_below_a_mount_point_do_not_pass_for_the_disk(harness, or
     assert get_status(harness.create_client()).health == Health.OK
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no receiver remembers the right disks")
-def test_outdated_files_on_every_receiver_do_not_pass_for_the_disks(harness):
-    harness.advance_time(1)
-    outdated_states = [(each.mount_point, each.known_disks, each.known_receivers) for each in harness.receivers]
-    for receiver in harness.receivers:
-        receiver.mount_point = "/nvme0/data"
-        receiver.start()
-    harness.advance_time(1)
-    for receiver, outdated_state in zip(harness.receivers, outdated_states, strict=True):
-        receiver.mount_point, receiver.known_disks, receiver.known_receivers = outdated_state
-    admin = reset_registry(harness)
-    assert any(list_refusals(harness)) or get_status(admin).health != Health.OK
-
-
 def test_outdated_list_of_a_receiver_that_was_down_refuses_no_replaced_disk(harness):
     harness.advance_time(1)
     harness.receivers[0].stop()
