@@ -176,6 +176,8 @@ def test_export_from_outdated_files_on_every_receiver_says_that_later_runs_can_b
     for options in ((), ("--dump", tmp_path / "old.dump")):
         result = run_export(*options)
         assert "the newest run that was found is early, created 2" in result.stdout
+        assert "no dump or archive confirms 4 frames" in result.stdout
         assert "nothing confirms that the receivers are on the disks" in result.stderr
     result = run_export("--dump", tmp_path / "new.dump", expected_status=3)
     assert ("late: 0 of 4 frames" in result.stdout, "nothing confirms" in result.stderr) == (True, False)
+    assert "no dump or archive confirms" not in result.stdout

@@ -265,7 +265,7 @@ def test_lost_added_metadata_is_named(client, tmp_path, name):
         ({}, 0, ["frames 1 stay excluded"]),
         ({"migration_warnings": ["no checksum"]}, 1, ["its migration reported: no checksum"]),
         ({"confirmed_frames": []}, 1, ["its registry was lost"]),
-        ({"confirmed_frames": [], "status_positions": POSITIONS}, 1, []),
+        ({"confirmed_frames": [], "status_positions": POSITIONS}, 1, ["its registry was lost"]),
         ({"confirmed_frames": [], "status_positions": POSITIONS, "is_frame_count_uncertain": True}, 1, ["was lost"]),
     ],
 )

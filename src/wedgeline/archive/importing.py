@@ -106,10 +106,10 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
 def _iter_doubts(manifest: Manifest) -> Iterator[str]:
     """Yield what the directory could not know, and the new run may therefore have wrong."""
     yield from (f"its migration reported: {text}" for text in manifest.migration_warnings or ())
+    if manifest.is_recovered:  # No dump or archive can show that nothing has changed since it was written.
+        yield "its registry was lost, so it lacks any pause, exclusion or label that no dump or archive had; check it"
     if manifest.descriptor.processor is None:
         return
-    if manifest.is_recovered and (manifest.is_frame_count_uncertain or not manifest.status_positions):
-        yield "its registry was lost, so it lacks any pause or exclusion that no dump or archive had; check the run"
     exclusions = (
         gap for gap in manifest.excluded_frames if gap.reason not in (control.NON_HIT_REASON, DISCARDED_REASON)
     )

@@ -30,7 +30,7 @@ from wedgeline.config import load_config
 from wedgeline.formats.json_checksum import encode_with_checksum
 from wedgeline.formats.result_file import ResultFormat, get_index_path
 from wedgeline.formats.run_knowledge import group_gaps
-from wedgeline.protocol.gaps import format_gaps, format_intervals, list_unexcluded_gaps
+from wedgeline.protocol.gaps import format_gaps, format_intervals, get_interval_numbers, list_unexcluded_gaps
 from wedgeline.protocol.records import format_numbers
 from wedgeline.units import format_count, format_size
 
@@ -268,6 +268,9 @@ def _print_cluster_export(export: ClusterExport, directory: Path) -> None:
             f"the newest run that was found is {newest.name}, created {format_time(newest.creation_time)}; if there "
             "were later ones, mount every disk, restart its receiver, and repeat the command"
         )
+    if count := sum(len(get_interval_numbers(run.unconfirmed_frames)) for run in export.runs):
+        print(f"no dump or archive confirms {format_count(count, 'frame')}, so the only stored version was taken")
+    print("a deletion, pause, exclusion, label or corrected count that no dump or archive has is lacking")
     if export.unassigned_object_count:
         objects = format_count(export.unassigned_object_count, "object")
         print(f"the files unassigned-*.tar keep {objects} that only the registry could name, such as results")

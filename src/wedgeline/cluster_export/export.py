@@ -446,6 +446,7 @@ class _RegistryExporter:
 
         manifest = directory.update_manifest(merge_manifest)
         derived = directory.regenerate_derived_files(history)
+        exported_frames = derived.frames - derived.corrupt_frames
         self.report.runs.append(
             RunExport(
                 name=descriptor.name,
@@ -454,12 +455,15 @@ class _RegistryExporter:
                 creation_time=descriptor.creation_time,
                 frame_count=manifest.frame_count,
                 is_frame_count_uncertain=manifest.is_frame_count_uncertain,
-                exported_frame_count=len(derived.frames - derived.corrupt_frames),
+                exported_frame_count=len(exported_frames),
                 written_bytes=found.written_bytes,
                 result_count=len(found.result_wedges),
                 gaps=derived.master.gaps,
                 excluded_frames=manifest.excluded_frames,
                 conflicting_frames=list_intervals(found.conflicting_frames),
+                unconfirmed_frames=list_intervals(
+                    exported_frames - get_interval_numbers(manifest.confirmed_frames or ())
+                ),
                 lost_attachments=lost_attachments,
                 lost_wedges=list_intervals(get_interval_numbers(manifest.accepted_wedges) - found.result_wedges),
                 lost_metadata_frames=manifest.lost_metadata_frames or [],

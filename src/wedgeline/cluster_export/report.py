@@ -21,6 +21,8 @@ class RunExport(msgspec.Struct, kw_only=True):
     gaps: list[Gap]  # The frames below `frame_count` that the directory lacks, except the discarded ones.
     excluded_frames: list[Gap]
     conflicting_frames: list[tuple[int, int]]  # They have a version in a directory `RUN.version-N`.
+    # No dump or archive has the checksums of these exported frames, so it is unknown whether they were acknowledged.
+    unconfirmed_frames: list[tuple[int, int]]
     lost_attachments: list[str]
     lost_wedges: list[tuple[int, int]]  # Their accepted results are in neither the directory nor the receivers.
     # Added metadata of these frames is lost, or is omitted because two calls contradict each other.
