@@ -26,6 +26,7 @@ import numpy as np
 import wedgeline
 from benchmarks.harness import start_cluster
 from benchmarks.scale.nodes import get_leader
+from wedgeline.archive.destination import UNCONFIRMED_NAME
 from wedgeline.synthetic.diffraction import DiffractionModel
 
 COMMAND = [sys.executable, "-m", "wedgeline"]
@@ -146,12 +147,14 @@ def run_shift(
             }
             with run_process_group(build_archiver_command(cluster, archive, 0), log_path):
                 deadline = time.monotonic() + DRAIN_TIMEOUT
+                (archive / UNCONFIRMED_NAME).unlink(missing_ok=True)
                 while client.get_status().problems or not all(
                     run.get_status().is_archived for run in client.list_runs()
                 ):
                     assert time.monotonic() < deadline, client.get_status().findings
                     time.sleep(1)
-        figures["injected_errors"] = log_path.read_text(errors="replace").count("(INJECTED)")
+        log = log_path.read_text(errors="replace")
+        figures |= {"injected_errors": log.count("(INJECTED)"), "failed_jobs": log.count('"event":"failed"')}
         figures |= {"frames": run_count * frame_count, "kills": kill_counts}
         print(json.dumps(figures | verify_archive(archive, images, frame_count)))
 

@@ -13,6 +13,8 @@ from typing import BinaryIO
 
 import xxhash
 
+from wedgeline.formats.read_errors import open_retrying_file
+
 MAGIC = b"WDGLSUM1"
 FOOTER = struct.Struct("<QQ8s")  # The size of the bounds in bytes, the checksum, and `MAGIC`.
 RANGE_BOUNDS = struct.Struct("<QQ")
@@ -57,7 +59,7 @@ def read_covered_size(file: BinaryIO) -> int:
 
 
 def verify_checksum(path: Path) -> ChecksumState:
-    with path.open("rb") as file:
+    with open_retrying_file(path) as file:
         footer_offset, bounds_size, checksum, magic = _read_footer(file)
         if magic != MAGIC:
             return ChecksumState.ABSENT

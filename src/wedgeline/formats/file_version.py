@@ -4,6 +4,7 @@ import contextlib
 from pathlib import Path
 
 from wedgeline.errors import PreconditionError
+from wedgeline.formats.read_errors import open_retrying_file
 
 HDF5_SIGNATURE = b"\x89HDF\r\n\x1a\n"  # The version follows it.
 PRESENT_SUPERBLOCK_VERSION = 3
@@ -15,7 +16,7 @@ def _read_superblock_version(path: Path) -> int | None:
     if not path.is_file():
         return None
     try:
-        with path.open("rb", buffering=0) as file:
+        with open_retrying_file(path, is_buffered=False) as file:
             head = file.read(len(HDF5_SIGNATURE) + 1)
     except FileNotFoundError:
         return None

@@ -12,6 +12,7 @@ import io
 import os
 import struct
 from collections.abc import Callable, Container, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO, Generic, TypeVar
 
@@ -20,6 +21,7 @@ import xxhash
 
 from wedgeline.formats.file_checksum import read_covered_size
 from wedgeline.formats.fletcher32 import FLETCHER32, compute_fletcher32
+from wedgeline.formats.read_errors import open_retrying_file, retry_read
 from wedgeline.protocol.records import Row, compute_checksum
 
 MAGIC = b"WDGLMAP1"
@@ -42,7 +44,7 @@ class FrameMap(msgspec.Struct, Generic[_Frames], frozen=True, array_like=True):
 
 
 def read_cached_ranges(descriptor: int, ranges: Sequence[range]) -> list[memoryview]:
-    return [memoryview(os.pread(descriptor, len(each), each.start)) for each in ranges]
+    return [memoryview(retry_read(partial(os.pread, descriptor, len(each), each.start))) for each in ranges]
 
 
 def iter_intact_parts(
@@ -104,7 +106,7 @@ def append_frame_map(file: BinaryIO, frame_map: FrameMap[list[MappedFrame]]) -> 
 
 def read_frame_map(path: Path, map_type: type[FrameMap[_Frames]]) -> FrameMap[_Frames] | None:
     """Return None if the map is absent or damaged. With `FrameMap[msgspec.Raw]`, the frames are not decoded."""
-    with path.open("rb") as file:
+    with open_retrying_file(path) as file:
         if (footer_offset := read_covered_size(file) - FOOTER.size) < 0:
             return None
         file.seek(footer_offset)

@@ -35,10 +35,15 @@ def read_stamp(path: Path) -> int | None:
 def _read_stamp(path: Path) -> int | None:
     try:
         with path.open("rb", buffering=0) as file:
-            file.seek(max(0, file.seek(0, os.SEEK_END) - TAIL_SIZE))
-            magic, source_checksum = STAMP.unpack(file.read(STAMP.size).ljust(STAMP.size))
+            return read_file_stamp(file)
     except FileNotFoundError:
         return None
+
+
+def read_file_stamp(file: BinaryIO) -> int | None:
+    """Return the source checksum of the open link file `file`, or None if it is any other file."""
+    file.seek(max(0, file.seek(0, os.SEEK_END) - TAIL_SIZE))
+    magic, source_checksum = STAMP.unpack(file.read(STAMP.size).ljust(STAMP.size))
     return int(source_checksum) if magic == MAGIC else None
 
 

@@ -59,6 +59,7 @@ from wedgeline.formats.frame_metadata import (
     write_metadata,
 )
 from wedgeline.formats.hdf5 import create_group, escape_name, h5py, read_field, write_attributes, write_field
+from wedgeline.formats.link_stamp import read_file_stamp
 from wedgeline.formats.nxmx import (
     Channel,
     create_entry_file,
@@ -67,6 +68,7 @@ from wedgeline.formats.nxmx import (
     write_entry,
     write_times,
 )
+from wedgeline.formats.read_errors import open_retrying_file
 from wedgeline.formats.stream_v2 import ImageMessage, StartMessage, parse_image
 from wedgeline.protocol.records import ROW, ROW_FIELDS, Row, compute_checksum
 
@@ -309,7 +311,7 @@ def read_contents(path: Path) -> WedgeContents | None:
     try:
         if verify_checksum(path) is not ChecksumState.VALID:
             return None
-        with open_wedge_file(path) as file:
+        with _open_with_retries(path) as file:
             return _read_contents(file)
     except CORRUPTION_ERRORS:
         return None
@@ -356,7 +358,7 @@ def read_stubs(path: Path) -> list[FrameStub]:
         if frame_map := _read_map_if_damaged(path, verify_checksum(path)):
             return list(_decode_stubs(frame_map.encoded_stubs).values())
         if is_present_format(path):
-            with open_wedge_file(path) as file:
+            with _open_with_retries(path) as file:
                 return list(read_file_stubs(file).values())
     return []
 
@@ -414,7 +416,7 @@ def _locate_frames(path: Path, reads_contents: bool) -> _LocatedFrames:
         return _LocatedFrames(path, frame_map.frames)
     if not is_present_format(path):
         return _LocatedFrames(path, [])
-    with open_wedge_file(path) as file:
+    with _open_with_retries(path) as file:
         if reads_contents and state is ChecksumState.VALID:
             with contextlib.suppress(*CORRUPTION_ERRORS):
                 contents = _read_contents(file)
@@ -422,12 +424,23 @@ def _locate_frames(path: Path, reads_contents: bool) -> _LocatedFrames:
         first_frame = contents.first_frame if contents else int(file[FRAMES_PATH].attrs["first_frame"])
         cut_offsets = read_field(file, f"{FRAMES_PATH}/chunk_offsets", np.dtype("<u4"))
         layout = FrameLayout(file, cut_offsets.shape[-1])
+        record_path = path if file.driver == "fileobj" else layout.path
     frames = layout.map_frames(index, cut_offsets.tolist(), first_frame)
-    return _LocatedFrames(layout.path, frames, layout.image_offsets, contents)
+    return _LocatedFrames(record_path, frames, layout.image_offsets, contents)
 
 
-def open_wedge_file(path: Path) -> h5py.File:
+def open_wedge_file(path: Path | BinaryIO) -> h5py.File:
     return h5py.File(path, "r", rdcc_nbytes=0, locking=False)
+
+
+@contextlib.contextmanager
+def _open_with_retries(path: Path) -> Iterator[h5py.File]:
+    """HDF5 repeats no read that fails, so it reads through a file object. To follow a link file, it needs the path."""
+    with (
+        open_retrying_file(path, is_buffered=False) as file_object,
+        open_wedge_file(file_object if read_file_stamp(file_object) is None else path) as file,
+    ):
+        yield file
 
 
 def _read_contents(file: h5py.File) -> WedgeContents:

@@ -5,10 +5,12 @@ import errno
 import mmap
 import os
 from collections.abc import Iterable, Iterator, Sequence, Sized
+from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
 from wedgeline.errors import StorageError
+from wedgeline.formats.read_errors import retry_read
 from wedgeline.storage.files import allocate_buffer, get_read_buffer_size, open_descriptor, read_range, sync_file
 
 BUFFER_SIZE = 16 << 20
@@ -97,6 +99,7 @@ class DiskReader:
             self._buffer = _allocate_huge_pages(sum(sizes))
         views, position = [], 0
         for byte_range, size in zip(ranges, sizes, strict=True):
-            views.append(read_range(self._descriptor, byte_range.start, len(byte_range), self._buffer[position:]))
+            arguments = self._descriptor, byte_range.start, len(byte_range), self._buffer[position:]
+            views.append(retry_read(partial(read_range, *arguments)))
             position += size
         return views

@@ -126,7 +126,7 @@ class _FaultyFile(io.FileIO):
 
 
 class _ReadingHdf5:
-    """HDF5 makes its own system calls to read a file, so only its first read can fail here."""
+    """HDF5 makes its own system calls to read a file by its path, so only its first read can fail here."""
 
     def __init__(self, faults, h5py):
         self._faults, self._h5py = faults, h5py
@@ -135,5 +135,6 @@ class _ReadingHdf5:
         return getattr(self._h5py, name)
 
     def File(self, path, *arguments, **options):
-        self._faults.check_call("read", str(path))
+        if isinstance(path, Path):
+            self._faults.check_call("read", str(path))
         return self._h5py.File(path, *arguments, **options)

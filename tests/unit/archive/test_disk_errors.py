@@ -7,9 +7,12 @@ archived in any case, and once the fault has ended, so is the first.
 import contextlib
 import errno
 import hashlib
+import itertools
 import json
+import operator
 import os
 import shutil
+from functools import partial
 from unittest.mock import Mock
 
 import h5py
@@ -23,6 +26,7 @@ from tests.unit.registry import harness as harness_module
 from tests.unit.registry.test_added_metadata import add_values
 from wedgeline.archive import jobs
 from wedgeline.archive.destination import Destination, open_archive
+from wedgeline.audit.export_audit import read_back_file
 from wedgeline.errors import WedgelineError
 from wedgeline.formats import wedge_file
 from wedgeline.formats.export_layout import ExportLayout
@@ -189,3 +193,37 @@ def test_read_error_in_the_stubs_does_not_get_their_file_replaced(tmp_path, monk
         add_frames(directory, [2])
     wedge = directory.read_wedge(0)
     assert (list(wedge.frames), list(wedge.stub_frames)) == ([0, 2], [1])
+
+
+def fail_reads(monkeypatch, directory, fails_read):
+    """Each read below `directory` fails if `fails_read` is true for its index. Return the counter of the reads."""
+    faults, indexes = DiskFaults(monkeypatch), itertools.count()
+
+    def check_call(operation, path):
+        if operation == "read" and path.startswith(str(directory)) and fails_read(next(indexes)):
+            raise OSError(errno.EIO, "Input/output error")
+
+    faults.watch_directory(directory)
+    faults.check_call = check_call
+    return indexes
+
+
+def test_wedge_is_written_at_the_first_attempt_although_every_second_read_fails(tmp_path, monkeypatch):
+    directory = create_directory(tmp_path / "Ångström")
+    fail_reads(monkeypatch, directory.path, lambda index: index % 2)
+    add_frames(directory, range(WEDGE_SIZE))
+    assert list(directory.iter_frames(0)) == [(number, create_frame(number)) for number in range(WEDGE_SIZE)]
+
+
+def test_lasting_error_in_any_read_of_a_wedge_file_fails_its_verification(tmp_path, monkeypatch):
+    add_frames(directory := create_directory(tmp_path / "run"), range(WEDGE_SIZE))
+    path = directory.layout.get_wedge_path(0)
+    with monkeypatch.context() as patch:
+        indexes = fail_reads(patch, tmp_path, lambda index: False)
+        assert len(read_back_file(path)[0]) == WEDGE_SIZE
+    read_count = next(indexes)
+    assert read_count > 30, "HDF5's own reads are not among them"
+    for first_index in range(read_count):
+        with monkeypatch.context() as patch:
+            fail_reads(patch, tmp_path, partial(operator.le, first_index))
+            assert read_back_file(path)[0] == set()
