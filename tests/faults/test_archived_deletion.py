@@ -15,7 +15,9 @@ from tests.faults.test_archive_files import (
 )
 from tests.support import run_cli, wait_until
 from wedgeline.errors import PreconditionError
+from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.link_stamp import read_stamp
+from wedgeline.formats.manifest import read_manifest
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver = test_archive.start_archiver
@@ -80,3 +82,43 @@ def test_frames_that_another_backup_can_replace_stay_listed_as_lost(cluster, cli
     path.unlink()
     path.write_bytes(link_file)
     assert [image[0, 0] for image in run.read_images(range(12))] == list(range(12))
+
+
+@pytest.mark.parametrize("change", ["exclusion", "finish"])
+def test_run_that_shares_its_frames_needs_a_current_manifest(client, archive, start_archiver, change):
+    archiver, original = start_archiver(), client.create_run("original", None, 5)
+    test_archive.send_frames(original, range(5))
+    again = original.reprocess("again", processor="processor")
+    wait_until(lambda: (manifest := read_manifest(ExportLayout(archive / "again", "again"))) and manifest.frame_count)
+    stop_archiver(client, archiver)
+    again.exclude_frames([3], "ice rings") if change == "exclusion" else original.finish()
+    with pytest.raises(PreconditionError, match=r"the frame count, exclusions or pause in .*/again are out of date"):
+        again.delete()
+    start_archiver()
+    wait_until(lambda: test_archive.try_deletion(again))
+    manifest = read_manifest(ExportLayout(archive / "again", "again"))
+    assert (len(manifest.excluded_frames), manifest.is_finished) == (change == "exclusion", change == "finish")
+
+
+def test_no_other_copy_is_a_substitute_for_a_record_file(cluster, client, archive, start_archiver, tmp_path):
+    def find_hits(numbers):
+        return [0] if 0 in numbers else []
+
+    run = test_archive.create_run(client, "run", 10, find_hits=find_hits)
+    run.add_frame_metadata(0, {"delay": [0.5] * 10})
+    again = test_archive.process_run(client, run.reprocess("again"), find_hits)
+    archiver = start_archiver("--keep", "hits")
+    wait_until(lambda: run.get_status().discarded_frame_count == 9)
+    for each in (run, again):
+        wait_until_archived(each)
+    stop_archiver(client, archiver)
+    run_cli("export", "frames", "run", tmp_path / "export", "--jobs", 1, cluster=cluster)
+    run_cli("export", "results", "run", tmp_path / "results.bin", cluster=cluster)
+    names = "attachments/geometry", "frame_metadata", "results", "results.bin"
+    cases = [(path, path) for path in (archive / "run" / f"run_{name}" for name in names)]
+    for path, named_path in (*cases, (archive / "run/data/run_data_000001", archive / "run/run_data_000001.h5")):
+        moved_path = path.rename(archive / "moved")
+        with pytest.raises(PreconditionError, match=f"{named_path} is absent, damaged or out of date; an archiver"):
+            run.delete()
+        moved_path.rename(path)
+    run.delete()

@@ -30,10 +30,11 @@ from wedgeline.client.run_reader import RunReader
 from wedgeline.errors import (
     PreconditionError,
     RunNotFoundError,
+    StorageError,
     UnavailableError,
     WedgelineError,
 )
-from wedgeline.formats.added_metadata_files import read_chunk_payloads
+from wedgeline.formats.added_metadata_files import read_added_metadata, read_chunk_payloads
 from wedgeline.formats.crystfel import InvalidStreamError, parse_stream
 from wedgeline.formats.export_layout import ExportLayout, is_run_directory
 from wedgeline.formats.link_stamp import list_record_paths
@@ -47,7 +48,7 @@ from wedgeline.formats.stream_v2 import START_ATTACHMENT
 from wedgeline.formats.wedge_file import WedgeContents, read_contents, verify_wedge_file
 from wedgeline.jungfrau.calibration_run import get_calibration_run_name, read_intact_calibration
 from wedgeline.protocol import control
-from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import (
     CALIBRATION_ATTACHMENT,
@@ -143,6 +144,17 @@ def _is_stream_part(part: bytes | None, result: bytes) -> bool:
     return part in (chunks, stream.header + chunks)
 
 
+def _has_current_state(manifest: Manifest, status: RunStatus) -> bool:
+    """Return whether `manifest` has the frame count, the exclusions and the pause of `status`."""
+    return (
+        status.frame_count in (None, manifest.frame_count)
+        and (manifest.pause_reason is None) == (status.pause_reason is None)
+        and get_gap_frames(manifest.excluded_frames) == get_gap_frames(status.excluded_frames)
+        and (manifest.is_finished or not status.is_finished)
+        and (manifest.is_frame_count_uncertain == status.is_frame_count_uncertain or not status.is_finished)
+    )
+
+
 class ExportAudit:
     def __init__(self, run: RunReader, timeout: float, map_files: FileMapper) -> None:
         self._reader = run
@@ -191,7 +203,8 @@ class ExportAudit:
             self._require_shared_calibration(exports)
         # The plan is fetched again, because reading the frames can take hours, and a takeover invalidates its id.
         contents = self._plan_deletion()
-        self._require_current_labels(exports)
+        if frames == self._requested_frames:
+            self._require_current_manifest(exports)
         self._require_own_added_metadata(exports)
         self._requested_frames |= decode_bitmap(contents.non_hits)
         self._is_metadata_requested = contents.has_metadata
@@ -277,9 +290,19 @@ class ExportAudit:
         own_locations = (each for each in locations if each.run_id == self._run.run_id and is_mounted(each))
         if not exports.own_generation or (location := next(own_locations, None)) is None:
             return
+        damaged_paths = (
+            [] if location in self._verified_locations else self._list_damaged_frame_files(location, exports)
+        )
+        if path := next(itertools.chain(damaged_paths, self._iter_damaged_objects(location, exports)), None):
+            raise PreconditionError(
+                f"run {self._run.name} is not deleted without --force: {path} is absent, damaged or out of date; an "
+                "archiver writes it again"
+            )
+
+    def _list_damaged_frame_files(self, location: control.FrameLocation, exports: control.ExportList) -> list[Path]:
+        """Check the wedge files, the derived files and the manifest of the run's directory in the present archive."""
         layout, frames = get_layout(location), decode_bitmap(exports.own_frames)
-        if location in self._verified_locations:
-            return
+        locations = [each for each in exports.frame_locations if each.marker_id == location.marker_id]
         listed_frames = lists.exported_frames if (lists := read_frame_lists(layout.master_path)) else BitMap()
         frames |= listed_frames  # The registry forgets a frame once its absence is reported.
         # A hard link to a file of another run needs no read, because the jobs of that run go on checking it.
@@ -295,11 +318,36 @@ class ExportAudit:
         is_earlier = manifest is None or manifest.generation < exports.own_generation
         if is_earlier and (frames - listed_frames or not self._read_current_manifest(location)):
             damaged_paths.append(layout.manifest_directory)
-        if damaged_paths:
-            raise PreconditionError(
-                f"run {self._run.name} is not deleted without --force: {damaged_paths[0]} is absent, damaged or out of "
-                "date; an archiver writes it again"
-            )
+        return damaged_paths
+
+    def _iter_damaged_objects(self, location: control.FrameLocation, exports: control.ExportList) -> Iterator[Path]:
+        """Check the other record files of that directory. What the run has in an earlier archive may stay there.
+
+        The manifest says what the directory must have, so one that an archiver has yet to update is not damaged.
+        """
+        if (manifest := self._read_manifest(location)) is None:
+            return
+        layout, locations = get_layout(location), exports.frame_locations
+        own_locations = [each for each in locations if each.run_id == location.run_id and each.marker_id]
+        for name in self._run.attachments:
+            if not self._verify_attachment(name, own_locations, is_required=False):
+                yield layout.attachment_directory / name
+        try:
+            read_added_metadata(layout, manifest)
+        except StorageError:
+            yield layout.added_metadata_directory
+        results_file = location.directory.join_name(layout.results_path.name)
+        if any(each.path != results_file.path for each in exports.result_files):  # Otherwise the deletion needs them.
+            wedges = get_interval_numbers(manifest.accepted_wedges) - get_interval_numbers(manifest.earlier_wedges)
+            if wedges - self._verify_results(wedges, [results_file], [location], compares_index=False):
+                yield layout.batch_directory
+            elif wedges - self._verify_results(wedges, [results_file], [], compares_index=False):
+                yield layout.results_path
+        if others := [each for each in locations if each not in own_locations]:
+            stubs = get_interval_numbers(manifest.discarded_frames) & decode_bitmap(exports.discarded_frames)
+            stubs = _find_unlinked_frames(stubs, location, others)
+            if absent_stubs := self.verify_stubs(stubs - self.verify_stubs(stubs, own_locations), others):
+                yield layout.get_wedge_path(absent_stubs.min() // location.wedge_size)
 
     def _require_shared_calibration(self, exports: control.ExportList) -> None:
         """Raise if the run names a `calibration_run`, and no directory has that calibration.
@@ -320,18 +368,26 @@ class ExportAudit:
                 "damaged; repeat `wedgeline export frames`, or restore the file from another run of the scan"
             )
 
-    def _require_current_labels(self, exports: control.ExportList) -> None:
-        """Raise if the run has directories, and all have outdated labels, which no job corrects after the deletion."""
-        locations = [location for location in exports.frame_locations if location.run_id == self._run.run_id]
-        labels = {
-            get_layout(location).path: manifest.get_labels()
-            for location in locations
-            if (manifest := self._read_manifest(location)) and manifest.generation
+    def _require_current_manifest(self, exports: control.ExportList) -> None:
+        """Raise if the run has directories, and all have an outdated manifest, which no job corrects afterwards.
+
+        This also covers a run whose frames stay with another run, so that no frame is read from its directories.
+        """
+        manifests = {
+            get_layout(location).path: manifest
+            for location in exports.frame_locations
+            if location.run_id == self._run.run_id and (manifest := self._read_manifest(location))
+            if manifest.generation
         }
-        if labels and self._reader.get_status(0, self._timeout).labels not in labels.values():
+        if not manifests:
+            return
+        status = self._reader.get_status(timeout=self._timeout)
+        labelled_manifests = [each for each in manifests.values() if each.get_labels() == status.labels]
+        if not any(_has_current_state(each, status) for each in labelled_manifests):
+            facts = "frame count, exclusions or pause" if labelled_manifests else "labels"
             raise PreconditionError(
-                f"run {self._run.name} is not deleted without --force: the labels in {next(iter(labels))} are out of "
-                "date; wait for the archiver, or repeat `wedgeline export frames`"
+                f"run {self._run.name} is not deleted without --force: the {facts} in {next(iter(manifests))} are out "
+                "of date; wait for the archiver, or repeat `wedgeline export frames`"
             )
 
     def _require_own_added_metadata(self, exports: control.ExportList) -> None:
@@ -421,15 +477,7 @@ class ExportAudit:
         manifest = self._read_manifest(location)
         if manifest is None or location.run_id != self._run.run_id:
             return manifest
-        status = self._reader.get_status(timeout=self._timeout)
-        is_current = (
-            status.frame_count in (None, manifest.frame_count)
-            and (manifest.pause_reason is None) == (status.pause_reason is None)
-            and get_gap_frames(manifest.excluded_frames) == get_gap_frames(status.excluded_frames)
-            and (manifest.is_finished or not status.is_finished)
-            and (manifest.is_frame_count_uncertain == status.is_frame_count_uncertain or not status.is_finished)
-        )
-        return manifest if is_current else None
+        return manifest if _has_current_state(manifest, self._reader.get_status(timeout=self._timeout)) else None
 
     def _select_derived_frames(self, frames: BitMap, location: control.FrameLocation, requires_start: bool) -> BitMap:
         """Return those of `frames` that a current master file lists, and that their primary paths lead to."""
