@@ -256,7 +256,7 @@ class Packer:
             sum(wedge.result.is_complete for wedge in wedges if wedge.result),
             groups,
             len(wedges) - len(pointers),
-            sum(wedge.result.is_inferred for wedge in wedges if wedge.result),
+            sum(bool(wedge.result.is_inferred) for wedge in wedges if wedge.result),
         )
         run.parts.add_parts(parts, indexes)
         self._require_records(parts, [])

@@ -556,7 +556,8 @@ class StoredResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
     attempt_seconds: float | None = None
     unclassified_frames: bytes | None = None  # This roaring bitmap holds the frames that are neither hits nor non-hits.
     # The result has `hit_frames`, and the worker has inferred `is_complete`. That permits no discard.
-    is_inferred: bool = False
+    # Neither does None, which a result from before version 0.4.2 has: it does not record whether frames were declared.
+    is_inferred: bool | None = None
 
     def estimate_size(self) -> int:
         """Return the bytes of the fields whose size grows with the wedge, without encoding them."""

@@ -1,5 +1,6 @@
 """`--keep hits` discards a frame only if a result declares that it is no hit. Wedges have 10 frames."""
 
+import msgspec
 import pytest
 from pyroaring import BitMap
 
@@ -9,6 +10,7 @@ from tests.unit.registry.test_archiving import get_counts
 from tests.unit.registry.test_retention import list_titles, release_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.registry import schema
 from wedgeline.registry.archive.generations import compute_version
 
 
@@ -63,6 +65,20 @@ def test_wedge_without_a_declaration_is_archived_whole_with_a_warning(harness, a
     assert get_counts(admin, run) == (10, 10, 0)
     (finding,) = (finding for finding in admin.get_status(run).findings if finding.title == "Frames not declared")
     assert "processed_frames" in finding.detail
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_result_from_before_declarations_were_stored_permits_no_discard(harness, admin, run, is_packed):
+    commit_marks(admin, [3])
+    wedge = harness.active_node.core.machine.state.runs[run.run_id].get_wedge(0)
+    fields = msgspec.msgpack.decode(msgspec.msgpack.encode(wedge.result))
+    old_fields = fields[: wedge.result.__struct_fields__.index("unclassified_frames")]
+    wedge.result = msgspec.msgpack.decode(msgspec.msgpack.encode(old_fields), type=schema.StoredResult)
+    if is_packed:
+        harness.advance_time(PACK_DELAY + 2)
+        harness.restart_coordinator()
+    release_frames(harness, keeps_only_hits=True)
+    assert get_counts(admin, run) == (10, 10, 0)
 
 
 def test_selection_by_an_undeclared_result_is_no_evidence_after_the_deletion_of_its_run(harness, admin, run):

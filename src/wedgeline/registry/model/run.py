@@ -457,7 +457,7 @@ class Run:
         if (hit_frames := result.decode_hit_frames()) is not None:
             self.marked_wedge_count += 1
             self.hit_frame_count += len(hit_frames)
-        self.inferred_result_count += result.is_inferred
+        self.inferred_result_count += bool(result.is_inferred)
         self.complete_result_count += result.is_complete
         # The last two events are the grant and the commit.
         seconds = result.attempt_seconds or max(wedge.events[-1][1] - wedge.events[-2][1], 0.0)

@@ -3,7 +3,8 @@
 A discard rests on the word of a processor, so a frame is a *non-hit* only if all of this holds:
 - The present archive keeps only hits, and the frame is not *protected*.
 - A run *declares* it a non-hit: its processor has stated that it examined the frame, and the result lists the frame
-  neither as a hit nor as unclassified. The worker's inference that a result is complete is no declaration.
+  neither as a hit nor as unclassified. The worker's inference that a result is complete is no declaration, and
+  neither is a result from before version 0.4.2, which does not record which of the two it has.
 - That run has a hit. A wrong threshold, mask or geometry finds none, and must not cost the whole run.
 - Every other run over the frame declares the same, or has only the hits of another run. Such a selection is no
   evidence by itself, because it may rest on a result without a declaration.
@@ -54,7 +55,7 @@ class DiscardPolicy:
             with contextlib.suppress(UnavailableError):  # The record of the result is lost.
                 wedge = run.get_wedge(wedge_index)
                 if wedge and wedge.result and not self._state.locations.is_object_lost(wedge.result.pointer):
-                    kept_frames = None if wedge.result.is_inferred else wedge.result.decode_selected_frames()
+                    kept_frames = wedge.result.decode_selected_frames() if wedge.result.is_inferred is False else None
                     non_hits |= BitMap() if kept_frames is None else run.get_wedge_frames(wedge_index) - kept_frames
         return non_hits
 

@@ -1,0 +1,11 @@
+# After an upgrade, `--keep hits` destroyed frames on results that declare none
+
+**Found by** an independent tester (a model). Version 0.4.1 had processed a run with a hit finder that returned early. After the upgrade, an archiver discarded the frames that nobody had examined: 12 of 20 hits.
+
+**Cause.** `is_inferred` was appended to the stored result with the default false, so an absent fact read as a declaration.
+
+**Fix.** The default is now None, and only a stored false permits a discard. That also covers the false non-hits of 0.4.1's `peakfinder`, CrystFEL and DIALS formats.
+
+**Cost.** Runs that were processed before 0.4.2 are archived whole, and status does not say why. **What remains.** If 0.4.2 or 0.4.3 has stored such a result again, as packing does, it has the value false, and nothing tells it from a declaration.
+
+**Tests.** `test_result_from_before_declarations_were_stored_permits_no_discard`.
