@@ -341,3 +341,48 @@ def test_pause_with_which_a_gateway_has_created_a_run_is_exported_unless_the_dum
     runs = export_cluster(cluster, tmp_path / "export", "--dump", tmp_path / "old.dump")["runs"]
     expected_reasons = {"resumed": None, "doubted": "numbers repeat", "doubted.index": "numbers repeat"}
     assert {name: run["pause_reason"] for name, run in runs.items()} == expected_reasons
+
+
+def test_exclusion_of_frames_that_were_saved_after_the_last_manifest_stays(cluster, tmp_path):
+    with wedgeline.connect(cluster.config_path) as client:
+        run = client.create_run("run", "processor", 4)
+        with run.open_sender() as sender:
+            for number in (0, 1, 2, 3, 4, 7):
+                sender.send_frame(number, b"frame")
+            sender.flush()
+            run.exclude_frames(range(4, 8), "jet off")
+            run_cli("export", "frames", "run", tmp_path / "run", "--allow-incomplete", "--jobs", 1, cluster=cluster)
+            sender.send_frames(5, [b"frame"] * 2)
+    start_empty_registry(cluster)
+    wait_for_earlier_records(cluster, True)
+    report = export_cluster(cluster, tmp_path)["runs"]["run"]
+    assert [(gap["first_frame"], gap["last_frame"]) for gap in report["excluded_frames"]] == [(4, 7)]
+
+
+def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
+    def get_archive_status():
+        with wedgeline.connect(cluster.config_path) as client:
+            return client.get_status().archive
+
+    def export_with_dump(expected_status):
+        arguments = "export", "cluster", archive, "--dump", dump_path, "--jobs", 1
+        return run_cli(*arguments, cluster=cluster, expected_status=expected_status).stderr
+
+    archive, dump_path = tmp_path / "archive", tmp_path / "old.dump"
+    with run_releasing_archiver(cluster, archive):
+        with wedgeline.connect(cluster.config_path) as client:
+            (run := create_run(client, "run", range(4))).finish(4)
+            wait_until(lambda: run.get_status().is_exported)
+        run_cli("registry", "dump", dump_path, cluster=cluster)
+        archive.rename(tmp_path / "unmounted")
+        archive.mkdir()
+        (archive / "NOT_MOUNTED").touch()
+        start_empty_registry(cluster)
+        wait_for_earlier_records(cluster, True)
+        assert "lacks the file .wedgeline-archive" in wait_until(lambda: (each := get_archive_status()) and each.error)
+        assert [path.name for path in archive.iterdir()] == ["NOT_MOUNTED"]
+        assert "lacks .wedgeline-archive, but the dump has it as the archive" in export_with_dump(1)
+    start_empty_registry(cluster)
+    with run_releasing_archiver(cluster, archive):  # This archiver knows no marker, so it begins a new archive.
+        wait_until(lambda: (each := get_archive_status()) and each.unconfirmed_mount)
+        assert "has a new archive on a local disk" in export_with_dump(1)

@@ -15,6 +15,7 @@ from wedgeline.errors import InvalidRequestError, RunExistsError, StorageError
 from wedgeline.formats.result_file import format_checksum
 from wedgeline.formats.run_descriptor import AttachmentEntry, RunDescriptor
 from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
+from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import DISCARDED_REASON, Gap
 
@@ -281,12 +282,25 @@ def test_import_says_what_its_directory_could_not_know(
     assert all(text in message for text, message in zip(expected_texts, messages, strict=True))
 
 
-@pytest.mark.parametrize("newer_name", ["a", "z"])
-def test_stage_comes_from_its_newest_directory(client, tmp_path, name, newer_name):
-    parent = create_directory(tmp_path / "run")
+def create_parent_directory(path):
+    """Return the descriptor of its stage, which has no directory yet."""
+    parent = create_directory(path)
     descriptor = msgspec.structs.replace(parent.descriptor, stage_names=["index"])
     parent.write_manifest(msgspec.structs.replace(parent.read_manifest(), descriptor=descriptor))
-    descriptor = msgspec.structs.replace(parent.descriptor, name="run.index", run_id=9, parent_run_id=3, attachments={})
+    return msgspec.structs.replace(parent.descriptor, name="run.index", run_id=9, parent_run_id=3, attachments={})
+
+
+def test_added_metadata_that_only_the_directory_of_a_stage_has_is_imported(client, tmp_path, name):
+    (stage := RunDirectory(tmp_path / "run.index", create_parent_directory(tmp_path / "run"))).claim()
+    stage.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"delay": [0.5, 1.5]}))})
+    stage.write_manifest(msgspec.structs.replace(stage.read_manifest(), frame_count=10, metadata_chunk_count=1))
+    run = import_run(client, tmp_path / "run", name)
+    assert run.get_frame_table()["delay"][:2].tolist() == [0.5, 1.5]
+
+
+@pytest.mark.parametrize("newer_name", ["a", "z"])
+def test_stage_comes_from_its_newest_directory(client, tmp_path, name, newer_name):
+    descriptor = create_parent_directory(tmp_path / "run")
     for directory_name, generation, exclusions in (("m", 1, []), (newer_name, 2, [Gap(4, 4, "jet")])):
         (stage := RunDirectory(tmp_path / directory_name, descriptor)).claim()
         manifest = msgspec.structs.replace(stage.read_manifest(), frame_count=10, excluded_frames=exclusions)

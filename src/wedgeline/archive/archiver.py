@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -30,11 +30,13 @@ def run_archiver(
     After a reset of the registry, the archive is opened again for the new one. So it is after a change of the marker
     file, because the registry decides whether archivers may move to a copy.
     """
-    is_repeat = False
+    is_repeat, options = False, None
     while True:
         try:
             with Client(config) as client:
-                settings = _wait_for_archive(client, directory, keeps_only_hits, may_release, is_repeat)
+                arguments = client, directory, keeps_only_hits, may_release, is_repeat, options
+                settings = _wait_for_archive(partial(open_archive, *arguments))
+            options = settings.options
             _run_slots(config, client.registry.registry_id, name, directory, slot_count, settings)
             return
         except MarkerReplacedError as error:
@@ -45,12 +47,10 @@ def run_archiver(
             logger.warning("reconnecting", extra={"event": "registry_reset", "reason": str(error)})
 
 
-def _wait_for_archive(
-    client: Client, directory: Path, keeps_only_hits: bool, may_release: bool, is_repeat: bool
-) -> control.ArchiveSettings:
+def _wait_for_archive(fetch_settings: Callable[[], control.ArchiveSettings]) -> control.ArchiveSettings:
     while True:
         try:
-            return open_archive(client, directory, keeps_only_hits, may_release, is_repeat)
+            return fetch_settings()
         except UnavailableError as error:
             logger.warning("waiting for the registry", extra={"reason": str(error)})
             time.sleep(RESTART_DELAY)

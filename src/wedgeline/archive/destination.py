@@ -38,9 +38,18 @@ class MarkerReplacedError(WedgelineError):
 
 
 def open_archive(
-    client: Client, directory: Path, keeps_only_hits: bool, may_release: bool, is_repeat: bool = False
+    client: Client,
+    directory: Path,
+    keeps_only_hits: bool,
+    may_release: bool,
+    is_repeat: bool = False,
+    known_options: control.OpenArchive | None = None,
 ) -> control.ArchiveSettings:
-    """Make `directory` the cluster's archive. If the registry knows the path, create nothing: it may be unmounted."""
+    """Make `directory` the cluster's archive. If the registry knows the path, create nothing: it may be unmounted.
+
+    `known_options` are those with which this archiver has last run. A registry that a reset has started knows no path,
+    so it gets their marker id unless the directory has that marker now.
+    """
     while True:
         with name_path_in_errors("read", directory):
             marker_id = read_marker(directory)  # The marker is read first, because that triggers an automount.
@@ -59,6 +68,8 @@ def open_archive(
             is_repeat,
             identity,
         )
+        if known_options and marker_id != known_options.marker_id:
+            request = replace(known_options, marker_inode=0, is_repeat=is_repeat, directory_identity="")
         reply = client.registry.call_any(request)
         if isinstance(reply, control.ArchiveSettings):
             if reply.options.marker_id == marker_id:

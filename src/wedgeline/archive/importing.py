@@ -27,6 +27,7 @@ from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, find_damaged_manifest, read_manifest, select_manifest
+from wedgeline.formats.run_knowledge import get_lost_chunks
 from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.formats.wedge_file import iter_intact_payloads, read_contents
 from wedgeline.jungfrau.attachments import split_calibration
@@ -63,7 +64,13 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         for record_path in itertools.chain(*wedge_paths.values()):
             require_present_format(record_path)
         attachments, manifest = _read_run_files(directory, omissions)
-        stages = list(_iter_stages(directory, omissions))
+        stage_sources = list(_iter_stages(directory, omissions))
+    stages = [(stage, stage_manifest) for stage, _, stage_manifest in stage_sources]
+    # A run and its stages share their added metadata. A stage's directory has more if the run was deleted first.
+    metadata_source = max(
+        [(directory.layout, manifest), *(source[1:] for source in stage_sources)],
+        key=lambda source: source[1].metadata_chunk_count + len(get_lost_chunks(source[1])),
+    )
     descriptor = directory.descriptor
     expected_frame_count = 0 if manifest.is_finished else descriptor.expected_frame_count or 0
     run = client.create_run(
@@ -80,7 +87,7 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         _import_origin=descriptor.to_run_info().format_origin(descriptor.registry_id),
     )
     try:
-        omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages)
+        omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages, metadata_source)
     except BaseException:
         names = [run.name, *(control.format_stage_run_name(run.name, stage.name) for stage, _ in stages)]
         commands = " and ".join(f"`wedgeline run delete {each} --force`" for each in names)
@@ -127,6 +134,7 @@ def _fill_run(
     manifest: Manifest,
     wedge_paths: dict[int, list[Path]],
     stages: list[tuple[Stage, Manifest]],
+    metadata_source: tuple[ExportLayout, Manifest],
 ) -> list[str]:
     """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read.
 
@@ -154,7 +162,7 @@ def _fill_run(
     set_pause_reason(INCOMPLETE_REASON)
     _set_stage_labels(client, run, manifest, stages)
     exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
-    omissions += _add_frame_metadata(client, run, directory, manifest)
+    omissions += _add_frame_metadata(client, run, *metadata_source)
     conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
     sent_frames, incomplete_frame_count = _send_frames(run, directory, wedge_paths, conflicting_frames, omissions)
     if incomplete_frame_count:
@@ -183,11 +191,11 @@ def _set_stage_labels(client: Client, run: Run, manifest: Manifest, stages: list
             client.get_run(control.format_stage_run_name(run.name, stage.name)).set_labels(changes)
 
 
-def _add_frame_metadata(client: Client, run: Run, directory: RunDirectory, manifest: Manifest) -> list[str]:
+def _add_frame_metadata(client: Client, run: Run, layout: ExportLayout, manifest: Manifest) -> list[str]:
     """Return a description of what could not be read."""
     try:
-        with name_path_in_errors("read", directory.layout.added_metadata_directory):
-            metadata = read_added_metadata(directory.layout, manifest)
+        with name_path_in_errors("read", layout.added_metadata_directory):
+            metadata = read_added_metadata(layout, manifest)
     except StorageError as error:
         return [f"its added frame metadata ({error})"]
     store, chunks = ChunkStore(client.registry, client.records, run.info), metadata.list_chunks()
@@ -247,7 +255,7 @@ def _group_exclusions(manifest: Manifest, arrived_frames: BitMap) -> dict[str, B
     return {reason: remainder for reason, numbers in frames.items() if (remainder := numbers - arrived_frames)}
 
 
-def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[Stage, Manifest]]:
+def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[Stage, ExportLayout, Manifest]]:
     """The settings of a stage are with those of its parent, or in a directory beside it, as in an archive.
 
     Of several such directories, the manifests count as if they were in one.
@@ -266,7 +274,8 @@ def _iter_stages(parent: RunDirectory, omissions: list[str]) -> Iterator[tuple[S
             omissions.append(f"stage {name} (no directory beside {parent.path} has its {run_name}_manifests)")
             continue
         attachments, _ = _read_run_files(RunDirectory.open(paths[0], run_name), omissions)
-        yield Stage(name, descriptor.processor, attachments=attachments, metadata=descriptor.metadata), manifest
+        stage = Stage(name, descriptor.processor, attachments=attachments, metadata=descriptor.metadata)
+        yield stage, ExportLayout(paths[0], run_name), manifest
 
 
 def _has_missing_rows(payload: Payload) -> bool:

@@ -222,6 +222,7 @@ class RunFiles:
             + [Gap(*bounds, UNREADABLE_REASON) for bounds in list_intervals(unlisted_frames)],
             earlier_frames=_list_earlier_frames(exports) if results else old.earlier_frames,
             excluded_frames=status.excluded_frames,
+            rejected_gaps=list_intervals(decode_bitmap(exports.rejected_frames) & get_gap_frames(status.gaps)) or UNSET,
             late_frames=list_intervals(get_gap_frames(status.late_frames)),
             discarded_frames=list_intervals(discarded_frames),
             accepted_wedges=list_intervals(results.accepted_wedges) if results else old.accepted_wedges,

@@ -84,10 +84,10 @@ class DumpReader:
         frame_set = self._state.frame_sets.get(frame_set_id)
         return frame_set is not None and frame_set.record.is_doubt_marker_settled
 
-    def is_archive_path(self, path: Path) -> bool:
-        """Return whether the archivers of the dump's registry wrote to `path`."""
+    def get_marker_id(self, path: Path) -> str:
+        """Return the id of the archive that the dump's registry had at `path`, or an empty string."""
         archive = self._state.copies.archive
-        return archive is not None and bool(archive.marker_id) and archive.paths[0].path == bytes(path)
+        return archive.marker_id if archive and archive.paths[0].path == bytes(path) else ""
 
     def iter_results(self, run_id: int, read_part: PartReader) -> Iterator[AcceptedResult]:
         """Yield the accepted results, except those of a lost part."""

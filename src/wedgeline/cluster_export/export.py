@@ -16,6 +16,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from wedgeline.archive.destination import UNCONFIRMED_NAME
 from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, sync_ancestors
 from wedgeline.archive.shared_calibration import update_shared_calibration
@@ -39,7 +40,7 @@ from wedgeline.cluster_export.source import RecordSource
 from wedgeline.cluster_export.survey import Survey, survey_receivers
 from wedgeline.config import ClusterConfig
 from wedgeline.errors import InvalidRequestError, PreconditionError
-from wedgeline.formats.export_layout import MARKER_NAME
+from wedgeline.formats.export_layout import MARKER_NAME, read_marker
 from wedgeline.formats.manifest import Manifest, find_damaged_manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.run_knowledge import (
@@ -81,12 +82,10 @@ def export_cluster(
     job_count, root = resolve_process_count("the number of jobs", job_count), root.resolve()
     dump, is_archive = DumpReader(dump_path) if dump_path else None, (root / MARKER_NAME).exists()
     validate_mount(root)
-    if dump and not is_archive and dump.is_archive_path(root) and root.exists() and not any(root.iterdir()):
-        raise PreconditionError(
-            f"{root} is empty, but {dump_path} has it as the archive; mount it, or if it is lost, name another path"
-        )
     problems: dict[str, None] = {}
     directories = find_run_directories(root, problems)
+    if dump and not directories.get(dump.registry_id):
+        _validate_archive_mount(root, dump.get_marker_id(root))
     survey = survey_receivers(config, dump.receivers if dump else ())
     exported_ids = directories.keys() & {dump.registry_id} if dump else set()
     registry_ids = _select_registry_ids(config, survey, registry_id, exported_ids, is_archive)
@@ -114,6 +113,21 @@ def export_cluster(
             report.warnings.append(warning)
     report.problems = list(problems)
     return report
+
+
+def _validate_archive_mount(root: Path, expected_marker_id: str) -> None:
+    """Refuse a directory in place of the archive with `expected_marker_id`, unless it is a confirmed later archive.
+
+    An archiver that starts after the reset begins a new archive in a mount point that is not mounted.
+    """
+    with name_path_in_errors("read", root):
+        if not (expected_marker_id and root.exists()) or (marker_id := read_marker(root)) == expected_marker_id:
+            return
+        if not marker_id or (root / UNCONFIRMED_NAME).exists():
+            problem = "has a new archive on a local disk" if marker_id else f"lacks {MARKER_NAME}"
+            raise PreconditionError(
+                f"{root} {problem}, but the dump has it as the archive; mount it, or if it is lost, name another path"
+            )
 
 
 def _describe_unconfirmed_disks(

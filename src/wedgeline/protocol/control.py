@@ -713,6 +713,7 @@ class ExportList(Message, frozen=True):
     own_generation: int = 0  # Its manifest had this generation. It is 0 until the directory has had a master file.
     linked_frames: bytes = EMPTY_BITMAP  # This bitmap has a frame of each wedge that may ever have had a link file.
     label_records: list[LabelRecord] = []  # These are of the run and of the nearest runs from which it inherits.
+    rejected_frames: bytes = EMPTY_BITMAP  # The run excludes these frames whether or not they are saved.
 
 
 class GetLostRecords(Message, frozen=True):

@@ -247,6 +247,7 @@ class Destinations:
         own = copies.find_directory(run.info, archive.archive_id) if archive else None
         own_frames = copies.find_archived_frames(own.archive_id) if own else BitMap()
         own_frames -= copies.find_run_frames(run.run_id) - copies.get_frames(own)  # They are in an earlier archive.
+        tables = [each.exclusions for each in (run.parent, run) if each]
         return control.ExportList(
             copies.list_locations(),
             self._state.copies.list_result_files(run.info),
@@ -261,6 +262,7 @@ class Destinations:
             own.generation if own else 0,
             bitmaps.serialize_bitmap(copies.links.numbers),
             list_label_records(self._state, run),
+            bitmaps.serialize_bitmap(bitmaps.compute_union(table.frames - table.gaps for table in tables)),
         )
 
     def get_lost_records(self, _: PendingCall, request: control.GetLostRecords) -> control.Reply:

@@ -448,6 +448,7 @@ class ArchiveScheduler:
         self._planner.update_plans()
         progress_time = min([self._progress_time, *(job.start_time for job in self._stalled_jobs.values())])
         unconfirmed_mount = max((slot.unconfirmed_mount for slot in self._slots.values()), default="")
+        may_have_frames = self._state.frame_sets or self._state.head.generation  # A reset is followed by an export.
         return ArchiveStatus(
             directory=archive.paths[0].format_path(),
             keeps_only_hits=archive.keeps_only_hits,
@@ -460,5 +461,5 @@ class ArchiveScheduler:
             error=self._get_error(),
             is_release_due=self._retention.is_space_short,
             release_obstacle=self._retention.describe_obstacle(self._planner.plans),
-            unconfirmed_mount=(self._state.frame_sets and unconfirmed_mount) or None,  # Only frames are at risk.
+            unconfirmed_mount=(may_have_frames and unconfirmed_mount) or None,
         )
