@@ -15,6 +15,7 @@ import statistics
 import time
 from pathlib import Path
 
+import cbor2
 import cyclopts
 import numpy as np
 
@@ -82,17 +83,35 @@ def compare_scene(seed):
     return {"seed": seed, "has_crystal": bool(len(scene.spot_centers)), **counts, **scene.properties}
 
 
-def compare_file(path):
-    """Each photon survives with the probability `exposure`, which gives a true image of a shorter exposure."""
+def read_cbf_file(path):
+    """Return the pixels, of which the invalid ones are negative, and the column and the row of the beam."""
     import fabio
 
-    file, records = fabio.open(path), []
-    center = re.search(r"Beam_xy \(?\s*([\d.]+),?\s+([\d.]+)", str(file.header))
-    rows, columns = np.indices(file.data.shape, sparse=True)
-    radii, counts = np.hypot(rows - float(center[2]), columns - float(center[1])), np.maximum(file.data, 0)
+    file = fabio.open(path)
+    return file.data, *map(float, re.search(r"Beam_xy \(?\s*([\d.]+),?\s+([\d.]+)", str(file.header)).groups())
+
+
+def read_stream_sample(directory):
+    """Like `read_cbf_file`, for a directory with the Stream V2 messages start.cbor and image.cbor."""
+    start, pixels = (
+        cbor2.loads((directory / "start.cbor").read_bytes()),
+        decode_image((directory / "image.cbor").read_bytes()),
+    )
+    is_valid = pixels <= min(start["saturation_value"], np.iinfo(pixels.dtype).max - 1)
+    return np.where(is_valid, pixels.astype(np.int32), -1), start["beam_center_x"], start["beam_center_y"]
+
+
+def compare_file(path):
+    """Each photon survives with the probability `exposure`, which gives a true image of a shorter exposure."""
+    (pixels, center_column, center_row), records = (
+        read_stream_sample(path) if path.is_dir() else read_cbf_file(path),
+        [],
+    )
+    rows, columns = np.indices(pixels.shape, sparse=True)
+    radii, counts = np.hypot(rows - center_row, columns - center_column), np.maximum(pixels, 0)
     for exposure in 2.0 ** -np.arange(10):
         image = np.random.default_rng(0).binomial(counts, exposure).astype(np.int32)
-        records.append({"file": path.name, "exposure": exposure, **compare_peaks(image, file.data >= 0, radii)})
+        records.append({"file": path.name, "exposure": exposure, **compare_peaks(image, pixels >= 0, radii)})
     return records
 
 
@@ -218,7 +237,7 @@ def compare_modelled_images(*, first_seed: int = 0, count: int = 400, jobs: int 
 
 @app.command(name="real")
 def compare_real_images(paths: list[Path], /, *, jobs: int = 4, output: Path | None = None):
-    """PATHS are CBF files of photon-counting detectors, with `Beam_xy` in the header."""
+    """PATHS are CBF files of photon counters with `Beam_xy` in the header, or directories of Stream V2 messages."""
     with multiprocessing.Pool(jobs) as pool:
         records = [record for file_records in pool.map(compare_file, paths, 1) for record in file_records]
     save_records(records, output)

@@ -448,6 +448,24 @@ def test_hit_shows_that_the_markers_of_the_only_other_frame_are_no_dead_pixels()
     assert (wedge.hit_frames.get_marked_frames(), wedge.unclassified_frames) == ({1}, {0})
 
 
+@pytest.mark.parametrize(("dtype", "offset", "read_noise"), [("u2", 0, 0), ("u2", 1000, 0), ("f4", -50, 5)])
+@pytest.mark.parametrize(
+    ("spacing", "width", "count", "angle"), [(3, 0.6, 20, 0.8), (3.5, 0.5, 8, 0), (4, 0.85, 8, 0.7), (2.5, 0.5, 12, 0)]
+)
+def test_frame_of_dense_spots_between_the_pixels_is_kept(dtype, offset, read_noise, spacing, width, count, angle):
+    rotation = [[math.cos(angle), math.sin(angle)], [-math.sin(angle), math.cos(angle)]]
+    centers = np.indices((count, count)).reshape(2, -1).T @ rotation * spacing + 120.3
+    noise = np.random.default_rng(1).normal(offset, read_noise, SHAPE).astype(dtype)
+    blank, image = (draw_counts(30 + spots, dtype) + noise for spots in (0, compute_spots(300, width, centers)))
+    assert (classify_image(blank)["is_hit"], classify_image(image)["is_hit"]) == (False, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no single spot stands out from its neighbors' photons")
+def test_frame_of_faint_overlapping_spots_is_kept():
+    centers = [(row, column) for row in range(116, 140, 4) for column in range(116, 140, 4)]
+    assert classify_image(draw_counts(0.1 + compute_spots(10, 1, centers)))["is_hit"]
+
+
 def draw_sharp_spots(generator, height, spot_count):
     means, (rows, columns) = np.full((1024, 1024), 30.0), np.mgrid[-3:4, -3:4]
     for row, column in itertools.islice(np.ndindex(4, 5), spot_count):

@@ -26,6 +26,7 @@ class SearchResult(NamedTuple):
     cluster_count: int
     site_count: int
     rim_count: int  # This many peaks have a saturated neighbor.
+    tiles: NDArray[np.float32]  # That output of `search_kernel.search_panel`, by panel, row, column and field.
     # These are the first `MAX_SITE_COUNT` isolated maxima and saturated sites, as indexes into the flattened image.
     isolated_sites: NDArray[np.int64]
     sites: NDArray[np.int64]
@@ -111,6 +112,8 @@ class PeakSearch:
         )
         self._positions = np.empty((MAX_PEAK_COUNT, 2), np.int32)
         self._sites = np.empty((2, MAX_SITE_COUNT), np.int64)  # The saturated sites precede the isolated maxima.
+        tile_counts = (-(-size // TILE_SIZE) for size in shape[-2:])
+        self._tiles = np.zeros((math.prod(shape[:-2]), *tile_counts, search_kernel.TILE_FIELD_COUNT), np.float32)
         self._neighbor_snr = float(np.float32(parameters.min_snr) * np.float32(NEIGHBOR_SNR_FACTOR))
         self._gain = parameters.gain
         self._addresses = ctypes.cast(convert_row, ctypes.c_void_p).value, *(a.ctypes.data for a in self._arrays)
@@ -163,6 +166,7 @@ class PeakSearch:
                 ctypes.addressof(counters),
                 sites_address,
                 sites_address + self._sites.strides[0],
+                self._tiles.ctypes.data + panel * self._tiles.strides[0],
                 first_row * width,
                 *bounds,
             )
@@ -172,5 +176,13 @@ class PeakSearch:
         pair_count, isolated_count, cluster_count, site_count, rim_count = counters
         sites, isolated_sites = self._sites[0, :site_count].copy(), self._sites[1, :isolated_count].copy()
         return SearchResult(
-            peaks, 2 * pair_count, isolated_count, cluster_count, site_count, rim_count, isolated_sites, sites
+            peaks,
+            2 * pair_count,
+            isolated_count,
+            cluster_count,
+            site_count,
+            rim_count,
+            self._tiles.copy(),
+            isolated_sites,
+            sites,
         )

@@ -48,7 +48,9 @@ from wedgeline.peakfinder.row_kernel import FLOAT_SIZE, SATURATED_BITS
 
 LANE_COUNT = 16  # The same on every CPU, because the order of additions determines their result.
 FLOATS = ir.VectorType(F32, LANE_COUNT)
-TILE_SIZE = 32  # A multiple of `row_kernel.STEP_LENGTH`.
+TILE_SHIFT = 5
+TILE_SIZE = 1 << TILE_SHIFT  # A multiple of `row_kernel.STEP_LENGTH`.
+TILE_FIELD_COUNT = 3
 PAIR_DISTANCE = 2  # Rows. Adjacent pixels share charge or light, so their difference would understate the noise.
 MAX_MEASUREMENT_COUNT = 4
 MAXIMUM_RADIUS = 2
@@ -357,6 +359,7 @@ def search_panel(
     counters: Value,
     sites: Value,
     isolated_sites: Value,
+    tiles: Value,
     first_index: Value,
     top: Value,
     bottom: Value,
@@ -374,6 +377,8 @@ def search_panel(
       tiles are added to `counters`.
     - `sites` gets the saturated sites, and `isolated_sites` the isolated maxima, while their counter is below
       `MAX_SITE_COUNT`. The first pixel of the panel has the index `first_index`.
+    - `tiles` gets the `TILE_FIELD_COUNT` floats of each searched tile of the panel, in row-major order: its mean, its
+      variance, and the number of pairs that were omitted from those as outliers.
     - The tiles are searched from the row `top` and the column `left`, which are multiples of `TILE_SIZE`, up to but
       excluding `bottom` and `right`, which are at most `height` and `width`.
     """
@@ -425,8 +430,13 @@ def search_panel(
                 search.loop_saturated_corners(tile_row, tile_column) as (row, column),
             ):
                 add_site(row, column)
-            has_outlier = background.has_outlier()
+            has_outlier, pair_count = background.has_outlier(), background.pair_count
             background = search.clip_background(tile_row, tile_column, background)
+            tile_index = (tile_row >> TILE_SHIFT) * (width + (TILE_SIZE - 1) >> TILE_SHIFT) + (
+                tile_column >> TILE_SHIFT
+            )
+            for index, value in enumerate((background.mean, background.variance, pair_count - background.pair_count)):
+                code.store(tiles + (tile_index * TILE_FIELD_COUNT + index) * FLOAT_SIZE, value)
             bright_threshold = search.find_bright_threshold(tile_row, tile_column, background)
             threshold = code.select_minimum(bright_threshold, background.threshold)
             with (

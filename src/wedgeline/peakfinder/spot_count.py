@@ -4,9 +4,9 @@ Rules:
 - Noise beside an isolated maximum can pass for its neighbor. The chance of that grows with the number of such maxima,
   so the peaks of an image with many must pass a threshold at which `MAX_CHANCE_PEAK_COUNT` such peaks are expected.
 - The maxima of one spot are one peak: see saturation.py and cut_spots.py.
-- A *possible spot* is a saturated site that belongs to no peak, a cluster, a maximum that was joined to another across
-  invalid pixels, a *narrow* peak that fails the higher threshold, or a further peak that appears with the gain that
-  the image itself shows.
+- A *possible spot* is a saturated site that belongs to no peak, a cluster or a spot of a rough tile (rough_tiles.py),
+  a maximum that was joined to another across invalid pixels, a *narrow* peak that fails the higher threshold, or a
+  further peak that appears with the gain that the image itself shows.
 - A narrow peak may be a hot pixel. If the detector has applied a mask that it has not sent, a saturated site with a
   marker value may be a dead pixel. Only other frames can tell (defects.py), so the caller gets both kinds apart.
 """
@@ -24,6 +24,7 @@ from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.peakfinder.cut_spots import merge_cut_peaks
 from wedgeline.peakfinder.defects import Features
 from wedgeline.peakfinder.gain import find_lower_gain
+from wedgeline.peakfinder.rough_tiles import count_dense_spots
 from wedgeline.peakfinder.saturation import WINDOW_RADIUS, SaturationRule, merge_saturated_peaks
 from wedgeline.peakfinder.search import NEIGHBOR_SNR_FACTOR, PeakSearch, SearchResult
 
@@ -77,7 +78,8 @@ class SpotCounter:
             return SpotCount(peaks, result.searched_pixel_count, features, Counter())
         sites = self._remove_sites_of_peaks(result.sites, maxima, panels)
         marker_sites = features.marker_sites.intersection(sites.tolist())
-        possible_spots = Counter(dense=result.cluster_count, cut=len(maxima) - len(peaks))
+        dense_count = count_dense_spots(panels, result.tiles, self._rule, self._parameters) - len(maxima)
+        possible_spots = Counter(dense=max(result.cluster_count, dense_count), cut=len(maxima) - len(peaks))
         possible_spots[SATURATED_KIND] = len(sites) - len(marker_sites) + result.site_count - len(result.sites)
         if (gain := self._find_lower_gain(panels)) is not None:
             other, other_narrow_sites = self._search_image(image, gain)
