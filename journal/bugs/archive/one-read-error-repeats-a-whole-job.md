@@ -6,6 +6,6 @@
 
 **Fix.** Each read of a wedge file is tried up to three times by itself, also those of HDF5, which now reads through a file object. A sync or a write that fails still repeats the job, because nothing says what such a call has left on the disk.
 
-**Cost.** A bad sector is read three times instead of once or twice.
+**Cost.** A bad sector is read three times instead of once or twice. The read-back of a tiny wedge file takes 4.6, 4.2 and 3.2 ms of CPU instead of 3.7, 4.0 and 2.9, in three alternating runs.
 
 **Tests.** `test_wedge_is_written_at_the_first_attempt_although_every_second_read_fails`, `test_lasting_error_in_any_read_of_a_wedge_file_fails_its_verification`.

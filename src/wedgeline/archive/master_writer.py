@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -165,12 +166,15 @@ class MasterWriter:
         frame_count = max(manifest.frame_count, frames.max() + 1 if frames else 0)
         frames -= self.corrupt_frames
         absent_frames = frames.flip(0, frame_count) - discarded_frames
-        known_gaps = manifest.gaps + manifest.lost_frames + manifest.earlier_frames
-        gaps = [
-            Gap(numbers[0], numbers[-1], gap.reason, gap.is_pending)
-            for gap in sorted(known_gaps, key=lambda gap: gap.first_frame)
-            for numbers in iter_ranges(absent_frames & get_gap_frames([gap]))
-        ]
+        gaps: list[Gap] = []
+        for gap in sorted(
+            manifest.gaps + manifest.lost_frames + manifest.earlier_frames, key=attrgetter("first_frame")
+        ):
+            if absent_frames.contains_range(gap.first_frame, gap.last_frame + 1):  # The usual case needs no new bitmap.
+                gaps.append(gap)
+            else:
+                parts = iter_ranges(absent_frames & get_gap_frames([gap]))
+                gaps += [Gap(numbers[0], numbers[-1], gap.reason, gap.is_pending) for numbers in parts]
         other_format_frames = frames - image_frames if channels else BitMap()
         unexported_frames = absent_frames - get_gap_frames(gaps)
         return MasterContents(
