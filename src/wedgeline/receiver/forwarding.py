@@ -29,6 +29,10 @@ STALL_BYTES_PER_SECOND = 20e6
 OutcomeCallback = Callable[[str | None, Failure | None], None]  # (disk_id, failure)
 
 
+def _create_failure(context: ReceiverContext, receiver: ReceiverInfo, reason: str) -> Failure:
+    return Failure.create(UnavailableError(f"{context.name} could not forward to {receiver.name}: {reason}"))
+
+
 class _ForwardedBatch:
     def __init__(self, peer: "_PeerStream", batch_id: int, entry: IncomingEntry) -> None:
         self._peer = peer
@@ -52,7 +56,7 @@ class _PeerStream:
     def __init__(self, context: ReceiverContext, receiver: ReceiverInfo, unregister: Callable[[], object]) -> None:
         """Once `unregister` has returned, `forward_entry` must not be called."""
         self._unregister = unregister
-        self._description = f"{context.name} could not forward to {receiver.name}"
+        self._create_failure = partial(_create_failure, context, receiver)
         self._callbacks: dict[int, OutcomeCallback] = {}
         self._batch_ids = itertools.count()
         self.answer_deadline = 0.0  # The peer must answer the batch that was sent last by this time.
@@ -82,7 +86,7 @@ class _PeerStream:
     def fail_batches(self, batch_ids: list[int], reason: str) -> None:
         for batch_id in batch_ids:
             if on_outcome := self._callbacks.pop(batch_id, None):
-                on_outcome(None, Failure.create(UnavailableError(f"{self._description}: {reason}")))
+                on_outcome(None, self._create_failure(reason))
 
     def _handle_replies(self, replies: list[data.Credit | data.CopyOutcome]) -> None:
         self.answer_deadline = max(self.answer_deadline, time.monotonic() + PEER_STALL_TIMEOUT)
@@ -116,7 +120,11 @@ class Forwarder:
             peer_count = len(self._context.admission.membership.receivers) - 1
             key = name, self._forwarded_count % -(-TOTAL_STREAM_COUNT // max(peer_count, 1))
             if key not in self._peers:
-                self._peers[key] = _PeerStream(self._context, receiver, partial(self._remove_peer, key))
+                try:
+                    self._peers[key] = _PeerStream(self._context, receiver, partial(self._remove_peer, key))
+                except RuntimeError as error:
+                    on_outcome(None, _create_failure(self._context, receiver, str(error)))
+                    return
             self._peers[key].forward_entry(entry, on_outcome)
 
     def reset_stalled_peers(self) -> None:

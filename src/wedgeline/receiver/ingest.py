@@ -128,15 +128,19 @@ class Ingest:
             raise ProtocolError(f"origin {batch.series.origin} is not a sender session")
         pool = context.copy_pool if stream.is_copy else context.ingest_pool
         entry = IncomingEntry(context, stream.connection, pool, batch.series, batch.table, BATCH_STALL_TIMEOUT)
-        if (highest_number := max(list_numbers(batch.table))) >= MAX_FRAME_COUNT:
+        try:
+            if (highest_number := max(list_numbers(batch.table))) >= MAX_FRAME_COUNT:
+                raise ProtocolError(f"frame number {highest_number} is not below {MAX_FRAME_COUNT}")
+            # The batch is forwarded before its verification, which the peer repeats anyway.
+            if batch.forward_to is not None:
+                on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
+                self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
+            error = context.admission.check_write(batch.series) or entry.check_checksums()
+        except BaseException:
             entry.buffer.release()
-            raise ProtocolError(f"frame number {highest_number} is not below {MAX_FRAME_COUNT}")
-        # The batch is forwarded before its verification, which the peer repeats anyway.
-        if batch.forward_to is not None:
-            on_outcome = partial(stream.send_outcome, batch.batch_id, batch.forward_to)
-            self._forwarder.forward_entry(batch.forward_to, entry, on_outcome)
+            raise
         on_done = partial(self._answer_batch, stream, batch.batch_id, entry)
-        if error := context.admission.check_write(batch.series) or entry.check_checksums():
+        if error:
             on_done(error)
         else:
             context.store.append(batch.series, batch.table, entry.buffer.view, on_done, owner=entry.buffer)

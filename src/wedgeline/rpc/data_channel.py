@@ -35,7 +35,8 @@ class OutgoingBatch(Protocol):
 class WriteStream:
     """The callbacks run on one thread of the stream. After `on_disconnect`, no earlier batch is answered.
 
-    It connects only while the receiver belongs to `registry_id`.
+    It connects only while the receiver belongs to `registry_id`. The constructor raises `RuntimeError` if the process
+    cannot start a thread.
     """
 
     def __init__(
@@ -80,7 +81,7 @@ class WriteStream:
                 connection = open_data_connection(self.receiver, self._credential, self._registry_id)
                 failure_count = 0
                 self._use_connection(connection)
-            except CONNECTION_ERRORS as error:
+            except (*CONNECTION_ERRORS, RuntimeError) as error:  # The last is raised at the limit of threads.
                 self._on_disconnect(describe_error(error))
             while not self._queue.empty():
                 if batch := self._queue.get():
@@ -91,16 +92,17 @@ class WriteStream:
 
     def _use_connection(self, connection: Connection) -> None:
         self._connection = connection
-        connection.set_timeouts(0, 0)
         name = f"wedgeline-to-{self.receiver.name}"
         writer = threading.Thread(target=self._send_batches, args=(connection,), name=name, daemon=True)
-        writer.start()
         try:
+            connection.set_timeouts(0, 0)
+            writer.start()
             self._receive_replies(connection, MessageParser(data.data_reply_decoder))
         finally:
             connection.shutdown()
             self._queue.put(None)
-            writer.join()
+            if writer.is_alive():
+                writer.join()
             self._connection = None
             connection.close()
 

@@ -315,6 +315,8 @@ class SenderLoop:
             tick_time = self.now
             self.streams.release_sent_messages()
             self.streams.poll_transfers()
+            if self.streams.has_missing_streams:
+                self.streams.apply_membership(self._membership)
             for driver in list(drivers):
                 active_time = self.now
                 driver.handle_tick()

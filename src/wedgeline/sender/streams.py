@@ -1,5 +1,6 @@
 """The write streams from one client to every receiver. All its senders share them."""
 
+import contextlib
 import weakref
 from collections import deque
 from collections.abc import Callable
@@ -98,10 +99,12 @@ class StreamSet:
         self._receivers: dict[str, _ReceiverStreams] = {}
         # The first connection attempt of these streams has not ended.
         self.connecting_streams: set[tuple[str, int]] = set()
+        self.has_missing_streams = False  # A receiver has got no stream, so `apply_membership` must be repeated.
         self.transferring_receivers: list[str] = []  # These had a batch in transit at the last `poll_transfers`.
 
     def apply_membership(self, membership: Membership) -> None:
         stream_count = min(-(-TOTAL_STREAM_COUNT // max(len(membership.receivers), 1)), MAX_STREAMS_PER_RECEIVER)
+        self.has_missing_streams = False
         for receiver in membership.receivers:
             entry = self._receivers.get(receiver.name)
             if entry and receiver.state == ReceiverState.RETIRED:
@@ -111,8 +114,15 @@ class StreamSet:
                 for stream in entry.streams:
                     stream.receiver = receiver
             elif receiver.state != ReceiverState.RETIRED:
-                streams = [self._open_stream(receiver, membership.registry_id, index) for index in range(stream_count)]
-                self._receivers[receiver.name] = _ReceiverStreams(streams)
+                streams: list[PolledWriteStream] = []
+                with contextlib.suppress(RuntimeError):  # At the limit of threads, fewer streams must do.
+                    for index in range(stream_count):
+                        streams.append(self._open_stream(receiver, membership.registry_id, index))
+                        self.connecting_streams.add((receiver.name, index))
+                if streams:
+                    self._receivers[receiver.name] = _ReceiverStreams(streams)
+                else:
+                    self.has_missing_streams = True
 
     def list_latest_events(self) -> list[events.Event]:
         """Return what a new sender must know of each receiver."""
@@ -144,7 +154,6 @@ class StreamSet:
 
     def _open_stream(self, receiver: ReceiverInfo, registry_id: str, index: int) -> PolledWriteStream:
         name = receiver.name
-        self.connecting_streams.add((name, index))
         return PolledWriteStream(
             receiver,
             self._credential,

@@ -29,7 +29,10 @@ class _Lookup:
         self._error: Exception = OSError(f"host {host} has no address")
         self.addresses = earlier_addresses
         self.thread = threading.Thread(target=self._resolve_host, name="wedgeline-resolver", daemon=True)
-        self.thread.start()
+        try:
+            self.thread.start()
+        except RuntimeError as error:  # The process has its limit of threads.
+            self._error = OSError(f"cannot look up host {host}: {error}")
 
     def _resolve_host(self) -> None:
         try:
