@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -25,9 +26,12 @@ def measure_peak_rate(settings):
 def measure_failover(settings, fixed_rate=None):
     """One receiver is killed, or hangs, two seconds into a stream at 70% of the peak or `fixed_rate`."""
     figures = {}
+    # A receiver with a capacity preallocates nothing. On tmpfs that takes 65 ms each time, which hides the failover.
+    is_tmpfs = subprocess.check_output(["stat", "-f", "-c", "%T", settings.directory], text=True).strip() == "tmpfs"
+    receiver_settings = {"capacity": "20GB"} if is_tmpfs else {}
     for name, signal_number in (("killed", signal.SIGKILL), ("hung", signal.SIGSTOP)):
         rate = fixed_rate or 0.7 * measure_peak_rate(settings)
-        with settings.start_cluster() as (cluster, client):
+        with settings.start_cluster(receiver_settings=receiver_settings) as (cluster, client):
             stream = Stream.create(client, int(rate * 6), rate=rate)
             threading.Timer(2, cluster.signal_node, ("receiver-2", signal_number)).start()
             stream.send_frames(on_overflow="refuse")
