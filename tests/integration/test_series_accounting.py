@@ -128,6 +128,33 @@ def test_series_after_a_restart_is_marked_if_settings_were_lost(shared_cluster, 
     assert error is None if history == "withdrawn" else f"the settings of run {name} were discarded" in error
 
 
+def list_recorded_ids(client, endpoints):
+    key = GatewaySettings(endpoints=endpoints, processor="any").gateway_key
+    request = control.RecordGatewayBacklog(key, control.GatewayBacklog())  # It lists the other clients' records.
+    entries = client.registry.call(request, control.EarlierBacklogs).backlogs
+    return [entry.backlog.unsaved_series_ids for entry in entries if entry.backlog.unsaved_series_ids]
+
+
+def test_successor_reports_the_series_that_a_lagging_connection_has_held(shared_cluster, client, tmp_path):
+    """The second endpoint delivers nothing to the first gateway, which has only an image of series 3."""
+    with Detector() as detector, Detector() as other_endpoint, manage_gateways(tmp_path) as start_gateway:
+        endpoints = [detector.endpoint, other_endpoint.endpoint]
+        gateway = start_gateway(shared_cluster, *endpoints, "--reorder-timeout", "600s")
+        detector.send_series(create_series(1, series_id=1))
+        detector.send_images(create_series(2, series_id=3), [1])
+        detector.send_series(create_series(1, series_id=4))
+        wait_until(lambda: len(gateway.list_runs(client)) == 2 and list_recorded_ids(client, endpoints) == [[(2, 3)]])
+        gateway.kill()
+        successor = start_gateway(shared_cluster, *endpoints, prefix=gateway.prefix)
+        successor.wait_for_events("lost_series")
+        detector.send_series(create_series(1, series_id=5))
+        assert wait_for_run(client, f"{gateway.prefix}-5").get_status().lost_series_ids == [(2, 3)]
+        wait_until(lambda: not list_recorded_ids(client, endpoints))
+        wait_until(
+            lambda: all(each.run_name for each in client.get_status().findings if each.title == "Earlier series lost")
+        )
+
+
 def test_successor_reports_the_series_that_a_killed_gateway_had_not_saved(shared_cluster, client, tmp_path):
     """A lease on the attachment blocks each series before its descriptor."""
     (path := tmp_path / "mask").write_text("beam stop")
@@ -139,20 +166,13 @@ def test_successor_reports_the_series_that_a_killed_gateway_had_not_saved(shared
         fcntl.fcntl(stack.enter_context(path.open("r+b")), fcntl.F_SETLEASE, fcntl.F_WRLCK)
         for series_id in (7002, 7003):
             detector.send_series(create_series(2, series_id=series_id))
-        key = GatewaySettings(endpoints=[detector.endpoint], processor="any").gateway_key
-        request = control.RecordGatewayBacklog(key, control.GatewayBacklog())  # It lists the other clients' records.
-
-        def list_recorded_ids():
-            entries = client.registry.call(request, control.EarlierBacklogs).backlogs
-            return [entry.backlog.unsaved_series_ids for entry in entries if entry.backlog.unsaved_series_ids]
-
-        wait_until(lambda: list_recorded_ids() == [[(7002, 7003)]])
+        wait_until(lambda: list_recorded_ids(client, [detector.endpoint]) == [[(7002, 7003)]])
         gateway.kill()
         start_gateway(shared_cluster, detector.endpoint, prefix=gateway.prefix)
         wait_until(lambda: any("series_id 7002-7003" in each.detail for each in client.get_status().findings))
         detector.send_series(create_series(2, series_id=7006))
         assert wait_for_run(client, f"{gateway.prefix}-7006").get_status().lost_series_ids == [(7002, 7005)]
-        wait_until(lambda: not list_recorded_ids())
+        wait_until(lambda: not list_recorded_ids(client, [detector.endpoint]))
         wait_until(
             lambda: (
                 "Earlier series lost" not in [each.title for each in client.get_status().findings if not each.run_name]

@@ -3,6 +3,7 @@
 import logging
 import threading
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
@@ -35,10 +36,11 @@ class BacklogKeeper(threading.Thread):
         earlier_settings: StatusRecord,
         get_next_run_name: Callable[[], str | None],
         list_unsaved_series: Callable[[], list[DetectorSeries]],
+        gateway_lock: AbstractContextManager[object],
     ) -> None:
         super().__init__(name="wedgeline-backlog", daemon=True)
         self._index, self._ledger, self._settings = index, index.ledger, settings
-        self._earlier_settings = earlier_settings
+        self._earlier_settings, self._gateway_lock = earlier_settings, gateway_lock
         self._get_next_run_name, self._list_unsaved_series = get_next_run_name, list_unsaved_series
         self._changed = threading.Condition()
         self._recorded: tuple[Client, control.GatewayBacklog] | None = None
@@ -97,16 +99,18 @@ class BacklogKeeper(threading.Thread):
 
     def _describe_backlog(self) -> control.GatewayBacklog:
         highest_run_id = self._ledger.highest_run_id  # It is read first, so the runs of later series exceed it.
-        unsaved_series = self._list_unsaved_series()
+        with self._gateway_lock:
+            unsaved_series, holes = self._list_unsaved_series(), self._ledger.missing_series.list_holes()
+            next_number = self._ledger.get_next_number()
         if not unsaved_series:
             self._earlier_run_id = max(self._earlier_run_id, highest_run_id)
         unsaved_ids = select_series_ids(series.key.series_id for series in unsaved_series)
         return control.GatewayBacklog(
             self._get_next_run_name(),
-            merge_ranges((series_id, series_id) for series_id in unsaved_ids),
+            merge_ranges([*holes, *((series_id, series_id) for series_id in unsaved_ids)]),
             self._earlier_run_id,
             merge_ranges([*self._ledger.lost_ids, *(ids for each in unsaved_series for ids in each.lost_series_ids)]),
-            self._ledger.get_next_number(),
+            next_number,
         )
 
     def _update_record(self, client: Client) -> None:
@@ -128,9 +132,10 @@ class BacklogKeeper(threading.Thread):
             runs = self._index.load_runs(client)
             if not is_loaded:
                 self._load_predecessor([entry.backlog for entry in entries], runs)
-            for entry in entries:
-                if not entry.is_connected:
-                    self._adopt_backlog(entry, runs)
+            numbers = [self._adopt_backlog(entry, runs) for entry in entries if not entry.is_connected]
+            if next_numbers := select_series_ids(numbers):
+                with self._gateway_lock:
+                    self._ledger.record_predecessor(next_numbers[-1])
             self._index.is_backlog_loaded.set()
 
     def _load_predecessor(self, backlogs: list[control.GatewayBacklog], runs: list[Run]) -> None:
@@ -140,7 +145,8 @@ class BacklogKeeper(threading.Thread):
             self._earlier_settings.status = NextRunStatus(name)
             self._earlier_settings.discard_settings("the gateway that held them has ended")
 
-    def _adopt_backlog(self, entry: control.EarlierBacklog, runs: list[Run]) -> None:
+    def _adopt_backlog(self, entry: control.EarlierBacklog, runs: list[Run]) -> int | None:
+        """Return the number that follows the latest series of that predecessor."""
         later_runs = [run for run in runs if run.info.run_id > entry.backlog.earlier_run_id]
         saved_ids = _list_series_ids(later_runs)
         # The record can be late. This gateway's own runs are no evidence of where its predecessor has ended.
@@ -148,12 +154,13 @@ class BacklogKeeper(threading.Thread):
         if self._settings.protocol == "sls":
             sls_runs = [run for run in later_runs if run.metadata["source"] == "sls"][-2:]
             numbers = [_find_next_frame_number(run) for run in sls_runs if UNCONVERTED_PART_KEY not in run.metadata]
+            own_ids = []
         else:
-            numbers = [series_id + 1 for series_id in _list_series_ids(later_runs)]
-        self._ledger.adopt_backlog(entry.backlog, saved_ids)
-        if next_numbers := select_series_ids([entry.backlog.next_number, *numbers]):
-            self._ledger.record_predecessor(max(next_numbers))
+            own_ids = _list_series_ids(later_runs)
+            numbers = [series_id + 1 for series_id in own_ids]
+        self._ledger.adopt_backlog(entry.backlog, saved_ids, own_ids)
         self._adopted_ids.append(entry.record_id)
+        return max(select_series_ids([entry.backlog.next_number, *numbers]), default=None)
 
 
 def _find_next_frame_number(run: Run) -> int | None:

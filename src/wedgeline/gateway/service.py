@@ -23,6 +23,7 @@ from wedgeline.gateway.clock import RunningClock
 from wedgeline.gateway.earlier_runs import RunIndex, get_series_key
 from wedgeline.gateway.grant_keeper import GrantKeeper
 from wedgeline.gateway.hand_over import NextRunSlot
+from wedgeline.gateway.ledger import select_series_ids
 from wedgeline.gateway.messages import MessageRejected
 from wedgeline.gateway.series import DetectorSeries
 from wedgeline.gateway.settings import GatewaySettings
@@ -77,7 +78,8 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
             settings,
             slot.earlier_settings,
             slot.get_unclaimed_name,
-            lambda: [writer.series for writer in self._pool.list_writers() if writer.lacks_run],
+            self._list_unsaved_series,
+            self._lock,
         )
         self._finisher = AbandonedRunFinisher(
             client, settings, self._index.grants, self._is_run_in_use, self._has_passed_earlier_series
@@ -245,6 +247,16 @@ class GatewayService(abc.ABC, Generic[_Tracker]):
         self._pool.add_writer(
             SeriesWriter(self._index, self._settings, self._buffer, series, attachments, predecessors, endpoints)
         )
+
+    def _list_unsaved_series(self) -> list[DetectorSeries]:
+        """Return the series that would leave no record if the gateway ended now. The caller holds the lock."""
+        candidates = [writer.series for writer in self._pool.list_writers() if writer.lacks_run]
+        candidates += [
+            each for each in self._tracker.list_open_series() if not (each.is_ready or each.start_fingerprint)
+        ]
+        series_ids = select_series_ids(each.key.series_id for each in candidates)
+        new_ids = self._index.ledger.missing_series.select_new_ids(series_ids)
+        return [each for each in candidates if each.start_fingerprint is not None or each.key.series_id in new_ids]
 
     def _wake_writers(self) -> None:
         for writer in self._pool.running:

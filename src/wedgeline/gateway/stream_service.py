@@ -8,12 +8,12 @@ from functools import partial
 
 from wedgeline.client.client import Client
 from wedgeline.errors import ProtocolError, UnavailableError
-from wedgeline.formats.stream_v2 import EndMessage
+from wedgeline.formats.stream_v2 import EndMessage, SeriesKey
 from wedgeline.gateway.buffer import ImagePayload
 from wedgeline.gateway.ledger import select_series_ids
 from wedgeline.gateway.messages import ConnectionEnded, Event, ImagesReceived, MessageRejected
 from wedgeline.gateway.remote_source import RemoteSource
-from wedgeline.gateway.series import DetectorSeries, SeriesStart
+from wedgeline.gateway.series import SeriesStart
 from wedgeline.gateway.service import GatewayService
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.source import Source, create_source, drain_sources
@@ -31,6 +31,9 @@ class Gateway(GatewayService[SeriesTracker]):
         super().__init__(client, settings)
         self._tracker = SeriesTracker(settings, self._buffer, self._start_writer)
         self._remote_sources: dict[int, RemoteSource] = {}  # The sources are keyed by connection.
+        self._missing_series = self._index.ledger.missing_series
+        for connection in range(len(settings.endpoints)):
+            self._missing_series.open_connection(connection)
         frame_pool = FramePool()
         self._sources = [
             create_source(endpoint, frame_pool, partial(self.offer_events, connection))
@@ -46,6 +49,7 @@ class Gateway(GatewayService[SeriesTracker]):
                 raise UnavailableError("the leading gateway is stopping")
             connection = self._tracker.open_connection(source.endpoint)
             self._remote_sources[connection] = source
+            self._missing_series.open_connection(connection)
             return connection
 
     def remove_source(self, connection: int) -> None:
@@ -53,6 +57,7 @@ class Gateway(GatewayService[SeriesTracker]):
             if not self._remote_sources.pop(connection).is_drained:
                 self._record_interruption(connection, self._advance_clock(), "a reader ended")
             self._tracker.close_connection(connection, self._advance_clock())
+            self._missing_series.close_connection(connection)
 
     def offer_events(self, connection: int, events: list[Event], may_wait: bool) -> bool:
         """Return False if `may_wait` is set and the images do not fit."""
@@ -65,7 +70,7 @@ class Gateway(GatewayService[SeriesTracker]):
                     self._handle_event(connection, event, now)
                 except ProtocolError as error:
                     self._record_rejection(self._tracker.endpoints[connection], MessageRejected(None, str(error)))
-                    self._record_lost_messages(now, "a message exceeded a limit")
+                    self._record_lost_messages(connection, now, "a message exceeded a limit")
             self._wake_writers()
             return True
 
@@ -88,6 +93,7 @@ class Gateway(GatewayService[SeriesTracker]):
         if not self._tracker.are_endpoints_known and self._index.earlier_joined_endpoints is not None:
             self._tracker.add_absent_endpoints(self._index.earlier_joined_endpoints, now)
         self._tracker.expire_timers(now)
+        self._missing_series.expire_timers(now)
 
     def _probe_queues(self, number: int) -> bool:
         """Nothing is in transit on a connection that has ended. But without any connection, the detector may wait."""
@@ -97,19 +103,12 @@ class Gateway(GatewayService[SeriesTracker]):
         pending_sources = [source for source in sources if source.confirmed_probe_number < number]
         return len(pending_sources) < len(sources) and not any(source.is_connected for source in pending_sources)
 
-    def _start_writer(self, series: DetectorSeries) -> None:
-        if not series.has_only_end and (series_ids := select_series_ids([series.key.series_id])):
-            open_series = (each for each in self._tracker.list_open_series() if not each.has_only_end)
-            open_ids = series_ids + select_series_ids(each.key.series_id for each in open_series)
-            self._index.ledger.record_series(series_ids[0], series.start_fingerprint is not None, open_ids)
-        super()._start_writer(series)
-
     def _record_interruption(self, connection: int, now: float, cause: str) -> None:
         self._tracker.record_interruption(connection)
-        self._record_lost_messages(now, cause)
+        self._record_lost_messages(connection, now, cause)
 
-    def _record_lost_messages(self, now: float, cause: str) -> None:
-        self._index.ledger.record_interruption()
+    def _record_lost_messages(self, connection: int, now: float, cause: str) -> None:
+        self._missing_series.record_interruption(connection)
         has_pending_series = any(
             not each.is_ready and not each.has_only_end for each in self._tracker.list_open_series()
         )
@@ -134,19 +133,32 @@ class Gateway(GatewayService[SeriesTracker]):
         with self._lock:
             return list(self._remote_sources.values())
 
+    def _record_message(self, connection: int, key: SeriesKey, is_start: bool = False, is_end: bool = False) -> None:
+        for series_id in select_series_ids([key.series_id]):
+            self._missing_series.record_message(connection, series_id, is_start, is_end)
+
+    def _record_arrival(self, key: SeriesKey) -> None:
+        for series_id in select_series_ids([key.series_id]):
+            self._missing_series.record_arrival(series_id)
+
     def _handle_event(self, connection: int, event: Event, now: float) -> None:
         match event:
             case ImagesReceived():
+                self._record_message(connection, event.key)
                 self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
+                self._record_arrival(event.key)
             case SeriesStart():
+                self._record_message(connection, event.message.series, is_start=True)
                 self._tracker.add_start(connection, event, now)
+                self._record_arrival(event.message.series)
             case EndMessage():
+                self._record_message(connection, event.series, is_end=True)
                 self._tracker.add_end(connection, event.series, now)
             case MessageRejected():
                 self._record_rejection(self._tracker.endpoints[connection], event)
                 self._tracker.record_interruption(connection)
-                self._index.ledger.record_interruption()
+                self._missing_series.record_interruption(connection)
                 if not self._tracker.list_open_series():  # Otherwise it may be one bad message of the open series.
-                    self._record_lost_messages(now, "a message was rejected")
+                    self._record_lost_messages(connection, now, "a message was rejected")
             case ConnectionEnded():
                 self._record_interruption(connection, now, "a connection to the detector ended")

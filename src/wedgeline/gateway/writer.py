@@ -96,8 +96,8 @@ class SeriesWriter:
 
     @property
     def lacks_run(self) -> bool:
-        """Whether the series has a start message, and would leave no record if the gateway ended now. Thread-safe."""
-        return not self._has_selected_run and self.series.start_fingerprint is not None and not self.series.is_side
+        """Whether the writer has neither created nor found the run of its series. Thread-safe."""
+        return not self._has_selected_run and not self.series.is_side
 
     def wake_if_needed(self) -> None:
         series = self.series

@@ -154,11 +154,13 @@ class Simulation:
         for index, other_name in enumerate(self._scenario.endpoints):
             if other_name == name and index not in self._connections:
                 self._connections[index] = self._gateway._tracker.open_connection(f"tcp://{name}:1")
+                self._gateway._missing_series.open_connection(self._connections[index])
 
     def _end_host(self, name, is_killed):
         for index in [index for index in self._connections if self._scenario.endpoints[index] == name]:
             if is_killed:
                 self._gateway._tracker.record_interruption(self._connections[index])
+            self._gateway._missing_series.close_connection(self._connections[index])
             self._gateway._tracker.close_connection(self._connections.pop(index), self._now)
 
     def _finish_abandoned_runs(self):
