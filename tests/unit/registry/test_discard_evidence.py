@@ -140,3 +140,18 @@ def test_exclusion_of_a_non_hit_reaches_the_archive_and_the_reprocessed_run(harn
     harness.restart_coordinator()
     assert list_exclusions(source.info) == expected
     assert list_exclusions(admin.create_run("again", source=source.info, keeps_exclusions=True)) == {"ice": frames}
+
+
+@pytest.mark.parametrize("has_stage_result", [False, True])
+def test_exclusion_of_a_non_hit_stays_with_the_stage_of_a_deleted_parent(harness, admin, run, has_stage_result):
+    commit_marks(admin, [3])
+    non_hit_frames = BitMap({*range(10)} - {3}).serialize()
+    parent = admin.call(admin.format_staged_run("hits", source_run_id=run.run_id, non_hit_frames=non_hit_frames))
+    commit_marks(admin, [3])
+    if has_stage_result:
+        admin.commit_result(admin.wait_for_reply(msgspec.structs.replace(admin.format_claim(), processor="index")))
+    admin.wait_for_reply(control.ExcludeFrames(parent.run_id, BitMap([1, 2]).serialize(), "ice"))
+    admin.wait_for_reply(control.DeleteRun(parent.run_id, force=True))
+    harness.restart_coordinator()
+    again = admin.create_run("again", source=admin.call(control.GetRun("hits.index")), keeps_exclusions=True)
+    assert [(gap.reason, *get_gap_frames([gap])) for gap in admin.get_status(again).excluded_frames] == [("ice", 1, 2)]

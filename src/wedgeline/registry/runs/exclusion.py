@@ -60,9 +60,17 @@ def transfer_exclusions(state: State, run: Run) -> None:
     for stage in run.stages:
         completed_frames = bitmaps.expand_blocks(stage.completed, stage.info.wedge_size)
         for reason, frames in run.exclusions.by_reason.items():
+            gaps, non_hits = run.exclusions.gaps, _select_replaced_non_hits(stage, frames - run.exclusions.gaps, reason)
             stage.exclusions.add_frames(
-                batches, frames - completed_frames, run.exclusions.gaps, reason, is_atomic=False
+                batches, frames - completed_frames, gaps, reason, is_atomic=False, non_hits=non_hits
             )
+
+
+def _select_replaced_non_hits(run: Run, frames: BitMap, reason: str) -> BitMap:
+    """Return the non-hits of `run` that take `reason` if `frames` are excluded for it."""
+    if reason in (control.NON_HIT_REASON, DISCARDED_REASON):
+        return BitMap()
+    return frames & run.exclusions.by_reason.get(control.NON_HIT_REASON, BitMap())
 
 
 def find_rejected_frames(runs: Iterable[Run]) -> dict[str, BitMap]:
@@ -136,9 +144,7 @@ class Excluder:
 
     def add_exclusion(self, run: Run, frames: BitMap, reason: str, gaps: BitMap | None = None) -> None:
         """Exclude `frames`, of which `gaps` are late if they are saved. Only a non-hit gets a further reason."""
-        non_hits = BitMap()
-        if reason not in (control.NON_HIT_REASON, DISCARDED_REASON):
-            non_hits = frames & run.exclusions.by_reason.get(control.NON_HIT_REASON, BitMap())
+        non_hits = _select_replaced_non_hits(run, frames, reason)
         frames = frames - run.excluded
         if not (frames or non_hits):
             return
