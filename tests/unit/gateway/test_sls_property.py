@@ -183,7 +183,7 @@ def create_long_schedule(generator, seed, misses_trigger):
 
 
 def test_trigger_that_is_missed_before_or_during_a_restart_marks_every_later_frame():
-    for seed in range(SEED_COUNT):
+    for seed in (*range(SEED_COUNT), 336, 2864):  # The last two have found faults.
         print("seed", seed)
         generator = random.Random(-seed)
         stop_time, is_lookup_complete = generator.uniform(0.7, 2), generator.random() < 0.8

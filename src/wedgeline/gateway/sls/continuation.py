@@ -4,8 +4,8 @@ A module's timestamps show a missed trigger only in comparison with a frame from
 those timestamps in their metadata, so they are the record, and it survives a kill of their gateway.
 
 Rules:
-- Only the latest run of these endpoints can be continued, and only while its frame count is not declared.
-- An acquisition *continues* that run if it has the same first `frameNumber`, and begins past the run's frames. If the
+- Only the latest runs of these endpoints can be continued, and only while their frame counts are not declared.
+- An acquisition *continues* such a run if it has the same first `frameNumber`, and begins past the run's frames. If the
   numbers can repeat, it needs the same `rx_jsonpara` values too. A wrong verdict can only pause a run.
 - It then takes the run's pause and shifted ports, and its clocks are compared with those of the run's last frames.
   That does not depend on whether it resumes the run, or gets one of its own.
@@ -18,6 +18,7 @@ import math
 import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -48,6 +49,7 @@ from wedgeline.protocol.pause_reasons import join_reasons, split_reasons
 
 # The frames at these distances from an end of the saved ones are read, until one has the pieces of all ports.
 PROBE_DISTANCES = (0, *(1 << exponent for exponent in range(13)))
+MAX_OPEN_RUN_COUNT = 4  # A module with a numbering of its own has a run beside that of the others.
 
 MetadataReader = Callable[[int], Mapping[str, Any] | None]  # It returns None for a frame that cannot be read.
 
@@ -148,13 +150,16 @@ class EarlierRunLookup(threading.Thread):
     def __init__(self, get_client: Callable[[], Client], settings: GatewaySettings) -> None:
         super().__init__(name="wedgeline-lookup", daemon=True)
         self._get_client, self._settings = get_client, settings
-        self.is_late = (
-            False  # The caller sets this before the readers subscribe. A later status can cover their frames.
-        )
+        # The caller sets this before the readers subscribe. A status from after that can cover their frames.
+        self.is_late = False
         self.earlier_run_id = 0  # This was the latest run of these endpoints before the readers subscribed.
         self.resumable_run: EarlierRun | None = None
-        self.acquisition: EarlierAcquisition | None = None
+        self.acquisitions: dict[int, EarlierAcquisition] = {}  # The keys are run ids.
         self.is_complete = False
+
+    def find_continued_run(self, acquisition: Acquisition) -> tuple[int, EarlierAcquisition] | None:
+        """Return the id and the description of the run that `acquisition` continues."""
+        return next((each for each in list(self.acquisitions.items()) if each[1].is_continued_by(acquisition)), None)
 
     def run(self) -> None:
         with contextlib.suppress(WedgelineError):
@@ -162,25 +167,30 @@ class EarlierRunLookup(threading.Thread):
             runs = [run for run in list_gateway_runs(client) if shares_endpoint(run, self._settings)]
             runs = [run for run in runs if not {UNCONVERTED_PART_KEY, "refused_by"} & run.metadata.keys()]
             if runs := [run for run in runs if run.metadata["source"] != SIDE_SOURCE]:
-                self._describe_run(runs[-1])
+                self._describe_runs(runs[::-1][:MAX_OPEN_RUN_COUNT])
             self.is_complete = True
 
-    def _describe_run(self, run: Run) -> None:
-        status, metadata = run.get_status(None, NO_TIMEOUT), run.metadata
-        self.earlier_run_id = 0 if self.is_late else run.info.run_id
-        if is_declared(status):
-            return
-        self.resumable_run = describe_earlier_run(run, status)
-        parameters = None if self.resumable_run else metadata.get("user_data", {})
-        extent = status.saved_frame_count + status.missing_frame_count if self.earlier_run_id else 0
-        facts = metadata.get("series_id", -1), parameters, extent, status.pause_reason
-        self.acquisition = EarlierAcquisition(*facts)
+    def _describe_runs(self, runs: list[Run]) -> None:
+        """The latest run is first."""
+        for run in runs:
+            status, metadata, is_late = run.get_status(None, NO_TIMEOUT), run.metadata, self.is_late
+            if run is runs[0] and not is_late:
+                self.earlier_run_id = run.info.run_id
+            if is_declared(status):
+                return
+            description = describe_earlier_run(run, status)
+            if run is runs[0]:
+                self.resumable_run = description
+            parameters = None if description else metadata.get("user_data", {})
+            extent = 0 if is_late else status.saved_frame_count + status.missing_frame_count
+            facts = metadata.get("series_id", -1), parameters, extent, status.pause_reason
+            self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts)
+            clocks = read_clocks(get_saved_ids(status), run.info.expected_frame_count, partial(_read_metadata, run))
+            self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, clocks)
 
-        def read_metadata(image_id: int) -> Mapping[str, Any] | None:
-            with contextlib.suppress(UnavailableError):
-                if payload := run.read_frame(image_id, COMPARISON_TIMEOUT):
-                    return dict(parse_image(payload).metadata)
-            return None
 
-        clocks = read_clocks(get_saved_ids(status), run.info.expected_frame_count, read_metadata)
-        self.acquisition = EarlierAcquisition(*facts, clocks)
+def _read_metadata(run: Run, image_id: int) -> Mapping[str, Any] | None:
+    with contextlib.suppress(UnavailableError):
+        if payload := run.read_frame(image_id, COMPARISON_TIMEOUT):
+            return dict(parse_image(payload).metadata)
+    return None

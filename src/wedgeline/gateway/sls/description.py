@@ -162,15 +162,16 @@ class AcquisitionDescriber:
         fingerprint = f"{compute_checksum(msgspec.msgpack.encode(identity)):016x}"
         first_image_id = min(member.start.first_frame_number for member in members) - first_frame_number
         key, is_resumed, clocks = SeriesKey(secrets.token_hex(8), first_frame_number), False, None
-        if not acquisition.number and first_image_id > 0:
-            metadata[FIRST_RECEIVED_ID_KEY] = first_image_id
+        if first_image_id > 0 and all(member.ordinal == 1 for member in members):  # It has preceded the subscription.
             is_complete = self._lookup.is_complete  # It is read first, because the lookup sets it last.
-            earlier = self._lookup.acquisition
-            earlier = earlier if earlier and earlier.is_continued_by(acquisition) else None
+            run_id, earlier = self._lookup.find_continued_run(acquisition) or (0, None)
             clocks = continue_acquisition(acquisition, earlier, is_complete)
-            if earlier and metadata["earlier_run_id"]:  # Its gateway may still be running.
-                metadata["earlier_run_id"] -= 1
-            if (run := self._lookup.resumable_run) and run.is_continued_by(fingerprint, first_image_id):
+            if earlier:  # Its gateway may still be running.
+                metadata["earlier_run_id"] = min(metadata["earlier_run_id"], run_id - 1)
+            if earlier or not acquisition.number:
+                metadata[FIRST_RECEIVED_ID_KEY] = first_image_id
+            run = None if acquisition.number else self._lookup.resumable_run
+            if run and run.is_continued_by(fingerprint, first_image_id):
                 key, is_resumed = run.key, True
         info = AcquisitionInfo(
             acquisition.number, first_frame_number, layout, checksum, energy or 0.0, stated_energy, armed_count, clocks

@@ -199,9 +199,10 @@ class ExposureChecker:
                 if not is_unbroken:
                     rates = _measure_rates({index: earlier for index, (earlier, _) in pairs.items()})
                     durations = {index: round(each / rates.get(index, 1)) for index, each in durations.items()}
-                # A gateway's first frame has only the mean interval since the earlier gateway's frame.
+                # In a gateway's first frames, `interval` is unknown, or is the one in which a trigger was missed.
                 frame_count = next(iter(pairs.values()))[1].image_id - reference.image_id
-                known_interval = interval or max(min(durations.values()) // (frame_count or 1), 0)
+                mean_interval = statistics.median_low(durations.values()) // (frame_count or 1)
+                known_interval = min((each for each in (interval, mean_interval) if each > 0), default=0)
                 tolerance = _get_tolerance(durations, known_interval, math.inf if is_unbroken else known_interval / 4)
                 disagreeing_ports |= _find_outliers(durations, tolerance)
                 if len(pairs) == len(pieces):
