@@ -9,8 +9,8 @@ Rules:
 - A *route* is (connected receiver, storing receiver): the two are equal unless the copy is forwarded. A route is
   *overdue* when its storing receiver confirms nothing, on any route, for the *base timeout*, which is much longer than
   the others usually pause. An overdue route is passed over.
-- Time on the sender's own link does not count against a receiver. A direct route has no pause while its oldest
-  batch is in transit, and the limit on its age grows with the time that the link needs for its backlog.
+- Time on the sender's own link does not count against a receiver. While several transfers are slow, a direct route
+  whose oldest batch is in transit has no pause. The limit on its age grows with the link's backlog.
 - The *common timeout* is the base timeout without regard to the receiver's own pauses. `ResendBudget` doubles it while
   too many resends have proved needless. A route is *stalled* once it is past both timeouts.
   Its attempts are then abandoned and made again elsewhere, and it gets nothing new until it has answered
@@ -124,7 +124,7 @@ class _Peer:
     # This maps each copy that this receiver is forwarding to its start time, oldest first.
     forward_times: dict[_Attempt, float] = field(default_factory=dict)
     progress_time: float = 0.0
-    transfer_time: float = 0.0  # Its oldest direct batch was last in transit at this time.
+    transfer_time: float = 0.0  # Its oldest direct batch last waited for the sender's link at this time.
     # This is the longest pause between answers while a copy was outstanding. It decays with `PAUSE_HALF_LIFE`.
     longest_pause: float = 0.0
     has_answered_since_stall: bool = True
@@ -242,10 +242,15 @@ class FailoverPolicy:
                 self._requeue(batch, "disconnect")
 
     def on_transfers(self, names: Iterable[str], now: float) -> None:
-        """The oldest batch of each of these receivers is still in transit to it. Call it before `on_tick`."""
-        for name in names:
-            if peer := self._peers.get(name):
-                peer.transfer_time = now
+        """The oldest batch of each of these receivers is still in transit to it. Call it before `on_tick`.
+
+        Only several slow transfers at once show a queue at the sender. A single one may be the fault of its receiver:
+        the kernel of a hung process takes a large batch in steps of 40 ms.
+        """
+        peers = [self._peers[name] for name in names if name in self._peers]
+        slow_peers = [peer for peer in peers if self._get_route(peer, peer).get_age(now) > MIN_BACKLOG_AGE]
+        for peer in peers if len(slow_peers) > 1 else ():
+            peer.transfer_time = now
 
     def on_outcome(self, via: str, name: str, batch_id: int, failure: str | None, now: float) -> bool:
         """`via` has answered for the copy of the batch on `name`. Return whether that acknowledges the batch."""

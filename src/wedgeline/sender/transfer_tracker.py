@@ -1,16 +1,13 @@
 """Tells whether the oldest unanswered batch of one receiver still waits for this host or its link.
 
 A receiver cannot answer a batch that has not reached it, so that time is no silence of the receiver. Only the oldest
-batch counts, because the kernel of a hung receiver also acknowledges later messages, until its window is full. That
-kernel delays each acknowledgment by at least 40 ms, so a single advance after such a pause does not count either.
+batch counts, because the kernel of a hung receiver also acknowledges later messages, until its window is full.
 """
 
 from collections import deque
 from typing import NamedTuple
 
 from wedgeline.transport.send_progress import SendProgress
-
-MAX_IDLE_POLL_COUNT = 2  # Polls are 10 ms apart, so more than this many precede a delayed acknowledgment.
 
 
 class _SentBatch(NamedTuple):
@@ -26,7 +23,6 @@ class TransferTracker:
         self._batches: deque[_SentBatch] = deque()  # These are unanswered, oldest first.
         self._polled_batch: _SentBatch | None = None
         self._polled_offset = 0
-        self._idle_poll_count = 0  # This many polls in a row have found `_polled_batch` waiting for the peer.
 
     @property
     def oldest_stream_index(self) -> int | None:
@@ -59,9 +55,6 @@ class TransferTracker:
         The peer must have room for it, and must have acknowledged a further part of it, or all that was transmitted.
         """
         batch, offset = self._batches[0], progress.acknowledged_bytes
-        if batch is not self._polled_batch:
-            self._polled_batch, self._polled_offset, self._idle_poll_count = batch, batch.start_offset, 0
-        is_moving = progress.has_window and (offset > self._polled_offset or not progress.is_awaiting_peer)
-        is_in_transit = is_moving and offset < batch.end_offset and self._idle_poll_count <= MAX_IDLE_POLL_COUNT
-        self._polled_offset, self._idle_poll_count = offset, 0 if is_moving else self._idle_poll_count + 1
-        return is_in_transit
+        has_advanced = offset > (self._polled_offset if batch is self._polled_batch else batch.start_offset)
+        self._polled_batch, self._polled_offset = batch, offset
+        return offset < batch.end_offset and progress.has_window and (has_advanced or not progress.is_awaiting_peer)

@@ -504,20 +504,37 @@ def test_hang_after_repeated_stalls_is_found_within_a_second(stall_seconds, usua
     assert measure_timeout(driver, 8, 5) * TICK_INTERVAL < 1
 
 
-def test_receiver_is_silent_only_once_its_batch_has_left_the_sender():
-    driver = Driver("abcd", minimum_stall_timeout=0.13)
-    driver.submit_batch(0)
-    driver.transferring_receivers = ["a"]
-    assert driver.advance_time(0.5) == []
-    driver.transferring_receivers = []
-    assert list_resend_ticks(driver, 10) == [6]
+@pytest.fixture
+def transferring_driver():
+    """Batches are in transit to a and c. Its base timeout is 5.2 ticks, because the other receivers answer at once."""
+    driver = Driver("abcdefghij", minimum_stall_timeout=0.13)
+    driver.submit_batch(0, "abef")
+    driver.submit_batch(1, "cdgh")
+    for batch_id, names in enumerate(("ef", "gh", "ij"), 2):
+        driver.submit_batch(batch_id, names)
+    driver.advance_time(TICK_INTERVAL)
+    for batch_id, names in enumerate(("ef", "gh", "ij"), 2):
+        for name in names:
+            driver.report_copy(batch_id, name, via=names[0])
+    driver.transferring_receivers = ["a", "c"]
+    return driver
 
 
-def test_batch_that_trickles_over_an_idle_link_is_resent():
-    driver = Driver("abcd", minimum_stall_timeout=0.13)
-    driver.submit_batch(0)
-    driver.transferring_receivers = ["a"]
-    assert list_resend_ticks(driver, 35) == [32]  # Its age has the limit of six base timeouts.
+def test_receivers_are_silent_only_once_their_batches_have_left_the_sender(transferring_driver):
+    assert transferring_driver.advance_time(0.5) == []
+    transferring_driver.transferring_receivers = []
+    assert list_resend_ticks(transferring_driver, 10) == [6]
+
+
+def test_single_slow_transfer_does_not_delay_the_timeout(transferring_driver):
+    transferring_driver.report_copy(1, "c")
+    transferring_driver.report_copy(1, "d", via="c")
+    transferring_driver.transferring_receivers = ["a"]
+    assert list_resend_ticks(transferring_driver, 10) == [5]
+
+
+def test_batches_that_trickle_over_an_idle_link_are_resent(transferring_driver):
+    assert list_resend_ticks(transferring_driver, 35) == [31]  # Their age has the limit of six base timeouts.
 
 
 def test_age_limit_allows_for_the_backlog_of_the_link():
@@ -535,9 +552,7 @@ def test_age_limit_allows_for_the_backlog_of_the_link():
     assert {send.batch_id for send in driver.advance_time(0.1)} == {4, 5}
 
 
-def test_direct_transfer_does_not_delay_the_timeout_of_a_forwarded_copy():
-    driver = Driver("abcd", minimum_stall_timeout=0.13)
-    driver.submit_batch(0)
-    driver.report_copy(0, "a")
-    driver.transferring_receivers = ["b"]
-    assert list_resend_ticks(driver, 10) == [6]
+def test_direct_transfer_does_not_delay_the_timeout_of_a_forwarded_copy(transferring_driver):
+    transferring_driver.submit_batch(5, "iaef")
+    transferring_driver.report_copy(5, "i")
+    assert transferring_driver.advance_time(0.15) == [Send(5, "e", None)]

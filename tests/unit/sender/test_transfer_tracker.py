@@ -38,11 +38,6 @@ def test_batch_is_not_in_transit_to_a_peer_that_does_not_read(tracker):
     assert list_verdicts(tracker, [1050, 1050], has_window=False) == [False, False]
 
 
-def test_delayed_acknowledgment_counts_only_if_another_follows_it(tracker):
-    offsets = [*[1020] * 4, *[1040] * 4, 1060, 1080]
-    assert list_verdicts(tracker, offsets, is_awaiting_peer=True) == [True, *[False] * 8, True]
-
-
 @pytest.mark.parametrize("is_answered", [False, True])
 def test_later_batch_counts_once_the_earlier_one_is_answered_or_has_lost_its_stream(tracker, is_answered):
     assert tracker.oldest_stream_index == 0
