@@ -87,7 +87,10 @@ def run_faulty_archivers(cluster, archive, error_interval, log_path, stop_event,
 
 
 def send_runs(client, images, run_count, frame_count, frame_rate):
-    """The buffer holds two seconds of raw images. Closing a sender raises if it has refused a frame."""
+    """The buffer holds two seconds of raw images. Closing a sender raises if it has refused a frame.
+
+    Yield the share of its space that the fullest receiver uses at the end of each run.
+    """
     for run_index in range(run_count):
         run = client.create_run(f"run-{run_index}", "peakfinder", 20, image_format=images.image_format)
         with run.open_sender(int(frame_rate * (4 << 20)), "refuse") as sender:
@@ -96,6 +99,8 @@ def send_runs(client, images, run_count, frame_count, frame_rate):
                 time.sleep(max(0, start_time + number / frame_rate - time.monotonic()))
                 sender.send_image(number, images.create_image(run_index * frame_count + number))
         run.finish(frame_count)
+        healths = [receiver.health for receiver in client.get_status().receivers if receiver.health]
+        yield max((each.used_bytes / (each.used_bytes + each.free_bytes) for each in healths), default=0)
 
 
 def verify_archive(archive, images, frame_count):
@@ -138,7 +143,7 @@ def run_shift(
         with run_process_group(worker_command, log_path):
             (thread := threading.Thread(target=run_faulty_archivers, args=arguments)).start()
             try:
-                send_runs(client, images, run_count, frame_count, frame_rate)
+                fullest_share = max(send_runs(client, images, run_count, frame_count, frame_rate))
             finally:
                 stop_event.set()
                 thread.join()
@@ -155,7 +160,7 @@ def run_shift(
                     time.sleep(1)
         log = log_path.read_text(errors="replace")
         figures |= {"injected_errors": log.count("(INJECTED)"), "failed_jobs": log.count('"event":"failed"')}
-        figures |= {"frames": run_count * frame_count, "kills": kill_counts}
+        figures |= {"frames": run_count * frame_count, "kills": kill_counts, "fullest_share": round(fullest_share, 2)}
         print(json.dumps(figures | verify_archive(archive, images, frame_count)))
 
 

@@ -30,6 +30,8 @@ from wedgeline.protocol.limits import ARCHIVE_LEASE_DURATION, MAX_TEXT_LENGTH
 from wedgeline.protocol.records import decode_bitmap
 
 CLAIM_WAIT_SECONDS = 5.0
+# The registry delays a job that has failed, so a slot itself waits only after more than this many failures in a row.
+PROMPT_RETRY_COUNT = 3
 INITIAL_BACKOFF = 0.25
 MAX_BACKOFF = 4.0
 JOB_STALL_TIMEOUT = 60.0  # A job whose thread gets no CPU time for this long, as on a hung mount, loses its lease.
@@ -70,8 +72,8 @@ class Slot:
         """Yield after each job, with the outcome of a wedge job. An archiver's iteration ends only with an error."""
         failure_count, has_done_job, unconfirmed_mount, is_confirmed = 0, False, "", False
         while True:
-            if failure_count:
-                time.sleep(compute_backoff(failure_count, INITIAL_BACKOFF, MAX_BACKOFF))
+            if failure_count > PROMPT_RETRY_COUNT:
+                time.sleep(compute_backoff(failure_count - PROMPT_RETRY_COUNT, INITIAL_BACKOFF, MAX_BACKOFF))
             # Otherwise only jobs read the marker, so that a mount which hangs shows as a stall.
             conflict = self._destination.find_marker_conflict() if failure_count or not has_done_job else ""
             if not is_confirmed and (reason := self._destination.describe_unconfirmed_mount()) is not None:

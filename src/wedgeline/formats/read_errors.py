@@ -9,6 +9,7 @@ replaces the file.
 
 import errno
 import io
+import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -50,7 +51,7 @@ def open_retrying_file(path: Path, is_buffered: bool = True) -> BinaryIO:
 
 class _RetryingFile(io.RawIOBase):
     def __init__(self, file: io.FileIO) -> None:
-        self._file = file
+        self._file, self._position = file, 0
 
     def readable(self) -> bool:
         return True
@@ -59,10 +60,14 @@ class _RetryingFile(io.RawIOBase):
         return True
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        return self._file.seek(offset, whence)
+        origin = self._file.seek(0, whence) if whence == io.SEEK_END else self._position * (whence == io.SEEK_CUR)
+        self._position = origin + offset
+        return self._position
 
     def readinto(self, buffer: Any) -> int:
-        return retry_read(partial(self._file.readinto, buffer)) or 0  # A read that fails leaves the position unchanged.
+        size = retry_read(partial(os.preadv, self._file.fileno(), [buffer], self._position))
+        self._position += size
+        return size
 
     def close(self) -> None:
         super().close()

@@ -27,7 +27,7 @@ from tests.unit.registry.test_added_metadata import add_values
 from wedgeline.archive import jobs
 from wedgeline.archive.destination import Destination, open_archive
 from wedgeline.audit.export_audit import read_back_file
-from wedgeline.errors import WedgelineError
+from wedgeline.errors import StorageError, WedgelineError
 from wedgeline.formats import wedge_file
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.manifest import read_manifest
@@ -227,3 +227,14 @@ def test_lasting_error_in_any_read_of_a_wedge_file_fails_its_verification(tmp_pa
         with monkeypatch.context() as patch:
             fail_reads(patch, tmp_path, partial(operator.le, first_index))
             assert read_back_file(path)[0] == set()
+
+
+def test_slot_waits_only_after_several_failures_in_a_row(monkeypatch):
+    errors = [StorageError("fdatasync failed")]
+    outcomes, delays = [*errors * 3, [None], *errors * 5, [None]], []
+    client, settings = Mock(**{"registry.call_any.return_value": Mock(control.WedgeJob)}), Mock(control.ArchiveSettings)
+    destination = Mock(**{"find_marker_conflict.return_value": "", "describe_unconfirmed_mount.return_value": ""})
+    monkeypatch.setattr(jobs, "time", Mock(sleep=delays.append))
+    monkeypatch.setattr(jobs.Slot, "_run_job", Mock(side_effect=outcomes))
+    list(itertools.islice(jobs.Slot(client, settings, destination).iter_outcomes(), 2))
+    assert delays == [0.25, 0.5]
