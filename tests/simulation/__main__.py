@@ -4,6 +4,7 @@ import argparse
 import gc
 import os
 import re
+import signal
 import sys
 import time
 from collections import Counter
@@ -12,8 +13,10 @@ from multiprocessing import Pool
 
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import SimulationError, World
+from wedgeline.registry import machine
 
 CHUNK_SIZE = 20
+MAX_SEED_CPU_SECONDS = 60
 IDENTIFIER = re.compile(r"\b\d{10,12}\b")
 
 
@@ -27,14 +30,21 @@ def print_trace(time, name, event, detail):
     print(f"{time:8.3f} {name:14} {event} {IDENTIFIER.sub(format_identifier, str(detail))}".rstrip())
 
 
+def raise_timeout(*_):
+    raise TimeoutError(f"the seed has not ended within {MAX_SEED_CPU_SECONDS} CPU seconds")
+
+
 def run_seeds(checks_every_step, seeds):
     coverage, failures, start_time = Counter(), [], time.process_time()
     gc.disable()  # One collection for each seed is several times cheaper than the automatic ones.
+    signal.signal(signal.SIGPROF, raise_timeout)
     for seed in seeds:
+        signal.setitimer(signal.ITIMER_PROF, MAX_SEED_CPU_SECONDS)
         try:
             coverage.update(World(seed, checks_every_step).run())
         except SimulationError as error:
             failures.append(str(error))
+        signal.setitimer(signal.ITIMER_PROF, 0)
         gc.collect()
     coverage["total: seeds"] = len(seeds)
     coverage["total: CPU milliseconds"] = round(1000 * (time.process_time() - start_time))
@@ -53,6 +63,7 @@ def main():
         "--fast", action="store_true", help="check the registry's invariants with each write, not after each step"
     )
     options = parser.parse_args()
+    machine.MAX_NOTIFICATION_ROUND_COUNT = sys.maxsize  # The limit would hide a cycle of notifications.
     if options.trace is not None:
         World(options.trace, write_trace=print_trace).run()
         return 0

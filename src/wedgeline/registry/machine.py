@@ -74,6 +74,8 @@ logger = logging.getLogger(__name__)
 RECONNECT_GRACE = 0.5
 OUTAGE_RECONNECT_GRACE = 5.0  # After an outage, clients are still looking for the active coordinator.
 MAX_PARKED_CALL_COUNT = 4096  # One client may have this many parked calls.
+# Parked calls can notify each other. After this many rounds of that, the rest waits for the next event or tick.
+MAX_NOTIFICATION_ROUND_COUNT = 16
 MAX_HELD_ANSWER_SIZE = 64 << 20  # One connection may have this many bytes of unconfirmed answers.
 # A claim costs CLAIM_BASE_COST, GRANT_COST for each grant, and one for each run that it examines. Parked claims past
 # the limit wait for the next `run_timers` or `resume_claims`.
@@ -526,7 +528,9 @@ class StateMachine:
     def _run_notified_calls(self) -> None:
         parked = self.state.parked
         self._derive_states()
-        while parked.notified_topics:
+        for _ in range(MAX_NOTIFICATION_ROUND_COUNT):
+            if not parked.notified_topics:
+                return
             topics, parked.notified_topics = sorted(parked.notified_topics), set()
             for topic in topics:
                 if topic.kind in (TopicKind.CLAIM, TopicKind.ARCHIVE):

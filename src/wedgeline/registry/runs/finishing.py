@@ -51,6 +51,9 @@ class Finisher:
     def finish_run(self, call: PendingCall, request: control.FinishRun) -> control.Reply | Topic:
         run = self._state.get_run(request.run_id)
         frame_set, record = run.frame_set, run.frame_set.record
+        if call.topic and call.topic == self._await_abandonment(frame_set, request):
+            self._sessions.abandon_senders(frame_set)
+            return call.topic  # The request is stored. Storing it again would notify this call again.
         if record.frame_count is not None and not self._is_correction(frame_set, request):
             return self._repeat_finish(call, run, request)
         self._validate_request(run, request)
