@@ -55,3 +55,25 @@ The aim of 3 s still needs a load that leaves the 172 kB of each stage's non-hit
 
 A drain among 10,000 real runs with a stage and an attachment each still has a step of 1.4 CPU seconds, without a takeover, and no call waited over 1.6 s. That step was not identified. Without attachments, sockets or garbage collection,
 the longest were the start of the drain and a cluster's status, which summed over every dirty series and no longer does.
+
+## A later attempt at both aims
+
+The drain's step was [the garbage collector](../bugs/registry/garbage-collector-scans-every-run.md). The aims of 0.1 s for a step and 3 s for the takeover are still missed.
+
+**The takeover with 1,000 stages.** Restoring the records takes 1.1 to 1.5 CPU seconds, and receiving their 178 MB about as much. The load used to wait for etcd between pages, and now requests the next page before it restores
+the present one. On an otherwise idle 32-core VM, with three kills in each of three alternating runs, no call was answered for:
+
+| | Run 1, s | Run 2, s | Run 3, s | The standbys' CPU seconds |
+|---|---|---|---|---|
+| Before | 3.4, 3.4, 3.8 | 4.3, 4.3, 4.3 | 4.3, 4.9, 4.9 | 2.2 to 3.4 |
+| With the next page requested early | 3.0, 3.1, 3.1 | 3.9, 3.4, 3.0 | 3.8, 3.4, 3.5 | 2.3 to 3.2 |
+
+The host's speed varied. At equal CPU times, the gain is about 0.5 s. What remains is 0.8 s until the takeover, and the CPU time. The non-hits are nearly random, so they do not compress, and every query of a stage reads them.
+
+**A status near frame 2^28**, for a run and its stage after a report, took 0.18 to 0.19 CPU seconds. Finding the omitted frames once in place of four times gave 0.12 to 0.19. Also classifying only the new gaps gave 0.09 to 0.14,
+but needed a further cache, and left the copies and counts of the same 32 MB bitmap. It was removed again.
+
+**A status of 100 runs with eight stages each** stays at 0.4 to 0.55 s on a busy host. No function has a sixth of it. Counting stages against the limit of 100 runs would bound it, but the findings would then cover only 11 runs.
+
+**Sealing 4,096 senders at once** stays at about 0.5 s. Ending the sessions is only a third of that. The rest examines each series, for the seal and twice for a waiting finish, and both rely on an examination in the same step.
+It was profiled, and not changed.
