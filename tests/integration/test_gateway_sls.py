@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.support import allocate_port, run_cli, wait_until
+from tests.support import allocate_port, is_running, run_cli, wait_until
 from tests.support.gateway import list_gaps, manage_gateways
 from tests.support.jungfrau import GAINS, create_planes
 from tests.support.sls import ScriptedPorts, create_pixels, encode_header, read_recorded_messages
@@ -519,7 +519,7 @@ def test_stop_during_an_acquisition_saves_what_has_arrived(start_gateway, client
     status = gateway.list_runs(client)[0].get_status()
     assert (status.saved_frame_count, status.is_finished, len(pids)) == (5, False, 3)
     assert not gateway.list_events("reader_lost") + gateway.list_events("assembler_lost")
-    wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in pids))
+    wait_until(lambda: not any(map(is_running, pids)))
 
 
 def test_runs_of_a_scan_are_named_and_listed_in_the_order_of_their_acquisitions(start_gateway, client):

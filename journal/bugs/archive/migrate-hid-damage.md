@@ -9,3 +9,5 @@
 **Not covered.** The manifest that a migration writes does not tell unexported frames from absent ones, so `migrate` does not compare it. A read of such a frame fails.
 
 **Tests.** `test_migrate_names_the_damage_of_a_present_directory` and `test_earlier_manifest_does_not_stand_in_for_a_damaged_one`.
+
+A second independent tester (a model) found that an absent directory of results or attachments still passed. Both are reported now.

@@ -2,29 +2,26 @@
 
 import contextlib
 import functools
+import logging
 import os
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Self
 
-from wedgeline.client.archived_results import ArchivedResults
+from wedgeline.client.archive_directories import scan_directories, select_copy
 from wedgeline.client.archived_run import ArchivedRun, load_manifest
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError
-from wedgeline.formats.export_layout import DATA_DIRECTORY_NAME, MARKER_NAME, WEDGE_SUFFIX, ExportLayout
-from wedgeline.formats.file_version import is_present_format, require_present_format
-from wedgeline.formats.label_knowledge import inherit_labels
+from wedgeline.formats.export_layout import MARKER_NAME, ExportLayout
+from wedgeline.formats.file_version import require_present_format
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
-from wedgeline.formats.wedge_file import read_contents
-from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.labels import match_labels, validate_labels
 from wedgeline.protocol.limits import validate_type
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
 from wedgeline.storage.fenced_file import name_path_in_errors
 
-_RUN_SUFFIXES = ("_manifests", "_run.json")  # A directory with a file of such a name has a run, or has had one.
-_OWN_SUBDIRECTORY_SUFFIXES = ("_manifests", "_attachments", "_results", "_frame_metadata", ".versions")
+logger = logging.getLogger(__name__)
 
 
 def open_archive(directory: str | os.PathLike[str]) -> "Archive":
@@ -38,80 +35,6 @@ def _format_unique_name(name: str, descriptor: RunDescriptor) -> str:
     return f"{name}@{descriptor.run_id}-{descriptor.creation_time:.0f}"
 
 
-def _list_run_names(path: Path) -> set[str]:
-    names = (name for name in os.listdir(path) if name.endswith(_RUN_SUFFIXES) and not name.startswith("."))
-    run_names = {name.rpartition("_")[0] for name in names}
-    # An archiver creates the directory of the manifests before it publishes the first one.
-    layouts = (ExportLayout(path, name) for name in run_names)
-    return {each.run_name for each in layouts if each.description_path.exists() or _has_manifests(each)}
-
-
-def _has_manifests(layout: ExportLayout) -> bool:
-    """In an archive, `NAME_manifests` can also be the directory of a run of that name."""
-    path = layout.manifest_directory
-    return bool(layout.list_manifest_paths()) and not ExportLayout(path, path.name).manifest_directory.exists()
-
-
-def _find_unfinished_copy(path: Path) -> set[str]:
-    """`path` has no run. Return the name of its wedge files if it has some, because they precede the manifests."""
-    wedge_path = min(path.glob(f"*_data_*{WEDGE_SUFFIX}"), default=None)
-    if wedge_path and is_present_format(wedge_path) and read_contents(wedge_path):  # A detector's have such names too.
-        return {wedge_path.name.rpartition("_data_")[0]}
-    return set()
-
-
-def _scan_directories(root: Path, is_nested: bool = False) -> dict[str, list[ExportLayout]]:
-    """Return the directories of each run name, down to two levels below `root`, without reading a run's files."""
-    layouts: defaultdict[str, list[ExportLayout]] = defaultdict(list)
-    with name_path_in_errors("read", root):
-        own_names, is_archive = _list_run_names(root), os.path.exists(root / MARKER_NAME)
-        own_subdirectories = {name + suffix for name in own_names for suffix in _OWN_SUBDIRECTORY_SUFFIXES}
-        skipped_names = {*own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
-        entries = (each for each in os.scandir(root) if each.name not in skipped_names and each.is_dir())
-        paths = sorted(root / entry.name for entry in entries if not entry.name.startswith("."))
-    for name in own_names:
-        layouts[name].append(ExportLayout(root, name))
-    unreadable_paths = []
-    for path in paths:
-        try:
-            names = _list_run_names(path) or _find_unfinished_copy(path)
-        except FileNotFoundError:
-            continue
-        except PermissionError:  # Only root can read the lost+found of a file system.
-            unreadable_paths += [] if path.name == "lost+found" else [path]
-            continue
-        for name in names:
-            layouts[name].append(ExportLayout(path, name))
-        if not (names or is_archive or is_nested):
-            for name, nested_layouts in _scan_directories(path, is_nested=True).items():
-                layouts[name] += nested_layouts
-    if layouts or is_archive or not is_nested:  # Otherwise nothing suggests that `root` has runs.
-        for path in unreadable_paths:  # Only a read of this run, or of all runs, fails.
-            name = path.name.partition("@")[0]
-            layouts[name].append(ExportLayout(path, name))
-    return dict(layouts)
-
-
-def _get_run_state(manifest: Manifest) -> tuple[object, ...]:
-    """Return what `manifest` says about the run itself, as opposed to the files of its directory."""
-    count = manifest.frame_count, manifest.is_finished, manifest.is_frame_count_uncertain
-    omissions = get_gap_frames(manifest.gaps), get_gap_frames(manifest.excluded_frames), manifest.pause_reason
-    return *count, *omissions, manifest.get_labels(), manifest.metadata_chunk_count
-
-
-def _select_copy(copies: list[tuple[ExportLayout, Manifest]]) -> tuple[ExportLayout, Manifest]:
-    """`copies` are of one run, oldest first. Of those in the newest state, return the last with the most results."""
-
-    def count_results(copy: tuple[ExportLayout, Manifest]) -> int:
-        with name_path_in_errors("read the results in", copy[0].path):
-            return len(ArchivedResults(*copy, copy[0].list_batch_paths()).entries)
-
-    if len(copies) == 1:
-        return copies[0]
-    state = _get_run_state(copies[-1][1])
-    return max((copy for copy in reversed(copies) if _get_run_state(copy[1]) == state), key=count_results)
-
-
 class Archive:
     """The reading half of `Client`, over a directory. It holds no resource, and writes nothing. Thread-safe."""
 
@@ -120,7 +43,8 @@ class Archive:
         if not path.is_dir():
             problem = "is not a directory" if path.exists() else "does not exist"
             raise InvalidRequestError(f"{path} {problem}; name an archive, an export or the directory of one run")
-        self._layouts = _scan_directories(self.path)
+        self.warnings: list[str] = []  # Each names a directory that the latest scan has omitted.
+        self._layouts = self._scan_directories()
         self._names_by_id: dict[tuple[str, int], str] = {}  # Each key has the ids of a registry and of a run.
         self._loaded_names: set[str] = set()  # Each of these names was in `_layouts` when its runs were loaded.
         if not (self._layouts or (path / MARKER_NAME).exists()):
@@ -143,18 +67,25 @@ class Archive:
     def close(self) -> None:
         """Do nothing. A program can thus treat an archive like a `Client`."""
 
+    def _scan_directories(self) -> dict[str, list[ExportLayout]]:
+        layouts, warnings = scan_directories(self.path)
+        for text in (text for text in warnings if text not in self.warnings):
+            logger.warning("%s", text)
+        self.warnings = warnings
+        return layouts
+
     def _load_runs(self, name: str) -> list[tuple[ArchivedRun, Manifest]]:
         """Return each run that has had `name`."""
         copies: defaultdict[float, list[tuple[ExportLayout, Manifest]]] = defaultdict(list)
         pairs = [(layout, load_manifest(layout)) for layout in self._layouts.get(name, ())]
-        for layout, manifest in sorted(pairs, key=lambda pair: pair[1].generation):
+        for layout, manifest in sorted(pairs, key=lambda pair: pair[1].generation, reverse=True):
             copies[manifest.descriptor.creation_time].append((layout, manifest))
             self._names_by_id[manifest.descriptor.registry_id, manifest.descriptor.run_id] = name
             self._loaded_names.add(name)
-        create_run = functools.partial(ArchivedRun, find_run=self._find_run, read_labels=self._read_labels)
+        create_run = functools.partial(ArchivedRun, find_run=self._find_run, list_sources=self._list_sources)
         return [
             (create_run(layout, each, _format_unique_name(name, each.descriptor) if len(copies) > 1 else name), each)
-            for layout, each in map(_select_copy, copies.values())
+            for layout, each in (select_copy(copies[creation_time]) for creation_time in sorted(copies))
         ]
 
     def _has_current_layouts(self, name: str) -> bool:
@@ -170,7 +101,7 @@ class Archive:
 
     def _list_named_runs(self, name: str) -> list[ArchivedRun]:
         if not self._has_current_layouts(name):
-            self._layouts = _scan_directories(self.path)
+            self._layouts = self._scan_directories()
         return [run for run, _ in self._load_runs(name)]
 
     def _find_run(self, name: str, is_match: Callable[[ArchivedRun], bool]) -> ArchivedRun | None:
@@ -178,30 +109,33 @@ class Archive:
         known_run = next((run for run, _ in self._load_runs(name) if is_match(run)), None)
         return known_run or next(filter(is_match, self._list_named_runs(name)), None)
 
-    def _read_source_manifest(self, dependent: Manifest, run_id: int) -> Manifest | None:
-        """Return the manifest of the run `run_id` over the same frames, unless it has no readable directory."""
+    def _find_source(self, dependent: Manifest, run_id: int) -> tuple[ArchivedRun, Manifest] | None:
+        """Return the run `run_id` over the same frames, unless it has no readable directory."""
         key = dependent.descriptor.registry_id, run_id
         if key not in self._names_by_id:  # Only a manifest has the id of its run.
             likely_names = dependent.descriptor.name.rpartition(".")[0], dependent.data_name
             for name in (*likely_names, *self._layouts.keys() - self._loaded_names):
-                with contextlib.suppress(StorageError):
+                with contextlib.suppress(StorageError, InvalidRequestError):
                     self._load_runs(name)
                 if key in self._names_by_id:
                     break
         with contextlib.suppress(StorageError):
-            for _, manifest in self._load_runs(self._names_by_id.get(key, "")):
+            for run, manifest in self._load_runs(self._names_by_id.get(key, "")):
                 if (manifest.descriptor.registry_id, manifest.descriptor.run_id) == key:
-                    return manifest
+                    return run, manifest
         return None
 
-    def _read_labels(self, manifest: Manifest) -> dict[str, str]:
-        """The directory of a deleted run gets no further manifest, so a correction is only in those of its sources."""
-        manifests, seen_ids = [manifest], {manifest.descriptor.run_id, None}
-        for each in manifests:
-            run_ids = {each.descriptor.parent_run_id, each.descriptor.source_run_id} - seen_ids
+    def _list_sources(self, manifest: Manifest) -> list[tuple[ArchivedRun, Manifest]]:
+        """Return the parent and the source of the run of `manifest`, and theirs, as far as they are readable."""
+        sources: list[tuple[ArchivedRun, Manifest]] = []
+        dependents, seen_ids = [manifest], {manifest.descriptor.run_id, None}
+        for dependent in dependents:
+            run_ids = {dependent.descriptor.parent_run_id, dependent.descriptor.source_run_id} - seen_ids
             seen_ids |= run_ids
-            manifests += filter(None, (self._read_source_manifest(each, run_id) for run_id in filter(None, run_ids)))
-        return inherit_labels(manifest, manifests[1:])
+            for source in filter(None, (self._find_source(dependent, run_id) for run_id in filter(None, run_ids))):
+                sources.append(source)
+                dependents.append(source[1])
+        return sources
 
     def get_run(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> ArchivedRun:
         """Return the run `name`. If several runs have had that name, each is `NAME@ID`, as `list_runs` shows."""
@@ -226,7 +160,7 @@ class Archive:
         A directory without a readable manifest is an error, because its run may be one of them.
         """
         where = validate_labels(where, "where")
-        self._layouts = layouts = _scan_directories(self.path)
+        self._layouts = layouts = self._scan_directories()
         pairs = [pair for name in layouts for pair in self._load_runs(name)]
-        runs = [run for run, manifest in pairs if not where or match_labels(self._read_labels(manifest), where)]
+        runs = [run for run, manifest in pairs if not where or match_labels(run.inherit_labels(manifest), where)]
         return sorted(runs, key=lambda run: (run.descriptor.creation_time, run.info.run_id))

@@ -34,6 +34,7 @@ from wedgeline.client.readable_run import ReadableRun
 from wedgeline.errors import IncompleteRunError, RunNotFoundError, StorageError
 from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.export_layout import ExportLayout
+from wedgeline.formats.label_knowledge import inherit_labels
 from wedgeline.formats.manifest import Manifest, describe_damaged_manifest, read_manifest
 from wedgeline.formats.wedge_file import WedgeContents
 from wedgeline.protocol import control
@@ -117,7 +118,7 @@ class ArchivedRun(ReadableRun):
         manifest: Manifest,
         name: str,
         find_run: Callable[[str, Callable[["ArchivedRun"], bool]], "ArchivedRun | None"],
-        read_labels: Callable[[Manifest], dict[str, str]],
+        list_sources: Callable[[Manifest], list[tuple["ArchivedRun", Manifest]]],
     ) -> None:
         """`find_run` returns the run of the archive that had a given name and satisfies a predicate."""
         super().__init__(manifest.descriptor.to_run_info())
@@ -125,7 +126,7 @@ class ArchivedRun(ReadableRun):
         self.path = layout.path
         self.descriptor = manifest.descriptor
         self._find_run = find_run
-        self._read_labels = read_labels
+        self._list_sources = list_sources
         self._layout = ExportLayout(layout.path, layout.run_name, manifest.data_name)
         self._snapshot = _Snapshot(self._layout, manifest, [])
         directory = control.HostPath(socket.gethostname(), os.fsencode(layout.path))
@@ -172,7 +173,7 @@ class ArchivedRun(ReadableRun):
             find_lost_frames,
             has_pending_frames,
             self._read_parent_manifest,
-            functools.partial(self._read_labels, snapshot.manifest),
+            functools.partial(self.inherit_labels, snapshot.manifest),
         )
 
     def _read_parent_manifest(self) -> Manifest | None:
@@ -186,8 +187,12 @@ class ArchivedRun(ReadableRun):
                 return parent._get_snapshot().manifest
         return None
 
+    def inherit_labels(self, manifest: Manifest) -> dict[str, str]:
+        """The directory of a deleted run gets no further manifest, so a correction is only in those of its sources."""
+        return inherit_labels(manifest, (source for _, source in self._list_sources(manifest)))
+
     def get_labels(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, str]:
-        return self._read_labels(self._get_snapshot().manifest)
+        return self.inherit_labels(self._get_snapshot().manifest)
 
     def list_stages(self, timeout: float = DEFAULT_TIMEOUT) -> list["ArchivedRun"]:
         def is_stage(run: ArchivedRun) -> bool:
@@ -205,7 +210,16 @@ class ArchivedRun(ReadableRun):
         return list(frames)
 
     def read_added_metadata(self, timeout: float = DEFAULT_TIMEOUT) -> AddedMetadata:
-        return self._get_snapshot().added_metadata
+        """The values belong to the frames, and the directory of a source can be the newer one."""
+        snapshots = [self._get_snapshot()]
+        for source in self._sources:
+            with contextlib.suppress(RunNotFoundError):
+                snapshots.append(source._get_snapshot())
+        return max(snapshots, key=lambda snapshot: snapshot.manifest.metadata_chunk_count).added_metadata
+
+    @functools.cached_property
+    def _sources(self) -> list["ArchivedRun"]:
+        return [run for run, _ in self._list_sources(self._get_snapshot().manifest)]
 
     # Results
 

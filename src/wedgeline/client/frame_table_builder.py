@@ -143,8 +143,8 @@ class _TableBuilder:
                 if column[is_stated].tolist() == flags[is_stated].tolist():
                     continue
                 self.warnings.append(
-                    f"the key is_hit in the results of run {run.name} differs from their hit_frames, which the column "
-                    f"{prefix}is_hit shows; its values are in the column result.{prefix}is_hit"
+                    f"the key is_hit in the results of run {run.name} is not confirmed by their hit_frames, which the "
+                    f"column {prefix}is_hit shows; its values are in the column result.{prefix}is_hit"
                 )
             self._add_column(prefix + name, column, "result.")
 

@@ -5,7 +5,6 @@ Rules of the reader:
   Earlier lines are titles. For a file without a frame column, it is the first line that is not empty or a comment.
 - A stored value is permanent, so a column that mixes text with other values is refused, unless it is declared as text.
 - No row that could hold values is skipped, and no text that could be a comment is stored. Both are refused.
-  A quoted cell starts no comment.
 - A number whose decimal separator is in doubt is refused, and never guessed.
 """
 
@@ -152,15 +151,12 @@ def _find_header(lines: list[str], options: CsvOptions) -> tuple[int, str, list[
     )
 
 
-def _iter_records(lines: Iterable[str], delimiter: str, line_number: int) -> Iterator[tuple[int, str, list[str]]]:
-    """Yield the number of the last line, the first line and the cells of each record that follows `line_number`."""
-    lines, copies = itertools.tee(lines)
-    reader, line_count = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True), 0
+def _iter_records(lines: Iterable[str], delimiter: str, line_number: int) -> Iterator[tuple[int, list[str]]]:
+    """Yield the line number and the cells of each record. The first of `lines` follows `line_number`."""
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
-            first_line, *_ = itertools.islice(copies, reader.line_num - line_count)
-            line_count = reader.line_num
-            yield line_number + line_count, first_line.strip(" \r\n"), cells
+            yield line_number + reader.line_num, cells
     except csv.Error as error:
         raise InvalidRequestError(f"line {line_number + reader.line_num} is not valid CSV: {error}") from None
 
@@ -180,7 +176,7 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
             raise InvalidRequestError(f"the header in line {header_number} has the key {key!r} more than once")
         if _COMMENT.search(key):
             raise InvalidRequestError(f"the key {key!r} may end in a comment; move that from line {header_number}")
-        if _NUMBER.fullmatch(key) or key.lower() in CONSTANTS:
+        if _NUMBER.fullmatch(key) or key.lower() in CONSTANTS or key == "NA":
             raise InvalidRequestError(f"line {header_number} has the value {key!r}, expected a header with the keys")
     if absent_keys := set(options.text_keys) - {key for _, key in columns}:
         raise InvalidRequestError(f"--text names {min(absent_keys)!r}, but the header has the keys {keys!r:.500}")
@@ -190,19 +186,19 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
     parsers = [(index, key, _parse_text if key in options.text_keys else cell_parsers[index]) for index, key in columns]
     first_values: dict[str, Value] = {}
     next_frame, empty_line_number, ambiguous_line_number = options.first_frame or 0, None, None
-    for line_number, line, cells in _iter_records(lines, delimiter, header_number):
-        is_comment = line == f"sep={delimiter}"
-        if line.startswith("#") and cells[0].strip(PADDING).lower() not in CONSTANTS:
+    for line_number, cells in _iter_records(lines, delimiter, header_number):
+        is_comment, further_text = cells == ["sep=", ""], " ".join(cells[key_count:]).strip()
+        has_all_cells = len(cells) >= key_count and not (further_text and not _COMMENT.match(further_text))
+        if cells and cells[0].startswith("#") and cells[0].strip(PADDING).lower() not in CONSTANTS:
             is_comment, is_text = cells[0].partition(" ")[0] == "#", keys[0] in options.text_keys
-            is_row = len(cells) == key_count and (frame_index is None or _NUMBER.fullmatch(cells[frame_index].strip()))
+            is_row = has_all_cells and (frame_index is None or _NUMBER.fullmatch(cells[frame_index].strip()))
             # A comment has the shape of every row of one column, whose texts have no "# " unless they are declared.
             if is_row and (is_text if is_comment and key_count == 1 else is_comment or not is_text):
                 ambiguous_line_number = ambiguous_line_number or line_number
         if is_comment or not "".join(cells).strip():
             empty_line_number = empty_line_number or (None if is_comment else line_number)
             continue
-        further_text = " ".join(cells[key_count:]).strip()
-        if len(cells) < key_count or (further_text and not _COMMENT.match(further_text)):
+        if not has_all_cells:
             raise InvalidRequestError(f"line {line_number} has {len(cells)} cells, expected {key_count}")
         if cells[0].strip() in keys and sorted(row := [cell.strip() for cell in cells]) == sorted(keys):
             if row != keys:
@@ -240,14 +236,15 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
         next_frame += 1
     if ambiguous_line_number and (keys[0] in options.text_keys or type(first_values.get(keys[0])) is str):
         raise InvalidRequestError(
-            f"line {ambiguous_line_number} may be a comment or a row; remove a comment, or put the first cell in "
-            f"double quotes and pass --text {keys[0]}"
+            f"line {ambiguous_line_number} may be a comment or a row; remove a comment. For a value, put a column "
+            f"{FRAME_COLUMNS[1]!r} first, and pass --text {keys[0]}"
         )
-    title = first_lines[header_number - 2] if header_number > 1 and frame_index is None else ""
+    titles = [pair for pair in enumerate(first_lines[: header_number - 1], 1) if pair[1].strip()]
+    title_number, title = titles[-1] if titles and frame_index is None else (0, "")
     has_only_texts = all(type(value) is str for value in first_values.values()) and not options.text_keys
     if has_only_texts and title.startswith("#") and len(_split_line(title, delimiter)) == len(keys):
         raise InvalidRequestError(
-            f"line {header_number - 1} or line {header_number} may be the header; remove the # from the first if it "
+            f"line {title_number} or line {header_number} may be the header; remove the # from the first if it "
             "has the keys, and otherwise remove that line"
         )
 

@@ -21,6 +21,7 @@ from pyroaring import BitMap
 from wedgeline.formats.label_knowledge import LabelKnowledge, infer_labels, merge_labels
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
+from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.gaps import get_gap_frames, get_interval_numbers, list_intervals
 from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -57,12 +58,14 @@ def unite_frames(reasons: Iterable[Reasons]) -> BitMap:
 
 
 def assign_reasons(frames: BitMap, candidates: Iterable[Reasons]) -> list[Gap]:
-    """Return those of `frames` that have a reason, each with the first of `candidates` that covers it."""
-    gaps = []
-    for reasons in candidates:
-        for reason, numbers in reasons.items():
-            gaps += [Gap(*bounds, reason) for bounds in list_intervals(frames & numbers)]
-            frames = frames - numbers
+    """Return those of `frames` that have a reason, each with the first of `candidates` that covers it.
+
+    As in the registry, any other reason takes precedence over that of a non-hit.
+    """
+    gaps, pairs = [], [pair for reasons in candidates for pair in reasons.items()]
+    for reason, numbers in sorted(pairs, key=lambda pair: pair[0] == NON_HIT_REASON):
+        gaps += [Gap(*bounds, reason) for bounds in list_intervals(frames & numbers)]
+        frames = frames - numbers
     return sorted(gaps, key=lambda gap: gap.first_frame)
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
 
+from wedgeline.client.archive import Archive
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.client.sources import RunSource
 from wedgeline.errors import InvalidRequestError
@@ -56,6 +57,7 @@ class RunSelection:
             for pattern, named_runs in runs_by_pattern.items()
             if not named_runs
         ]
+        self.warnings += self._source.warnings if isinstance(self._source, Archive) else ()
         if names:
             listing = format_run_names(names)
             self.warnings.append(

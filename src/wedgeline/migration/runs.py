@@ -65,17 +65,20 @@ def complete_run(run: RunPlan) -> tuple[list[str], list[Gap]]:
         derived = directory.regenerate_derived_files()
         problems += _describe_damaged_wedge_files(directory, derived.frames | derived.stub_frames)
         if present_manifest and present_manifest.generation != MIGRATED_GENERATION:
-            problems += _describe_absent_records(present_manifest, derived)
+            problems += _describe_absent_records(layout, present_manifest, derived)
     return problems, earlier_gaps
 
 
-def _describe_absent_records(manifest: Manifest, derived: DerivedFiles) -> list[str]:
+def _describe_absent_records(layout: ExportLayout, manifest: Manifest, derived: DerivedFiles) -> list[str]:
     """`manifest` is not that of a migration, which does not record the frames that were never exported."""
     frames = manifest.get_saved_frames() - derived.frames - derived.stub_frames - manifest.get_pending_frames()
     frames -= get_gap_frames([*manifest.lost_frames, *manifest.earlier_frames])
     frames -= get_interval_numbers([*manifest.discarded_frames, *manifest.conflicting_frames])
     problems = [f"no file has the frames {format_numbers(frames)}, which the manifest lists"] if frames else []
-    if not derived.has_all_objects:
+    paths = (layout.attachment_directory / name for name in manifest.descriptor.attachments)
+    problems += [f"attachment {path.name} is absent" for path in paths if not path.exists()]
+    result_wedges = get_interval_numbers(manifest.accepted_wedges) - get_interval_numbers(manifest.earlier_wedges)
+    if not derived.has_all_objects or (result_wedges and not layout.batch_directory.is_dir()):
         problems.append("no intact file has some results or added metadata that the manifest lists")
     return problems
 

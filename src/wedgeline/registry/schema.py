@@ -275,7 +275,7 @@ class FileVersion(msgspec.Struct, frozen=True, array_like=True):
     metadata_chunk_count: int = 0
     label_version: int = 0
     pause_checksum: int = 0  # This is the CRC-32 of the reason for the pause, or 0 without one.
-    rejected_count: int = 0  # A run that has non-hits excludes this many frames for another reason.
+    rejected_count: int = 0  # This many non-hits have got another reason.
 
 
 class DirectoryRecord(Record):

@@ -24,10 +24,13 @@ from wedgeline.formats.cbor import replace_map_entries
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ExportedResult
+from wedgeline.formats.run_knowledge import assign_reasons
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, parse_image
 from wedgeline.formats.wedge_file import FrameStub
 from wedgeline.merging import Merger, follow_runs
+from wedgeline.merging.selection import RunSelection
 from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
+from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.status import Gap
 from wedgeline.synthetic.stream_v2 import encode_array
@@ -645,8 +648,10 @@ def test_earlier_manifest_does_not_stand_in_for_a_damaged_one(directory, tmp_pat
         (damage_newest_manifest, "is the newest manifest"),
         (lambda directory, _: directory.layout.get_wedge_path(1).unlink(), "no file has the frames 3-5"),
         (lambda directory, _: find_batch(directory, 1).unlink(), "results or added metadata"),
+        (lambda directory, _: shutil.rmtree(directory.layout.batch_directory), "results or added metadata"),
+        (lambda directory, _: shutil.rmtree(directory.layout.attachment_directory), "attachment start.cbor is absent"),
     ],
-    ids=["manifest", "wedge file", "batch"],
+    ids=["manifest", "wedge file", "batch", "results", "attachments"],
 )
 def test_migrate_names_the_damage_of_a_present_directory(directory, tmp_path, damage, message):
     run_cli("migrate", directory.path, "--jobs", 1)
@@ -655,20 +660,66 @@ def test_migrate_names_the_damage_of_a_present_directory(directory, tmp_path, da
 
 
 @pytest.mark.parametrize("libver", ["earliest", "v108", "latest"])
-def test_copy_that_has_ended_before_its_manifests_fails_the_listing(directory, libver):
+def test_copy_that_has_ended_before_its_manifests_is_named_by_a_merge(directory, tmp_path, libver):
+    def list_warnings():
+        return RunSelection(archive, [], {"sample": "lysozyme"}, []).list_runs() and archive.warnings
+
+    write_manifest(directory, labels={"sample": "lysozyme"})
     (path := directory.path.with_name("other")).mkdir()
     with h5py.File(path / "other_data_000000.h5", "w", libver=libver) as file:  # A detector's files have such names.
         file["/entry/data/data"] = np.zeros((1, 2, 2))
-    assert len(wedgeline.open_archive(path.parent).list_runs()) == 1
-    shutil.copy(directory.layout.get_wedge_path(1), path / "other_data_000001.h5")
-    (path / "other_data_000000.h5").unlink()
-    with pytest.raises(StorageError, match="other_manifests has no intact manifest"):
-        wedgeline.open_archive(path.parent).list_runs()
+    (links_path := directory.path.with_name("dials")).mkdir()
+    (links_path / "run_data_000000.h5").symlink_to(directory.layout.get_wedge_path(0))
+    archive = wedgeline.open_archive(path.parent)
+    assert list_warnings() == [] and archive.get_run("run").path == directory.path
+    shutil.copy(directory.layout.get_wedge_path(1), path / "other_data_000000.h5")
+    assert list_warnings() == [f"{path} is omitted, because it has wedge files but no other_manifests; copy it again"]
 
 
-def test_runs_in_a_subdirectory_without_a_marker_are_found(directory):
-    create_run(directory.path.with_name("march") / "other", "other", 2)
-    assert [run.name for run in wedgeline.open_archive(directory.path.parent).list_runs()] == ["run", "other"]
+def test_runs_in_a_subdirectory_without_a_marker_are_named_by_a_merge(directory):
+    write_manifest(directory, labels={"sample": "lysozyme"})
+    create_run(directory.path.with_name("rejected") / "other", "other", 2, {"sample": "lysozyme"})
+    selection = RunSelection(wedgeline.open_archive(directory.path.parent), [], {"sample": "lysozyme"}, [])
+    assert [run.name for run in selection.list_runs()] == ["run"]
+    (warning,) = selection.warnings
+    assert f"the runs below {directory.path.with_name('rejected')} are omitted" in warning
+
+
+def test_partial_export_does_not_hide_a_whole_copy(directory):
+    export = create_empty_run(directory.path.with_name("export"))
+    for wedge_index in range(3):
+        add_wedge(export, wedge_index, omitted_frames=[0])
+    manifest = Manifest(descriptor=export.descriptor, frame_count=9, is_finished=True, pending_frames=[(0, 0)])
+    export.write_manifest(manifest, 100)
+    assert wedgeline.open_archive(directory.path.parent).get_run("run").path == directory.path
+
+
+@pytest.mark.parametrize("has_own_exclusion", [False, True])
+def test_recovered_copy_counts_by_its_facts_and_not_by_its_generation(directory, has_own_exclusion):
+    write_manifest(directory, labels={"sample": "lysozyme"}, excluded_frames=[Gap(1, 1, "ice")] * has_own_exclusion)
+    export = create_empty_run(directory.path.with_name("recovered"))
+    fields = {"labels": {"sample": "thaumatin"}, "label_version": 5, "confirmed_frames": [(0, 8)]}
+    export.write_manifest(Manifest(descriptor=export.descriptor, frame_count=9, is_finished=True, **fields), 1)
+    archive = wedgeline.open_archive(directory.path.parent)
+    if has_own_exclusion:
+        with pytest.raises(InvalidRequestError, match="each lack a change that another has"):
+            archive.get_run("run")
+    else:
+        assert archive.get_run("run").get_labels() == {"sample": "thaumatin"}
+
+
+def test_stage_has_the_added_values_that_only_the_directory_of_its_parent_has(tmp_path):
+    parent = create_run(tmp_path / "run", stage_names=["index"])
+    create_run(tmp_path / "run.index", "run.index", 2, parent_run_id=1)
+    parent.add_metadata_chunks({7: encode_chunk(MetadataChunk(0, {"delay": [5, 10]}))})
+    write_manifest(parent, metadata_chunk_count=1)
+    stage = wedgeline.open_archive(tmp_path).get_run("run.index")
+    assert stage.read_added_metadata().get_values("delay", [0, 1]) == [5, 10]
+
+
+def test_later_reason_of_a_non_hit_outlasts_an_older_source():
+    sources = [{NON_HIT_REASON: BitMap([1, 2])}, {"ice": BitMap([2])}]
+    assert assign_reasons(BitMap(range(3)), sources) == [Gap(1, 1, NON_HIT_REASON), Gap(2, 2, "ice")]
 
 
 @pytest.mark.parametrize("suffix", ["00000000", "ffffffff"])

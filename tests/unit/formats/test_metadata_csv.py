@@ -22,6 +22,7 @@ def read_file(tmp_path):
     ("content", "options"),
     [
         (CLEAN_FILE, {}),
+        (CLEAN_FILE + '"# pause, refill",,\n', {}),
         ("frame,delay,on\n0,0.5,True # first\n1,,False,# a, b\n2,-10,True\t# last # one\n", {}),
         ("frame delay on\n0 0.5 True\n1 nan False # the shutter was late\n2 -10 True\n", {}),
         ("delay,on\n0.5,True\ndelay,on\n,False\n-10,True\n", {"first_frame": 0}),
@@ -99,6 +100,10 @@ def test_texts_that_equal_a_key_or_have_a_number_sign_are_stored_whole(read_file
         ("state\nlight\n#pause\ndark\n", {}, "line 3 may be a comment or a row"),
         ("state,well\n#light,A1\ndark,A2\n", {}, "line 2 may be a comment or a row"),
         ("# state,well\nlight,A1\ndark,A2\n", {}, "line 1 or line 2 may be the header"),
+        ('sample,on\nB,False\n"# pause, refill",\n', {"text_keys": ["sample"]}, "line 3 may be a comment or a row"),
+        ("sample,on,\n# 1,True,\nB,False,\n", {}, "line 2 may be a comment or a row"),
+        ("# state,well\n\nlight,A1\ndark,A2\n", {}, "line 1 or line 3 may be the header"),
+        ("# state,delay\ndark,NA\nlight,5\n", {}, "line 2 has the value 'NA'"),
         ("# delay\nnan\n0.5\n", {}, "line 2 has the value 'nan'"),
     ],
 )
@@ -110,8 +115,8 @@ def test_line_that_may_or_may_not_be_a_row_is_refused(read_file, content, option
 @pytest.mark.parametrize(
     ("content", "options", "expected_values"),
     [
-        ('key,on\n"# 1",True\n#2,False\n', {"text_keys": ["key"]}, ["# 1", "#2"]),
-        ('key,on\n"#1",True\n# a note\n#N/A,False\nB,True\n', {}, ["#1", None, "B"]),
+        ('key,on\n"#1",True\n#2,False\n', {"text_keys": ["key"]}, ["#1", "#2"]),
+        ("key,on\nA,True\n# a note\n#N/A,False\nB,True\n", {}, ["A", None, "B"]),
         ("key\nK\n# pause\nNa\nNA\n", {}, ["K", "Na", None]),
         ("# key,on\nkey,on\n# ps,flag\n5,True\n# 6,True\n7,False\n", {}, [5, 7]),
         ("# Run 5\nkey\nlight\ndark\n", {"text_keys": ["key"]}, ["light", "dark"]),

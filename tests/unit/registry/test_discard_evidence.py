@@ -155,3 +155,13 @@ def test_exclusion_of_a_non_hit_stays_with_the_stage_of_a_deleted_parent(harness
     harness.restart_coordinator()
     again = admin.create_run("again", source=admin.call(control.GetRun("hits.index")), keeps_exclusions=True)
     assert [(gap.reason, *get_gap_frames([gap])) for gap in admin.get_status(again).excluded_frames] == [("ice", 1, 2)]
+
+
+def test_run_whose_non_hits_are_all_excluded_again_still_has_selected_frames(harness, admin, run):
+    commit_marks(admin, [3])
+    create_hits_only_run(admin, run, [3])
+    info = harness.active_node.core.machine.state.runs_by_name["hits"].info
+    admin.wait_for_reply(control.ExcludeFrames(info.run_id, (BitMap(range(10)) - BitMap([3])).serialize(), "dry"))
+    assert admin.get_status(info).has_selected_frames
+    harness.restart_coordinator()
+    assert admin.get_status(info).has_selected_frames

@@ -9,7 +9,6 @@ import zlib
 
 from msgspec.structs import replace
 
-from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.registry import bitmaps, schema
 from wedgeline.registry.model.run import Run
 from wedgeline.registry.runs.labels import get_label_version
@@ -22,7 +21,6 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
     discarded_frames = copies.discarded.numbers - copies.get_frames(directory)
     if directory and not is_export:  # A file that has only stubs changes nothing else when it arrives.
         discarded_frames -= copies.find_absent_stubs(directory)
-    non_hits = run.exclusions.by_reason.get(NON_HIT_REASON)
     return schema.FileVersion(
         is_closed=frame_set.is_closed,
         extent=frame_set.extent,
@@ -34,7 +32,7 @@ def compute_version(state: State, run: Run, directory: schema.DirectoryRecord | 
         is_frame_count_uncertain=frame_set.is_frame_count_uncertain,
         has_pause_reason=run.record.pause_reason is not None,
         pause_checksum=zlib.crc32((run.record.pause_reason or "").encode()),
-        rejected_count=len(run.excluded) - len(non_hits) if non_hits else 0,
+        rejected_count=len(run.exclusions.rejected_non_hits),
         label_version=get_label_version(state, run),
         metadata_chunk_count=len(frame_set.chunks.entries),
     )

@@ -23,8 +23,8 @@ FIRST_NON_HIT_INDEX = 1 << 32  # The records of all other reasons have lower ind
 class ExclusionTable:
     """The frames that one run excludes, or those that it has made optional.
 
-    A frame stays, and has one reason. Any other reason takes precedence over that of a non-hit, whose record can still
-    list the frame.
+    A frame stays, and has one reason. Any other reason takes precedence over that of a non-hit, whose record still
+    lists the frame.
     """
 
     def __init__(self, run_id: int, record_type: type[ExclusionRecord], has_non_hits: bool = False) -> None:
@@ -34,6 +34,7 @@ class ExclusionTable:
         self._small_block_indexes = BitMap()  # Each of these blocks of `NON_HIT_BLOCK_SIZE` has a record.
         self.frames = BitMap()
         self.gaps = BitMap()  # The `frames` that were added because they were not saved.
+        self.rejected_non_hits = BitMap()  # These non-hits have got another reason.
         # The order of the reasons is part of the keys of their records.
         self.by_reason: dict[str, BitMap] = {NON_HIT_REASON: BitMap()} if has_non_hits else {}
 
@@ -80,6 +81,8 @@ class ExclusionTable:
         first_index = ([*self.by_reason, reason].index(reason) + 1) * BLOCK_COUNT
         numbers = bitmaps.create_range(index * block_size, (index + 1) * block_size)
         block = (numbers & frames) | (numbers & self.by_reason.get(reason, BitMap()))
+        if reason == NON_HIT_REASON:
+            block |= numbers & self.rejected_non_hits
         block_gaps = (block & gaps) | (block & self.gaps)
         return self._record_type(
             self._run_id,
@@ -113,8 +116,10 @@ class ExclusionTable:
     def _add_numbers(self, frames: BitMap, gaps: BitMap, reason: str) -> None:
         if reason == NON_HIT_REASON:
             self.by_reason.setdefault(reason, BitMap())
+            self.rejected_non_hits |= (frames & self.frames) - self.by_reason[reason]
             frames = frames - self.frames
         elif (non_hits := self.by_reason.get(NON_HIT_REASON)) and non_hits.intersect(frames):
+            self.rejected_non_hits |= non_hits & frames
             non_hits -= frames
         bitmaps.add_numbers(self.by_reason, reason, frames)
         self.frames |= frames

@@ -357,7 +357,8 @@ class Run:
     def has_selected_frames(self) -> bool:
         """Whether it omits frames that another run has found to be non-hits, and that its own rates do not count."""
         by_reason, is_stage = self.exclusions.by_reason, self.info.parent_run_id is not None
-        return bool(by_reason.get(NON_HIT_REASON) or (is_stage and by_reason.get(DISCARDED_REASON)))
+        has_non_hits = by_reason.get(NON_HIT_REASON) or self.exclusions.rejected_non_hits
+        return bool(has_non_hits or (is_stage and by_reason.get(DISCARDED_REASON)))
 
     def count_omitted_non_hits(self) -> int:
         """Count the discarded frames that processing has passed. The rates of a stage are shares of the hits alone."""
