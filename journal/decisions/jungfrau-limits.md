@@ -52,6 +52,9 @@ That lasts for L after B's first image. A gateway that grants the healthy frames
 W could be 0.5 s for every frame. That would delay every healthy run, and hold 5 GB at the full rate. The gateway takes the apparent lag S - L for W, up to 0.5 s, and ends the wait when A delivers another message.
 If L is at most half of the pause between the acquisitions, A has been silent since before B's image, and S - L is at least L. So A begins the second acquisition within the wait, unless L exceeds 0.5 s. Beyond that bound, the run is paused as soon as A begins it.
 
+The wait needs a first image or a skip. If B loses exactly one acquisition's worth of images, from frame i of the first to frame i of the second, its headers are consecutive, like those of a port that has stalled.
+Only a wait before every frame would cover that. The property test found this case in 2 of about 2,000 schedules.
+
 If A never delivers the second acquisition, the two streams never differ.
 
 ## A boundary that every port has lost

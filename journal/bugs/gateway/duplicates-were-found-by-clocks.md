@@ -13,6 +13,9 @@ The gateway's own two rules for pausing a duplicate are deleted.
 
 A second fault showed on the way. A gateway's doubt replaced the registry's reason, and the withdrawal of that doubt then resumed the duplicate. Only an operator now ends that reason.
 
+An independent tester (a model) then broke the new check in three ways. It examined only the latest candidate, which could be the predecessor's next acquisition, a regression, or the run of a gateway that had been stopped again.
+And it required equal `rx_jsonpara` values, which can change before a successor's first frame. It now examines every candidate, and compares those values only between two runs that have their first frames.
+
 | Option | Verdict |
 |---|---|
 | Pair each run with at most one of the other gateway, in order | Not built. If one gateway has an acquisition more, the pairs shift, and a duplicate stays unpaused |
@@ -21,4 +24,4 @@ A second fault showed on the way. A gateway's doubt replaced the registry's reas
 **Cost.** Either of the two runs can be the paused one. A simulator that replays the same bytes with the same numbers to two overlapping gateways can have a later run paused in error.
 
 **Tests.** `test_later_run_of_an_acquisition_that_two_gateways_have_stored_is_paused`, `test_run_is_paused_when_it_gets_a_frame_of_the_run_of_a_later_gateway`,
-`test_gateway_that_withdraws_its_doubt_leaves_the_pause_of_a_duplicate` and `test_repeated_acquisition_of_a_single_port_after_a_hand_over_is_not_paused`.
+`test_rest_of_an_acquisition_is_compared_with_each_run_that_has_its_numbers`, `test_gateway_that_withdraws_its_doubt_leaves_the_pause_of_a_duplicate` and `test_repeated_acquisition_of_a_single_port_after_a_hand_over_is_not_paused`.

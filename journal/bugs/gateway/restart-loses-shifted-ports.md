@@ -16,7 +16,8 @@ An early frame of the same start gives the drift. If the lookup fails or takes o
 | Take the shifted ports from the text of the pause | Not built. An operator's resume removes it, and it lacks a miss during the restart |
 | Record the clocks in the gateway's backlog | Not built. It would write to the registry ten times a second, and would not be in step with the saved frames |
 | Read the frames at distances that grow fourfold | 3 of 400 schedules failed, because the last frames had one port and the run was shorter than the next distance. The distances now double, and end at the first frame |
-| Read only the latest run | A module with a numbering of its own has a run beside that of the others. Up to four undeclared runs are read |
+| Read only the latest run | A module with a numbering of its own has a run beside that of the others. Up to eight undeclared runs are read |
+| Require equal `rx_jsonpara` values if the numbers can repeat | An independent tester (a model) changed one within the acquisition, and 104 mixed frames were processed. They are now ignored, so a restart between two points of a scan can pause one run in error |
 | Take the tolerance from the successor's own intervals | 1 of 3,000 schedules failed, because the only interval so far was the one with the missed trigger. The mean interval since the reference now bounds it |
 
 **Cost.** A frame's metadata has up to nine more bytes for each port, and an export has two more datasets. A gateway that finds an undeclared run reads one or two frames before it subscribes, or up to 28 if a port is dead.

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 DUPLICATE_REASON = (
-    "two gateways were running, and the other one's run {} has the same first frameNumber and rx_jsonpara values; if "
+    "two gateways were running, and the other one's run {} has the same first frameNumber; if "
     "that is the same acquisition, delete one of the two runs, or exclude the frames that both have"
 )
 # In the metadata of a run, this list has by port index the checksum of the port's first piece of the acquisition, or

@@ -87,7 +87,7 @@ class StoredRun:
             return None
         clocks = read_clocks(BitMap(self.frames), self.series.armed_count, self.metadata.get)
         reason = self.series.pause.get_full_reason()
-        return EarlierAcquisition(self.first_frame_number, None, self.series.extent, reason, clocks)
+        return EarlierAcquisition(self.first_frame_number, self.series.extent, reason, clocks)
 
 
 class Simulation:

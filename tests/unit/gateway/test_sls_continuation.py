@@ -11,35 +11,35 @@ from wedgeline.gateway.sls import continuation
 ENDPOINTS = ["tcp://receiver:30001"]
 
 
-def create_run(run_id, first_frame_number, is_finished=False):
+def create_run(run_id, first_frame_number, is_finished=False, **metadata):
     """It has ten frames."""
     counts = {"saved_frame_count": 10, "missing_frame_count": 0, "gaps": []}
     status = SimpleNamespace(is_finished=is_finished, is_frame_count_provisional=False, pause_reason=None, **counts)
-    metadata = {"source": "sls", "endpoints": ENDPOINTS, "series_id": first_frame_number}
+    metadata |= {"source": "sls", "endpoints": ENDPOINTS, "series_id": first_frame_number}
     info = SimpleNamespace(run_id=run_id, expected_frame_count=None)
     return SimpleNamespace(info=info, metadata=metadata, get_status=lambda *_: status, read_frame=lambda *_: None)
 
 
 @pytest.mark.parametrize(
-    ("origin", "first_image_id", "parameters", "is_late", "expected_run_id"),
+    ("origin", "first_image_id", "is_late", "expected_run_ids"),
     [
-        (1, 12, {}, False, 9),
-        (5000, 12, {}, False, 8),  # The module with its own numbering has the latest run.
-        (4000, 12, {}, False, None),
-        (1, 12, {"point": "2"}, False, None),
-        (1, 5, {}, False, None),
-        (1, 5, {}, True, 9),  # The predecessor has saved frames that the readers have had too.
+        (1, 12, False, [9, 6]),
+        (5000, 12, False, [8]),  # A module with its own numbering has this run.
+        (4000, 12, False, []),
+        (1, 5, False, []),
+        (1, 5, True, [9, 6]),  # The predecessor has saved frames that the readers have had too.
     ],
 )
-def test_acquisition_continues_an_undeclared_run_with_its_numbers(
-    monkeypatch, origin, first_image_id, parameters, is_late, expected_run_id
+def test_acquisition_continues_the_undeclared_runs_with_its_numbers(
+    monkeypatch, origin, first_image_id, is_late, expected_run_ids
 ):
-    runs = [create_run(7, 4000, is_finished=True), create_run(8, 5000), create_run(9, 1)]
+    runs = [create_run(4, 1), create_run(5, 4000, is_finished=True), create_run(6, 1)]
+    runs += [create_run(7, 1, is_finished=True, first_received_image_id=3), create_run(8, 5000), create_run(9, 1)]
     monkeypatch.setattr(continuation, "list_gateway_runs", lambda _: runs)
     lookup = continuation.EarlierRunLookup(Mock(), GatewaySettings(endpoints=ENDPOINTS, processor="p"))
     lookup.is_late = is_late
     lookup.run()
     member = SimpleNamespace(start=SimpleNamespace(first_frame_number=origin + first_image_id))
-    acquisition = SimpleNamespace(first_frame_number=origin, members={"port": member}, parameters=parameters)
-    run_id, _ = lookup.find_continued_run(acquisition) or (None, None)
-    assert (run_id, lookup.earlier_run_id, lookup.is_complete) == (expected_run_id, 0 if is_late else 9, True)
+    acquisition = SimpleNamespace(first_frame_number=origin, members={"port": member})
+    assert list(lookup.find_continued_runs(acquisition)) == expected_run_ids
+    assert (lookup.earlier_run_id, lookup.is_complete) == (0 if is_late else 9, True)

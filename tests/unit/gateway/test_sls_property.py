@@ -197,6 +197,20 @@ def test_trigger_that_is_missed_before_or_during_a_restart_marks_every_later_fra
                 assert run.mixed_ids <= run.shifted_ids and (misses_trigger or not run.is_paused)
 
 
+def test_trigger_that_is_missed_soon_after_the_ports_have_subscribed_marks_every_later_frame():
+    """Each port begins at another frame, and an assembler's first frame can follow the missed trigger."""
+    for seed in range(SEED_COUNT):
+        print("seed", seed)
+        simulation, port_count = create_simulation(generator := random.Random(seed), seed)
+        first_indexes = [generator.randrange(generator.choice([3, 100])) for _ in range(port_count)]
+        dropped = {(port, index) for port, first_index in enumerate(first_indexes) for index in range(first_index)}
+        missed_triggers = {generator.randrange(port_count): max(first_indexes) + generator.randint(3, 30)}
+        acquisition = TrueAcquisition(4000, 170, period=0.002, dropped=dropped, missed_triggers=missed_triggers)
+        simulation.add_acquisitions([acquisition])
+        (run,) = simulation.run()
+        assert run.mixed_ids and run.mixed_ids <= run.shifted_ids - run.unpaused_ids
+
+
 def test_hand_over_leaves_each_frame_whole_in_one_of_the_two_gateways():
     """A run keeps the first gateway's frame, and takes only those from the successor that it lacks."""
     for seed in range(SEED_COUNT):
@@ -213,7 +227,7 @@ def test_hand_over_leaves_each_frame_whole_in_one_of_the_two_gateways():
 
 
 def test_leading_port_that_loses_the_first_boundary_of_a_scan_mixes_no_frame_before_the_pause():
-    """The lead keeps within the limit that docs/guarantees.md names."""
+    """The lead and the loss keep within the limits that docs/guarantees.md names."""
     for seed in range(SEED_COUNT):
         print("seed", seed)
         generator = random.Random(seed)
@@ -225,6 +239,7 @@ def test_leading_port_that_loses_the_first_boundary_of_a_scan_mixes_no_frame_bef
         first_number, count, period = map(generator.choice, ([1, 5001], [1, 20, 80], [0.001, 0.01, 0.05]))
         first, second = (TrueAcquisition(first_number, count, pause, period) for _ in range(2))
         first_lost_index, next_index = (generator.choice([0, generator.randrange(count)]) for _ in range(2))
+        next_index = 0 if next_index == first_lost_index else next_index  # The numbers would show no loss.
         first.dropped = set(itertools.product(leading_ports, range(first_lost_index, count)))
         first.end_counts = {port: port not in leading_ports and generator.randint(0, 1) for port in range(port_count)}
         second.dropped = set(itertools.product(leading_ports, range(next_index)))

@@ -363,3 +363,23 @@ def test_gateway_that_withdraws_its_doubt_leaves_the_pause_of_a_duplicate(harnes
     assert list_pause_reasons(harness)["second"] == f"{DUPLICATE_REASON.format('first')}; also, doubt"
     second.client.call(control.SetPaused(info.run_id, False, "doubt"))
     assert list_pause_reasons(harness)["second"] == DUPLICATE_REASON.format("first")
+
+
+@pytest.mark.parametrize(
+    "other_metadata",
+    [
+        ACQUISITION_METADATA | {"first_piece_checksums": ["b0", "b1"]},  # This is the first gateway's next acquisition.
+        REST_METADATA | {"gateway_id": "third", "first_received_image_id": 2},
+    ],
+)
+@pytest.mark.parametrize("user_data", [{"point": "3"}, {"point": "changed during the acquisition"}])
+def test_rest_of_an_acquisition_is_compared_with_each_run_that_has_its_numbers(harness, other_metadata, user_data):
+    for name, numbers, metadata in (
+        ("first", range(9), ACQUISITION_METADATA),
+        ("other", [2, 3], other_metadata),
+        ("rest", [7, 8], REST_METADATA | {"user_data": user_data}),
+    ):
+        gateway = ModelGateway(harness)
+        gateway.client.call(gateway.store_series(name, numbers, metadata=metadata))
+        gateway.client.report_frames(gateway.grant.session_id, numbers)
+    assert list_pause_reasons(harness)["rest"] == DUPLICATE_REASON.format("first")

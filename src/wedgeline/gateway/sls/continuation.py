@@ -5,8 +5,8 @@ those timestamps in their metadata, so they are the record, and it survives a ki
 
 Rules:
 - Only the latest runs of these endpoints can be continued, and only while their frame counts are not declared.
-- An acquisition *continues* such a run if it has the same first `frameNumber`, and begins past the run's frames. If the
-  numbers can repeat, it needs the same `rx_jsonpara` values too. A wrong verdict can only pause a run.
+- An acquisition *continues* such a run if it has the same first `frameNumber`, and begins past the run's frames.
+  Its `rx_jsonpara` values prove nothing, because they can change within an acquisition. A wrong verdict pauses a run.
 - It then takes the run's pause and shifted ports, and its clocks are compared with those of the run's last frames.
   That does not depend on whether it resumes the run, or gets one of its own.
 - If the lookup has failed or is not complete when such an acquisition opens, its run is paused, unless it has one
@@ -39,7 +39,7 @@ from wedgeline.gateway.earlier_runs import (
     wait_for_earlier_runs,
 )
 from wedgeline.gateway.runs import is_declared
-from wedgeline.gateway.series import UNCONVERTED_PART_KEY
+from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
 from wedgeline.gateway.sls.exposures import SHIFTED_PORTS_KEY, TIMESTAMP_OFFSETS_KEY
 from wedgeline.gateway.sls.messages import EarlierClocks
@@ -49,7 +49,7 @@ from wedgeline.protocol.pause_reasons import join_reasons, split_reasons
 
 # The frames at these distances from an end of the saved ones are read, until one has the pieces of all ports.
 PROBE_DISTANCES = (0, *(1 << exponent for exponent in range(13)))
-MAX_OPEN_RUN_COUNT = 4  # A module with a numbering of its own has a run beside that of the others.
+MAX_OPEN_RUN_COUNT = 8  # Each gateway, and each module with a numbering of its own, can have a run for one acquisition.
 
 MetadataReader = Callable[[int], Mapping[str, Any] | None]  # It returns None for a frame that cannot be read.
 
@@ -57,7 +57,6 @@ MetadataReader = Callable[[int], Mapping[str, Any] | None]  # It returns None fo
 @dataclass(frozen=True)
 class EarlierAcquisition:
     first_frame_number: int
-    parameters: Mapping[str, Any] | None  # These `rx_jsonpara` values are None if the numbers identify the run.
     extent: int
     pause_reason: str | None
     clocks: EarlierClocks | None = None  # It is None if the saved frames have not been read.
@@ -67,7 +66,6 @@ class EarlierAcquisition:
         return (
             acquisition.first_frame_number == self.first_frame_number
             and first_number - self.first_frame_number >= self.extent
-            and self.parameters in (None, acquisition.parameters)
         )
 
 
@@ -157,9 +155,9 @@ class EarlierRunLookup(threading.Thread):
         self.acquisitions: dict[int, EarlierAcquisition] = {}  # The keys are run ids.
         self.is_complete = False
 
-    def find_continued_run(self, acquisition: Acquisition) -> tuple[int, EarlierAcquisition] | None:
-        """Return the id and the description of the run that `acquisition` continues."""
-        return next((each for each in list(self.acquisitions.items()) if each[1].is_continued_by(acquisition)), None)
+    def find_continued_runs(self, acquisition: Acquisition) -> dict[int, EarlierAcquisition]:
+        """Return by id the runs that `acquisition` continues. The latest is first."""
+        return {run_id: each for run_id, each in list(self.acquisitions.items()) if each.is_continued_by(acquisition)}
 
     def run(self) -> None:
         with contextlib.suppress(WedgelineError):
@@ -177,13 +175,13 @@ class EarlierRunLookup(threading.Thread):
             if run is runs[0] and not is_late:
                 self.earlier_run_id = run.info.run_id
             if is_declared(status):
+                if FIRST_RECEIVED_ID_KEY in metadata:  # The gateway that has its first frames may still be running.
+                    continue
                 return
-            description = describe_earlier_run(run, status)
             if run is runs[0]:
-                self.resumable_run = description
-            parameters = None if description else metadata.get("user_data", {})
+                self.resumable_run = describe_earlier_run(run, status)
             extent = 0 if is_late else status.saved_frame_count + status.missing_frame_count
-            facts = metadata.get("series_id", -1), parameters, extent, status.pause_reason
+            facts = metadata.get("series_id", -1), extent, status.pause_reason
             self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts)
             clocks = read_clocks(get_saved_ids(status), run.info.expected_frame_count, partial(_read_metadata, run))
             self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, clocks)

@@ -125,7 +125,7 @@ class AcquisitionDescriber:
             logger.warning(
                 message, extra={"event": "few_ports", "series_id": first_frame_number, "endpoints": endpoints}
             )
-        parameters = acquisition.parameters
+        parameters = {key: value for member in reversed(members) for key, value in member.start.parameters.items()}
         armed_count = next(filter(None, (member.start.armed_count for member in members)), None)
         module_ids: list[int | None] = [None] * layout.image_shape[0]
         for member in members:
@@ -164,11 +164,11 @@ class AcquisitionDescriber:
         key, is_resumed, clocks = SeriesKey(secrets.token_hex(8), first_frame_number), False, None
         if first_image_id > 0 and all(member.ordinal == 1 for member in members):  # It has preceded the subscription.
             is_complete = self._lookup.is_complete  # It is read first, because the lookup sets it last.
-            run_id, earlier = self._lookup.find_continued_run(acquisition) or (0, None)
-            clocks = continue_acquisition(acquisition, earlier, is_complete)
-            if earlier:  # Its gateway may still be running.
-                metadata["earlier_run_id"] = min(metadata["earlier_run_id"], run_id - 1)
-            if earlier or not acquisition.number:
+            earlier_runs = self._lookup.find_continued_runs(acquisition)
+            clocks = continue_acquisition(acquisition, next(iter(earlier_runs.values()), None), is_complete)
+            if earlier_runs:  # Their gateways may still be running.
+                metadata["earlier_run_id"] = min(metadata["earlier_run_id"], min(earlier_runs) - 1)
+            if earlier_runs or not acquisition.number:
                 metadata[FIRST_RECEIVED_ID_KEY] = first_image_id
             run = None if acquisition.number else self._lookup.resumable_run
             if run and run.is_continued_by(fingerprint, first_image_id):

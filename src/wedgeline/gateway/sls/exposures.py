@@ -8,7 +8,8 @@ Rules:
 - Pieces with different nonzero bunch ids are of different pulses, and a frame keeps those of the most common one. Equal
   ids prove one exposure if they change from frame to frame. Otherwise the clocks are compared.
 - The *reference* of some ports is the latest frame in which they agreed with each other or, failing that, the first
-  frame of the start.
+  frame of the start that they all have. Another assembler may have had that one, so each piece carries the timestamps
+  of the previous `EARLIER_TIMESTAMP_COUNT` frames.
   The time since then must agree to within half of the smallest interval between two frames, plus the drift.
   Unless every frame since the reference was checked, the drift that was measured before it is extrapolated, and any
   further drift counts for at most a quarter of that interval, so that a shift by a whole one is not accepted.
@@ -27,7 +28,8 @@ Rules:
 
 import math
 import statistics
-from collections import Counter, defaultdict
+import struct
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -41,6 +43,8 @@ Pieces = Mapping[int, Piece]  # The keys are port indexes.
 
 MAX_RELATIVE_DRIFT = 250e-6  # The oscillators of two modules differ by at most this share.
 MIN_TOLERANCE = 20  # Ticks, which are 2 microseconds.
+EARLIER_TIMESTAMP_COUNT = 256  # This covers one turn of 25 assemblers.
+TIMESTAMP = struct.Struct("<Q")
 MAX_REFERENCE_COUNT = 16  # Past this count, the reference with the fewest ports is forgotten.
 VERIFYING_SHARE = 1 / 50  # Two timestamps verify a module if they differ by less than this share of an interval.
 SHIFTED_PORTS_KEY = "other_exposure_ports"  # This key and the next one are in the metadata of a frame.
@@ -59,6 +63,11 @@ class PortClock:
         self._armed_count = armed_count
         self._states: list[tuple[int, ClockState]] = []  # The last two images have these timestamps and states.
         self._image_id = self._bunch_id = 0  # These are of the previous image.
+        self._timestamps = b""  # This has the timestamps of consecutive image ids, up to that of the latest image.
+
+    def get_earlier_timestamps(self) -> bytes:
+        """Return the timestamps of the image ids that directly precede the latest image. That of a lost one is 0."""
+        return self._timestamps[: -TIMESTAMP.size]
 
     def record_image(self, image_id: int, header: Header) -> ClockState:
         timestamp, step = header.timestamp, image_id - self._image_id
@@ -87,6 +96,12 @@ class PortClock:
             if state.has_new_bunch_id != (header.bunch_id != self._bunch_id):
                 state = replace(state, has_new_bunch_id=not state.has_new_bunch_id)
         self._states = [*self._states[-1:], (timestamp, state)]
+        earlier_timestamps = b""
+        if self._timestamps and header.timestamp and 0 < step <= EARLIER_TIMESTAMP_COUNT:
+            earlier_timestamps = self._timestamps + bytes((step - 1) * TIMESTAMP.size)
+        self._timestamps = earlier_timestamps[-EARLIER_TIMESTAMP_COUNT * TIMESTAMP.size :] + TIMESTAMP.pack(
+            header.timestamp
+        )
         self._image_id, self._bunch_id = image_id, header.bunch_id
         return state
 
@@ -209,11 +224,10 @@ class ExposureChecker:
                     unchecked_ports.clear()
                     is_conclusive |= _is_conclusive(durations, tolerance, interval)
         if unchecked_ports:
-            durations_by_start: dict[tuple[int, bool], dict[int, int]] = defaultdict(dict)
-            for index, piece in pieces.items():
-                start_id, start_timestamp = piece.clock.start_id, piece.clock.start_timestamp
-                durations_by_start[start_id, bool(start_timestamp)][index] = piece.timestamp - start_timestamp
-            for durations in durations_by_start.values():
+            for start_id in {piece.clock.start_id for piece in pieces.values()}:
+                durations = _measure_durations(pieces, start_id)
+                if not durations:
+                    continue
                 tolerance = _get_tolerance(durations, interval, math.inf)
                 disagreeing_ports |= _find_outliers(durations, tolerance)
                 is_conclusive |= len(durations) == len(pieces) and _is_conclusive(durations, tolerance, interval)
@@ -250,6 +264,29 @@ def _create_reference(info: AcquisitionInfo, clocks: EarlierClocks) -> _Referenc
             start = (clocks.start_id, each) if (each := start_timestamps.get(index)) else (clocks.image_id, timestamp)
             pieces[index] = Piece(info, index, clocks.image_id, 0, 0, 0, 0, timestamp, 0, clock=ClockState(*start))
     return _Reference(clocks.image_id, pieces)
+
+
+def _measure_durations(pieces: Pieces, start_id: int) -> dict[int, int]:
+    """Return the time since the first frame from `start_id` on that has the most of the ports which began by then."""
+    pieces = {index: piece for index, piece in pieces.items() if piece.clock.start_id <= start_id}
+    image_id, durations = next(iter(pieces.values())).image_id, dict[int, int]()
+    for earlier_id in (start_id, *range(max(start_id + 1, image_id - EARLIER_TIMESTAMP_COUNT), image_id)):
+        timestamps = {index: _get_timestamp(piece, earlier_id) for index, piece in pieces.items()}
+        if sum(map(bool, timestamps.values())) > len(durations):
+            durations = {index: pieces[index].timestamp - each for index, each in timestamps.items() if each}
+        if len(durations) == len(pieces):
+            break
+    return durations
+
+
+def _get_timestamp(piece: Piece, earlier_id: int) -> int:
+    """Return the timestamp that the port of `piece` had in the frame `earlier_id`, or 0 if that is unknown."""
+    if earlier_id == piece.clock.start_id:
+        return piece.clock.start_timestamp
+    offset = len(piece.earlier_timestamps) - (piece.image_id - earlier_id) * TIMESTAMP.size
+    return (
+        TIMESTAMP.unpack_from(piece.earlier_timestamps, offset)[0] if 0 <= offset < len(piece.earlier_timestamps) else 0
+    )
 
 
 def _list_timestamp_offsets(pieces: Pieces, port_count: int) -> list[int | None]:

@@ -288,6 +288,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     origin_id: int = 0  # This is the image id of the port's origin.
     clock: ClockState = ClockState()
     side_reason: str | None = None  # The piece joins no frame for this reason.
+    earlier_timestamps: bytes = b""  # `PortClock.get_earlier_timestamps` describes these bytes.
     parameters: dict[str, Any] | None = None  # Only a piece of no acquisition has its `rx_jsonpara` values here.
 
 

@@ -47,13 +47,19 @@ class AssignedImage(NamedTuple):
     pixels: Payload
     clock: messages.ClockState
     side_reason: str | None
+    earlier_timestamps: bytes
 
     def complete_piece(self, piece: messages.Piece) -> messages.Piece:
         """Return the encoded `piece` of this image, with what only the port knows."""
         parameters = self.header.add_json_header if self.acquisition.number == messages.SIDE_NUMBER else None
         origin_id = self.header.origin - self.acquisition.first_frame_number
         return replace(
-            piece, origin_id=origin_id, clock=self.clock, side_reason=self.side_reason, parameters=parameters
+            piece,
+            origin_id=origin_id,
+            clock=self.clock,
+            side_reason=self.side_reason,
+            earlier_timestamps=self.earlier_timestamps,
+            parameters=parameters,
         )
 
 
@@ -178,18 +184,22 @@ class PortState:
             info = segment.assignment.acquisition
             image_id = header.frame_number - info.first_frame_number
             side_reason = segment.side_reason or (None if 0 <= image_id < MAX_FRAME_COUNT else RANGE_REASON)
+            timestamps = b""
             if side_reason:
                 clock, is_shed = messages.ClockState(), self.shedder.shed_side_piece(self.occupancy)
             else:
                 if info.number not in self._clocks:
                     self._clocks = {info.number: PortClock(info.armed_count)}
                 clock = self._clocks[info.number].record_image(image_id, header)
+                timestamps = self._clocks[info.number].get_earlier_timestamps()
                 is_shed = self.shedder.shed_piece(info.number, image_id, self.occupancy)
             if is_shed:
                 self.waiting_bytes -= len(pixels)
             else:
                 segment.unsent_ids.add(image_id)
-                self._ready_images.append(AssignedImage(segment, info, image_id, header, pixels, clock, side_reason))
+                self._ready_images.append(
+                    AssignedImage(segment, info, image_id, header, pixels, clock, side_reason, timestamps)
+                )
 
 
 def _is_successor(header: Header, segment: Segment) -> bool:

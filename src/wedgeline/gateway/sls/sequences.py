@@ -177,12 +177,6 @@ class Acquisition:
     def activity_time(self) -> float:
         return max(member.activity_time for member in self.members.values())
 
-    @property
-    def parameters(self) -> dict[str, Any]:
-        """The `rx_jsonpara` values of the first images. Where the ports differ, the lowest index has precedence."""
-        starts = sorted((member.start for member in self.members.values()), key=lambda start: -start.port_index)
-        return {key: value for start in starts for key, value in start.parameters.items()}
-
     def compare_counters(self) -> tuple[set[int], set[int]]:
         """Return the ports with another origin that have proved to count like the others, and those that have not.
 

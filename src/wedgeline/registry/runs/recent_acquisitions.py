@@ -4,13 +4,13 @@
 because every run of a gateway is bound here. It compares no clocks.
 
 Rules:
-- A new run is of the same acquisition as an earlier one of another gateway if they have the same endpoints, first
-  `frameNumber` and `rx_jsonpara` values, unless their first pieces differ, or its gateway has found that run to be over
-  before it subscribed. Of several such runs, the latest counts.
-- If the two begin at the same frame, or the one that begins earlier has reached the other's first frame, the new run is
-  created paused. Otherwise the one that begins earlier records that frame, and `pauses.py` pauses it before it gets
-  there. So a restart, after which the two have no frame in common, pauses neither.
-- A run that lacks its first frames is the rest of only one run that has them.
+- A new run may be of the same acquisition as each earlier one of another gateway with the same endpoints and first
+  `frameNumber`, unless its gateway has found that run to be over before it subscribed. If both have their first frames,
+  other first pieces or `rx_jsonpara` values tell them apart. Those values can change within an acquisition.
+- If two such runs begin at the same frame, or the one that begins earlier has reached the other's first frame, the new
+  run is created paused. Otherwise the one that begins earlier records that frame, and `pauses.py` pauses it before it
+  gets there. So a restart, after which the two have no frame in common, pauses neither.
+- Once a run that lacks its first frames has been compared with one that has them, it is the rest of no later run.
 - The index is only in memory, and covers the latest `MAX_ENTRY_COUNT` runs, of which at most `MAX_REPEAT_COUNT` have
   equal headers. A new coordinator loads it from their metadata.
 """
@@ -30,6 +30,7 @@ from wedgeline.registry.state import State
 
 MAX_ENTRY_COUNT = 10_000
 MAX_REPEAT_COUNT = 256
+MAX_CONTINUED_RUN_COUNT = 8
 
 
 class _Metadata(msgspec.Struct, frozen=True):
@@ -53,22 +54,25 @@ class _Entry:
     run_id: int
     gateway_id: str | None
     first_frame: int
+    parameters_hash: int
     first_checksums: tuple[str | None, ...]
     has_first_part: bool = False  # Another run has been found to have the frames before `first_frame`.
 
     def may_share_acquisition(self, new: "_Entry") -> bool:
-        return (
-            self.gateway_id != new.gateway_id
-            and compare_first_pieces(self.first_checksums, new.first_checksums) is not False
-            and not (self.has_first_part and not new.first_frame)
-        )
+        if self.gateway_id == new.gateway_id:
+            return False
+        if self.first_frame or new.first_frame:
+            return bool(new.first_frame) or not self.has_first_part
+        has_other_piece = compare_first_pieces(self.first_checksums, new.first_checksums) is False
+        return self.parameters_hash == new.parameters_hash and not has_other_piece
 
 
 class RecentAcquisitions:
     def __init__(self, state: State) -> None:
         self._state = state
-        self._entries: dict[Hashable, deque[_Entry]] = {}  # The keys are what the headers say about an acquisition.
-        self._keys: deque[Hashable] = deque()  # This has the key of each entry. The oldest is first.
+        # Each entry has two keys: its endpoints and first `frameNumber`, without and with its `parameters_hash`.
+        self._entries: dict[Hashable, deque[_Entry]] = {}
+        self._keys: deque[Hashable] = deque()  # The keys of the oldest entry are first.
         self._is_loaded = False
 
     def add_run(self, run: Run) -> str | None:
@@ -81,35 +85,51 @@ class RecentAcquisitions:
             for run_id in sorted(heapq.nlargest(MAX_ENTRY_COUNT, runs.keys() - {run.run_id})):
                 if other_metadata := _decode_metadata(runs[run_id]):
                     self._add_entry(run_id, other_metadata)
-        new = next(entries := reversed(self._add_entry(run.run_id, metadata)))
+        new, keys = self._add_entry(run.run_id, metadata)
         # A higher id than the run's own can be from before a reset of the registry.
         earlier_run_id = metadata.earlier_run_id if metadata.earlier_run_id < run.run_id else 0
-        for entry in itertools.islice(entries, MAX_REPEAT_COUNT):
-            if entry.run_id > earlier_run_id and entry.run_id in runs and entry.may_share_acquisition(new):
-                return DUPLICATE_REASON.format(runs[entry.run_id].info.name) if self._link_runs(entry, new) else None
+        entries = {
+            entry.run_id: entry
+            for key in keys
+            for entry in itertools.islice(reversed(self._entries[key]), 1, MAX_REPEAT_COUNT + 1)
+            if entry.run_id > earlier_run_id and entry.run_id in runs and entry.may_share_acquisition(new)
+        }
+        pairs = {run_id: sorted((each, new), key=lambda entry: entry.first_frame) for run_id, each in entries.items()}
+        for first, second in pairs.values():
+            second.has_first_part |= not first.first_frame
+        if overlapping_ids := [run_id for run_id, pair in pairs.items() if self._have_common_frame(*pair)]:
+            return DUPLICATE_REASON.format(runs[min(overlapping_ids)].info.name)
+        # The limit keeps the writes within the transaction that binds the run.
+        for run_id in heapq.nlargest(MAX_CONTINUED_RUN_COUNT, pairs):
+            self._record_continuation(*pairs[run_id])
         return None
 
-    def _link_runs(self, *entries: _Entry) -> bool:
-        """Return whether the two runs of one acquisition overlap. Otherwise record the frame at which they would."""
-        first, second = sorted(entries, key=lambda entry: entry.first_frame)
-        second.has_first_part, frame_set = bool(second.first_frame), self._state.runs[first.run_id].frame_set
-        if second.first_frame <= (frame_set.saved.max() if frame_set.saved else first.first_frame):
-            return True
-        frame_set.record.continuation = second.run_id, second.first_frame
-        self._state.batches.put_record(frame_set.record)
-        return False
+    def _have_common_frame(self, first: _Entry, second: _Entry) -> bool:
+        saved = self._state.runs[first.run_id].frame_set.saved
+        return second.first_frame <= (saved.max() if saved else first.first_frame)
 
-    def _add_entry(self, run_id: int, metadata: _Metadata) -> deque[_Entry]:
-        """Return the entries with the headers of `metadata`. The new one is last."""
-        key = metadata.endpoints, metadata.series_id, hash(bytes(metadata.user_data))
-        entry = _Entry(run_id, metadata.gateway_id, metadata.first_received_image_id, metadata.first_piece_checksums)
-        (entries := self._entries.setdefault(key, deque())).append(entry)
-        self._keys.append(key)
-        if len(self._keys) > MAX_ENTRY_COUNT:
-            self._entries[oldest_key := self._keys.popleft()].popleft()
-            if not self._entries[oldest_key]:
-                del self._entries[oldest_key]
-        return entries
+    def _record_continuation(self, first: _Entry, second: _Entry) -> None:
+        """A run keeps the continuation that it would reach first."""
+        record = self._state.runs[first.run_id].frame_set.record
+        run_id, first_frame = record.continuation or (0, 0)
+        is_reachable = record.frame_count is None or second.first_frame < record.frame_count
+        if is_reachable and (run_id not in self._state.runs or second.first_frame < first_frame):
+            record.continuation = second.run_id, second.first_frame
+            self._state.batches.put_record(record)
+
+    def _add_entry(self, run_id: int, metadata: _Metadata) -> tuple[_Entry, list[Hashable]]:
+        """Return the new entry and its keys."""
+        parameters_hash, checksums = hash(bytes(metadata.user_data)), metadata.first_piece_checksums
+        entry = _Entry(run_id, metadata.gateway_id, metadata.first_received_image_id, parameters_hash, checksums)
+        keys: list[Hashable] = [(metadata.endpoints, metadata.series_id, each) for each in (None, parameters_hash)]
+        for key in keys:
+            self._entries.setdefault(key, deque()).append(entry)
+            self._keys.append(key)
+            if len(self._keys) > len(keys) * MAX_ENTRY_COUNT:
+                self._entries[oldest_key := self._keys.popleft()].popleft()
+                if not self._entries[oldest_key]:
+                    del self._entries[oldest_key]
+        return entry, keys
 
 
 def _decode_metadata(run: Run) -> _Metadata | None:

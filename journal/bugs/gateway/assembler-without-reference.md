@@ -1,0 +1,17 @@
+# An assembler missed a shift that preceded its first frame
+
+**Found by** an independent tester (a model): with four assemblers and one dropped first piece, a trigger that was missed at frame 10 left 30 of 40 frames mixed, in a run that was not paused.
+
+**Cause.** An assembler without a reference compared the time since each port's first frame, and only among ports that had the same one. The ports of a gateway that starts during an acquisition usually have different ones.
+
+**Fix.** Each piece carries its port's timestamps of the previous 256 frames, so an assembler compares from the first frame that the ports have in common.
+
+| Option | Verdict |
+|---|---|
+| The leader names a common frame when it opens the acquisition | Not built. It does not cover a port that joins later, or a reader that is restarted |
+| Compare the assemblers' first frames on the leader | Not built. The images are built by then, and could not name the port |
+
+**Cost.** A piece with a timestamp is 2 KiB larger on its way to the assembler.
+An assembler that joins over 256 frames after such a shift does not name the port. The run is paused by then, and the reason says to exclude every later frame.
+
+**Test.** The seeded `test_trigger_that_is_missed_soon_after_the_ports_have_subscribed_marks_every_later_frame`.
