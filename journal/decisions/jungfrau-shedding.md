@@ -133,4 +133,4 @@ The first change alone made slow encoders worse, because they then discarded the
 A limit of 100 gained about 300 frames more there, and cost about 100 in the moderate cases.
 
 **Costs.** With a high `rx_zmqhwm` and ports that overflow together, the old rule saved 633 frames more in this table, because it started later. Results lag by the backlog that is kept. If the assemblers cannot hold the other ports' pieces for that long, the first late piece makes all readers give it up.
-One gap of ten images now starts shedding if the reader lags by over 200 images and is too slow, even if lost packets have caused it under a `rx_discardpolicy` other than the default.
+The table precedes the [check of a gap's position](../bugs/gateway/lost-packets-start-shedding.md), without which lost packets passed for an overflow.

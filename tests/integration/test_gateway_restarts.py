@@ -23,8 +23,8 @@ from wedgeline.gateway.attachments import AttachmentReader
 from wedgeline.gateway.earlier_runs import list_gateway_runs
 
 
-def start_series_and_kill_gateway(start_gateway, detector, client, series, repeated_ids=()):
-    gateway = start_gateway()
+def start_series_and_kill_gateway(start_gateway, detector, client, series, repeated_ids=(), options=()):
+    gateway = start_gateway(*options)
     detector.send_messages(series.encode_start(), *map(series.encode_image, [*range(9), *repeated_ids, 9]))
     run = wait_for_saved_frames(gateway, client, 10)
     gateway.kill()
@@ -160,7 +160,8 @@ def test_late_run_of_a_series_does_not_hide_the_next_series(start_gateway, detec
 def test_late_end_message_does_not_finish_the_next_series(start_gateway, detector, client):
     first = create_series(10)
     second = create_series(20, series_unique_id=first.series_unique_id, seed=2)
-    run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, first)
+    options = "--reorder-timeout", "1h"  # Otherwise a gateway with every armed image can finish before its kill.
+    run, prefix = start_series_and_kill_gateway(start_gateway, detector, client, first, options=options)
     gateway = start_gateway("--reorder-timeout", "5s", prefix=prefix)
     detector.send_messages(first.encode_end(), second.encode_start())
     assert gateway.wait_for_events("run_finished")[0]["run"] == run.name

@@ -40,6 +40,8 @@ class OverloadSimulation(Simulation):
         self._high_water_mark, port_count = high_water_mark, len(self._backlogs)
         # After an earlier overload, the ports have read unequal numbers of images. That is the worst case.
         self._uncredited_counts = [port * (high_water_mark // 2 // port_count) for port in range(port_count)]
+        for port, count in enumerate(self._uncredited_counts):
+            self._readers[port].shedder.message_count = count
         return self
 
     def disconnect_port(self, port):
@@ -329,13 +331,28 @@ def test_late_pieces_make_the_readers_give_up_the_backlog_that_they_keep():
     assert shedder.collect_messages(0.5, 0.2) == []
 
 
-@pytest.mark.parametrize(("gap_interval", "is_overflow"), [(500, True), (300, False), (800, False)])
-def test_short_gaps_start_shedding_only_if_one_queue_length_is_between_them(gap_interval, is_overflow):
+@pytest.mark.parametrize(
+    ("earlier_count", "gap_index", "gap_length", "is_overflow"),
+    [(0, 1000, 5, True), (134, 1365, 5, True), (0, 1001, 5, False), (0, 1200, 12, False), (0, 500, 12, False)],
+)
+def test_gap_starts_shedding_only_after_a_whole_number_of_batches(earlier_count, gap_index, gap_length, is_overflow):
     """The reader is 1% slower than the detector, and its lag is 500 frames from its second image on."""
-    port, number = PortState(lambda event: None), 0
-    for index in range(2000):
-        number += 1 + (gap_interval // 100 if index % gap_interval == 0 else 0)
-        header = parse_header(encode_header(Layout(1, 1, 512), 0, number, 1, timestamp=number * 10_000))
-        port.shedder.lag_meter.record_arrival(header, now := 0.5 + index * 0.00101 if index else number / 1000)
+    port = PortState(lambda event: None)
+    for number in range(1, earlier_count + 1):
+        header = encode_header(Layout(1, 1, 512), 0, number, 1, packetNumber=128 * (number % 2))
+        port.add_image(ImageReceived(parse_header(header), b""))
+    if earlier_count:
+        port.add_end()
+    for index in range(gap_index + 1):
+        number = 1001 + index + gap_length * (index == gap_index)
+        header = parse_header(encode_header(Layout(1, 1, 512), 0, number, 1001, timestamp=(number - 1001) * 10_000))
+        port.shedder.lag_meter.record_arrival(header, now := 0.5 + index * 0.00101 if index else 0.0)
         port.add_image(ImageReceived(header, b""))
-    assert any(isinstance(each, StartShedding) for each in port.shedder.collect_messages(0.0, now)) == is_overflow
+    assert (StartShedding(queue_capacity=500) in port.shedder.collect_messages(0.0, now)) == is_overflow
+
+
+def test_lost_packets_during_an_overload_that_the_queues_absorb_start_no_shedding():
+    simulation = create_simulation("network", [0.4, 0.4]).use_batched_credit(4000)
+    simulation.add_acquisitions([TrueAcquisition(1, 2400, period=PERIOD, omitted={(1, i) for i in range(500, 512)})])
+    (run,) = simulation.run()
+    assert sum(len(pieces) == 2 for pieces in run.frames.values()) == 2388

@@ -98,6 +98,7 @@ class PortState:
         padded_count = len(padded_numbers) if padded_numbers.stop == number else 0
         if header.is_padding:
             self._padded_numbers = range(number - padded_count, number + 1)
+            self.shedder.message_count += 1
             return
         self._padded_numbers = range(0)
         skipped_count = number - padded_count - segment.last_frame_number - 1 if segment else 0
@@ -112,10 +113,12 @@ class PortState:
             self.report_progress()
         self.waiting_bytes += len(image.pixels)
         self.shedder.record_image(skipped_count, self.occupancy)
+        self.shedder.message_count += 1
         segment.waiting_images.append(image)
         self._queue_images(segment)
 
     def add_end(self) -> None:
+        self.shedder.message_count += 1
         if segment := self._current:
             segment.has_ended = True
         self.interrupt_segment()
@@ -123,6 +126,7 @@ class PortState:
         self._send_event(messages.PortEnded(follows_image))
 
     def add_disconnection(self) -> None:
+        self.shedder.message_count = 0
         self.interrupt_segment()
         self._send_event(ConnectionEnded())
 

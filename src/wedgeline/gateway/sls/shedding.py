@@ -15,15 +15,13 @@ Rules:
   arrives for half of it, there was no backlog, whatever the timestamps say, and the lag is measured anew.
 - No reader sheds before one that is behind has lost pieces, because the queues can absorb a stall or a burst of a size
   that the gateway does not know. That reader requests shedding from all readers.
-- The image after an overflow shows the *queue capacity*: the number of images that slsReceiver always has space for. If
-  the reader has read these more slowly than the detector took frames, shedding starts at once, within the period. The
-  readers that lag then only suspend, and keep a backlog of up to one period less than that capacity.
-- Otherwise the overflow may be that of a stall, so shedding starts at the second one. It also starts at a piece that
-  has arrived after an assembler evicted its frame. In both cases, the readers keep no backlog beyond `MAX_LAG`.
+- The position of a gap can show that it is an overflow, and the *queue capacity*: the number of images that slsReceiver
+  always has space for. If the reader has read these more slowly than the detector took frames, shedding starts at once,
+  within the period. The readers that lag then only suspend, and keep a backlog of one period less than that capacity.
+- Any other gap may be due to a stall or to lost packets, so shedding starts only at the second long one. It also starts
+  at a piece that has arrived after an assembler evicted its frame. The readers then keep no backlog beyond `MAX_LAG`.
 - A reader stops shedding when it has not been behind for `RECOVERY_SECONDS`.
 """
-
-import math
 
 from wedgeline.gateway.sls import messages
 from wedgeline.gateway.sls.lag import LagMeter
@@ -34,7 +32,7 @@ BACKLOG_SHARE = 1 / 4  # A reader is behind while its queue exceeds this share o
 OVERFLOW_SHARE = 3 / 4
 MIN_OVERFLOW_COUNT = 2
 MAX_LAG = 100  # Frames.
-MIN_QUEUE_CAPACITY = 2 * MAX_LAG  # A gap after a shorter queue is no evidence of an overflow by itself.
+QUEUE_CAPACITY_STEP = 250  # A capacity is recognized only if `rx_zmqhwm` is a multiple of twice this number.
 QUEUE_LENGTH_TOLERANCE = 1 / 10  # A queue length also counts the few images in the buffers of the TCP connection.
 # A share below 1 averages the readers' backlogs over several periods, so that their prefixes differ less.
 CATCH_UP_SHARE = 1 / 2
@@ -50,19 +48,31 @@ def compute_period_size(wedge_size: int) -> int:
     return MAX_PERIOD_SIZE - MAX_PERIOD_SIZE % wedge_size or MAX_PERIOD_SIZE
 
 
+def _find_queue_capacity(message_count: int, queue_length: int) -> int:
+    """Return the capacity of a queue whose overflow explains a gap after `message_count` messages, or 0 if none does.
+
+    libzmq returns the space of a queue in batches of half its high-water mark, which is the capacity. So a queue
+    overflows only after a whole number of batches, and at least two. It accepts the next image when one batch is left.
+    A gap that lost packets have caused meets both conditions only by chance, once in some hundred cases.
+    """
+    capacities = range(QUEUE_CAPACITY_STEP, min(2 * queue_length, message_count // 2) + 1, QUEUE_CAPACITY_STEP)
+    candidates = (each for each in capacities if abs(each - queue_length) <= QUEUE_LENGTH_TOLERANCE * each)
+    return next((each for each in candidates if message_count % each == 0), 0)
+
+
 class LoadShedder:
     """Each `occupancy` is the size of the reader's queue, as a share of its limit."""
 
     def __init__(self) -> None:
         self.period_size = MAX_PERIOD_SIZE
         self.lag_meter = LagMeter()  # The caller records the arrival of each image, before `record_image`.
+        self.message_count = 0  # The caller counts the connection's messages, each after `record_image`.
         self._is_shedding = self._is_in_prefix = False
         self._period: tuple[int, int] | None = None  # This is the acquisition number and the index of the period.
         self._detector_period = 0, -1  # The detector has begun this period, as far as the lag shows.
         # Each has a start time and a stop time. No image that was published after it has arrived yet.
         self._suspensions: list[tuple[float, float]] = []
         self._overflow_count = 0
-        self._images_since_gap = math.inf
         self._queue_capacity = 0  # The shedding relies on this capacity. It is 0 if the readers must keep no backlog.
         self._is_suspension_due = False
         self._previous_lag = 0.0
@@ -89,13 +99,8 @@ class LoadShedder:
         self._overflow_count += has_overflowed
         self._has_blocked |= has_overflowed or occupancy > 1
         self._previous_lag = lag
-        self._images_since_gap += 1
-        if skipped_count > 0:
-            # A slight overload causes gaps as short as those of lost packets, but with one queue length between them.
-            length, interval, self._images_since_gap = self.lag_meter.queue_length, self._images_since_gap, 0
-            is_periodic = abs(interval - length) < QUEUE_LENGTH_TOLERANCE * length
-            if (has_overflowed or is_periodic) and lag > length >= MIN_QUEUE_CAPACITY:
-                self._measured_capacity = length
+        if skipped_count > 0 and lag > (length := self.lag_meter.queue_length):
+            self._measured_capacity = self._measured_capacity or _find_queue_capacity(self.message_count, length)
         if self._suspensions:
             self._shed_count += max(skipped_count, 0)
             # The first image of another measurement seems to have no lag, so it confirms nothing.
