@@ -48,6 +48,7 @@ OVERSIZE_RETRY_DELAY = 1.0
 # the wait for a hung receiver below 1 s. The second applies on a cluster whose usual pauses are longer than 0.1 s.
 MAX_MINIMUM_TIMEOUT_FACTOR = 7
 MAX_COMMON_TIMEOUT_FACTOR = 3
+MAX_LINK_DELAY_FACTOR = 3  # The link explains a transfer of up to this multiple of `LinkBacklog.delay`.
 
 ResendCause = Literal["timeout", "forward_timeout", "disconnect", "refusal"]
 
@@ -245,12 +246,15 @@ class FailoverPolicy:
         """The oldest batch of each of these receivers is still in transit to it. Call it before `on_tick`.
 
         Only several slow transfers at once show a queue at the sender. A single one may be the fault of its receiver:
-        the kernel of a hung process takes a large batch in steps of 40 ms.
+        the kernel of a hung process takes a large batch in steps of 40 ms. Nor does that queue explain a transfer that
+        takes far longer than the link needs for its whole backlog.
         """
         peers = [self._peers[name] for name in names if name in self._peers]
-        slow_peers = [peer for peer in peers if self._get_route(peer, peer).get_age(now) > MIN_BACKLOG_AGE]
-        for peer in peers if len(slow_peers) > 1 else ():
-            peer.transfer_time = now
+        ages = {peer: self._get_route(peer, peer).get_age(now) for peer in peers}
+        if sum(age > MIN_BACKLOG_AGE for age in ages.values()) > 1:
+            for peer, age in ages.items():
+                if age <= MAX_LINK_DELAY_FACTOR * self._link.delay:
+                    peer.transfer_time = now
 
     def on_outcome(self, via: str, name: str, batch_id: int, failure: str | None, now: float) -> bool:
         """`via` has answered for the copy of the batch on `name`. Return whether that acknowledges the batch."""

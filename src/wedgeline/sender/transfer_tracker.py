@@ -52,9 +52,10 @@ class TransferTracker:
     def record_progress(self, progress: SendProgress) -> bool:
         """Return whether the oldest batch is in transit. `progress` is that of `oldest_stream_index`.
 
-        The peer must have room for it, and must have acknowledged a further part of it, or all that was transmitted.
+        The peer must have room for it, and must have acknowledged a further part of it, or all that the socket was
+        given. Bytes that stay in the socket are no excuse, because this host may have no route to that peer.
         """
         batch, offset = self._batches[0], progress.acknowledged_bytes
         has_advanced = offset > (self._polled_offset if batch is self._polled_batch else batch.start_offset)
         self._polled_batch, self._polled_offset = batch, offset
-        return offset < batch.end_offset and progress.has_window and (has_advanced or not progress.is_awaiting_peer)
+        return offset < batch.end_offset and progress.has_window and (has_advanced or not progress.has_queued_bytes)

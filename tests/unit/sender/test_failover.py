@@ -508,8 +508,10 @@ def test_hang_after_repeated_stalls_is_found_within_a_second(stall_seconds, usua
 def transferring_driver():
     """Batches are in transit to a and c. Its base timeout is 5.2 ticks, because the other receivers answer at once."""
     driver = Driver("abcdefghij", minimum_stall_timeout=0.13)
-    driver.submit_batch(0, "abef")
-    driver.submit_batch(1, "cdgh")
+    driver.submit_batch(
+        0, "abef", 12 * BATCH_SIZE
+    )  # The link proves three batches in a tick, so it needs 0.2 s for both.
+    driver.submit_batch(1, "cdgh", 12 * BATCH_SIZE)
     for batch_id, names in enumerate(("ef", "gh", "ij"), 2):
         driver.submit_batch(batch_id, names)
     driver.advance_time(TICK_INTERVAL)
@@ -533,23 +535,22 @@ def test_single_slow_transfer_does_not_delay_the_timeout(transferring_driver):
     assert list_resend_ticks(transferring_driver, 10) == [5]
 
 
-def test_batches_that_trickle_over_an_idle_link_are_resent(transferring_driver):
-    assert list_resend_ticks(transferring_driver, 35) == [31]  # Their age has the limit of six base timeouts.
+def test_batches_that_take_longer_than_the_link_explains_are_resent(transferring_driver):
+    assert list_resend_ticks(transferring_driver, 35) == [27]  # That is three times the link's delay, and a timeout.
 
 
 def test_age_limit_allows_for_the_backlog_of_the_link():
-    driver = Driver("abcdefghijklmnop")
+    driver = Driver("abcdefghijklmnopqrst")
     for batch_id, names in enumerate(("ef", "gh", "ij", "kl")):  # The link proves a rate of 4 batches in a tick.
         driver.submit_batch(batch_id, names)
     driver.advance_time(TICK_INTERVAL)
     for batch_id, names in enumerate(("ef", "gh", "ij", "kl")):
         for name in names:
             driver.report_copy(batch_id, name, via=names[0])
-    for batch_id, names in enumerate(("ab", "cd"), 4):  # The link needs 0.2 s for these.
+    for batch_id, names in enumerate(("ab", "cd", "mn", "op"), 4):  # The link needs 0.4 s for these.
         driver.submit_batch(batch_id, names, 16 * BATCH_SIZE)
-    driver.transferring_receivers = ["a", "c"]
-    assert driver.advance_time(1.1) == []
-    assert {send.batch_id for send in driver.advance_time(0.1)} == {4, 5}
+    driver.transferring_receivers = ["a", "c", "m", "o"]
+    assert driver.advance_time(1) == []  # Six base timeouts are 0.75 s.
 
 
 def test_direct_transfer_does_not_delay_the_timeout_of_a_forwarded_copy(transferring_driver):

@@ -2,6 +2,8 @@
 
 import contextlib
 import socket
+import struct
+from unittest import mock
 
 import pytest
 
@@ -26,7 +28,7 @@ def list_verdicts(tracker, offsets, **fields):
 
 
 def test_batch_is_in_transit_while_the_peer_acknowledges_its_bytes(tracker):
-    verdicts = list_verdicts(tracker, [1010, 1050, 1050, 1109, 1110], is_awaiting_peer=True)
+    verdicts = list_verdicts(tracker, [1010, 1050, 1050, 1109, 1110], has_queued_bytes=True)
     assert verdicts == [False, True, False, True, False]
 
 
@@ -68,3 +70,10 @@ def test_kernel_reports_the_acknowledged_bytes_and_a_full_window():
             return not read_send_progress(own_socket).has_window
 
         wait_until(fill_window)
+
+
+def test_bytes_that_the_host_cannot_transmit_are_queued():
+    """A socket without a route has an open window and no unacknowledged segment."""
+    info = bytearray(256)
+    struct.pack_into("=I", info, 144, 1000)  # This is `tcpi_notsent_bytes`.
+    assert read_send_progress(mock.Mock(getsockopt=lambda *arguments: bytes(info[: arguments[2]]))).has_queued_bytes
