@@ -19,6 +19,7 @@ The links carried 70, 72 and 74% of the rate, so the slowest reader's share is 2
 |---|---|---|---|
 | 0.4.3 | 2,852 | 2,425 | 2,647 |
 | After | 3,019 | 2,846 | 2,866 |
+| With the [check of a gap's position](../bugs/gateway/lost-packets-start-shedding.md), in a later trial at 40 frames/s | 3,019 | 2,846 | Not run |
 
 As the model predicts, all ports first overflow at frame 2,000 in the first acquisition, and at different frames in the later ones. The suspensions of a period began within two frames of each other.
 Three earlier trials at 60 and 100 frames/s gave no usable figure: single receivers lost most of their UDP packets, probably because a virtual module that had fallen behind on the loaded machine sent without a pause.
