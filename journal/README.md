@@ -66,6 +66,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [jungfrau-calibration](decisions/jungfrau-calibration.md): A JUNGFRAU's counts are int16, and a raw run is converted by attaching a calibration
 - [jungfrau-conversion](decisions/jungfrau-conversion.md): One kernel converts JUNGFRAU pixels as the encoder asks for them
 - [jungfrau-gateway](decisions/jungfrau-gateway.md): A JUNGFRAU's ports through readers and assemblers
+- [jungfrau-limits](decisions/jungfrau-limits.md): What a JUNGFRAU's headers cannot show
 - [jungfrau-matching](decisions/jungfrau-matching.md): A JUNGFRAU's pieces: join by number, mark every doubt, and keep the rest
 - [jungfrau-shedding](decisions/jungfrau-shedding.md): Overloaded JUNGFRAU readers shed a prefix of each period
 - [late-pieces](decisions/late-pieces.md): A sender on a busy host: repeating late pieces
@@ -150,6 +151,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [cost-of-correctness-fixes](measurements/cost-of-correctness-fixes.md): What the checks of 0.3.0 cost on the data path
 - [cost-of-recorded-facts](measurements/cost-of-recorded-facts.md): What the redesign of 0.4.0 costs the main job
 - [earlier-versions](measurements/earlier-versions.md): The present code beside earlier versions
+- [export-profile](measurements/export-profile.md): Where the archive of many gaps, and of small frames, spends its time
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
 - [high-frame-rate-hosts](measurements/high-frame-rate-hosts.md): A high frame rate on separate hosts
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
@@ -197,7 +199,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [deleted-stage-kept-an-old-label](bugs/archive/deleted-stage-kept-an-old-label.md): A corrected label did not reach the directory of a deleted stage
 - [deletion-accepted-an-outdated-manifest](bugs/archive/deletion-accepted-an-outdated-manifest.md): `run delete` lost a label or a frame count that the files lacked
 - [deletion-accepted-other-directories](bugs/archive/deletion-accepted-other-directories.md): `run delete` and `verify` accepted files that were not the run's, or would not stay
+- [deletion-accepts-damaged-own-objects](bugs/archive/deletion-accepts-damaged-own-objects.md): `run delete` accepted an archive directory with a damaged attachment or result
 - [deletion-accepts-master-from-before-the-finish](bugs/archive/deletion-accepts-master-from-before-the-finish.md): `run delete` accepted a master file from before the finish
+- [deletion-accepts-outdated-stage](bugs/archive/deletion-accepts-outdated-stage.md): `run delete` accepted a stage whose only directory lacked its exclusions
 - [deletion-changed-other-runs](bugs/archive/deletion-changed-other-runs.md): A deletion changed the labels and the optional gaps of other runs
 - [deletion-dropped-a-quarantined-repeat](bugs/archive/deletion-dropped-a-quarantined-repeat.md): `run delete` removed acknowledged repeats that were quarantined
 - [deletion-drops-last-copies](bugs/archive/deletion-drops-last-copies.md): A deletion removed the only copy of results or metadata, or left a stale master file
@@ -227,6 +231,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [import-of-renamed-run](bugs/archive/import-of-renamed-run.md): The import of a run that a restore had renamed dropped its attachments and exclusions
 - [import-omits-file-with-corrupt-number](bugs/archive/import-omits-file-with-corrupt-number.md): A corrupt frame number made `run import` omit a whole file of 0.2.0
 - [import-omits-file-with-corrupt-row](bugs/archive/import-omits-file-with-corrupt-row.md): `run import` omitted a whole file of 0.2.0 because of one corrupt row
+- [import-omits-values-of-a-stage](bugs/archive/import-omits-values-of-a-stage.md): `run import` omitted added metadata that only a stage's directory had
 - [import-refuses-master-copy](bugs/archive/import-refuses-master-copy.md): `run import` refused a directory with a copy of its master file
 - [import-silent-differences](bugs/archive/import-silent-differences.md): `run import` gave other frames or another count than the run had, and exited with 0
 - [import-takes-other-run](bugs/archive/import-takes-other-run.md): `run import --name` took the frames of another run
@@ -240,6 +245,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lost-stubs-block-release](bugs/archive/lost-stubs-block-release.md): Hits that were sent again after the loss of the archive were never released
 - [master-takes-foreign-checksum](bugs/archive/master-takes-foreign-checksum.md): The master file took the checksum of a foreign file of 0.2.0
 - [migrate-hid-damage](bugs/archive/migrate-hid-damage.md): `migrate` exited with 0 on a damaged directory, and readers took an outdated manifest
+- [mount-point-with-a-file](bugs/archive/mount-point-with-a-file.md): Frames were released below a mount point that held a file, with the health ok
 - [new-archive-omits-stub-files](bugs/archive/new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
 - [old-disk-keeps-deleted-frames](bugs/archive/old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
 - [old-export-blocks-deletion](bugs/archive/old-export-blocks-deletion.md): `run delete` refused every run that 0.2.0 had exported
@@ -247,6 +253,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [old-master-with-optional-fields](bugs/archive/old-master-with-optional-fields.md): An intact master file of 0.1.0 counted as damaged
 - [old-repeat-blocks-archived-reads](bugs/archive/old-repeat-blocks-archived-reads.md): A restored repeat blocked later reads of archived hits
 - [older-copy-outranked-an-export](bugs/archive/older-copy-outranked-an-export.md): An old copy of a run outranked its newer export
+- [one-read-error-repeats-a-whole-job](bugs/archive/one-read-error-repeats-a-whole-job.md): Frequent transient read errors stopped the archive, and the receivers refused frames
 - [open-archive-kept-a-deleted-run](bugs/archive/open-archive-kept-a-deleted-run.md): An open archive returned a deleted run after its name was used again
 - [open-archive-skipped-directories](bugs/archive/open-archive-skipped-directories.md): A listing of copies skipped two kinds of directory
 - [outdated-backup-erases-frames](bugs/archive/outdated-backup-erases-frames.md): An outdated backup of a wedge file erased frames
@@ -289,6 +296,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [unverified-hdf5-metadata](bugs/archive/unverified-hdf5-metadata.md): Damaged HDF5 metadata passed verification, or made it hang
 - [upgrade-into-another-archive](bugs/archive/upgrade-into-another-archive.md): An upgrade into another archive kept symbolic links
 - [upgrade-keeps-symbolic-links](bugs/archive/upgrade-keeps-symbolic-links.md): The upgrade kept the symbolic links of a run with its deleted original's name
+- [upgrade-trusts-undeclared-results](bugs/archive/upgrade-trusts-undeclared-results.md): After an upgrade, `--keep hits` destroyed frames on results that declare none
 - [verify-does-not-report-lost-results](bugs/archive/verify-does-not-report-lost-results.md): Status stayed complete after `verify` missed released results
 - [verify-leaves-the-loss-warning](bugs/archive/verify-leaves-the-loss-warning.md): `verify` reported lost results, but never cleared the report
 - [verify-reads-an-export-for-the-archive](bugs/archive/verify-reads-an-export-for-the-archive.md): An export hid a corrupt archive file from `verify`
@@ -433,6 +441,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 ## Bugs: gateway
 
 - [api-changes-the-run-that-took-the-name](bugs/gateway/api-changes-the-run-that-took-the-name.md): After a name collision, a scan's calls changed the other run
+- [assembler-without-reference](bugs/gateway/assembler-without-reference.md): An assembler missed a shift that preceded its first frame
 - [blocked-attachment-file](bugs/gateway/blocked-attachment-file.md): One blocked `--attach` file cost later series every attachment
 - [blocked-readers-left-status-ok](bugs/gateway/blocked-readers-left-status-ok.md): Status stayed `ok` while a JUNGFRAU's images were dropped
 - [blocked-writers-stop-new-series](bugs/gateway/blocked-writers-stop-new-series.md): Writers that waited for the registry stopped new series
@@ -452,6 +461,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [disconnected-predecessor-duplicates-runs](bugs/gateway/disconnected-predecessor-duplicates-runs.md): Two gateways processed each acquisition twice if the first had no connection to the registry
 - [doubt-during-an-outage](bugs/gateway/doubt-during-an-outage.md): A doubt during an outage of the registry was lost with its gateway
 - [doubt-is-lost](bugs/gateway/doubt-is-lost.md): A gateway's doubt of a run can be lost (open)
+- [duplicates-were-found-by-clocks](bugs/gateway/duplicates-were-found-by-clocks.md): Two runs of one acquisition were recognized by their hosts' clocks
 - [early-stop-after-silence-or-restart](bugs/gateway/early-stop-after-silence-or-restart.md): An early stop got a false gap if its series had been silent or resumed
 - [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
@@ -466,10 +476,12 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [gateway-silent-connect-and-json-text](bugs/gateway/gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [green-after-lost-acquisitions](bugs/gateway/green-after-lost-acquisitions.md): Status stayed green after whole JUNGFRAU acquisitions were lost
 - [hand-over-miscounts-incomplete-frames](bugs/gateway/hand-over-miscounts-incomplete-frames.md): A successor counted incomplete frames that it had not stored
+- [hand-over-stores-partial-frames](bugs/gateway/hand-over-stores-partial-frames.md): A stopping gateway stored partial frames that its successor had whole
 - [header-that-other-fields-contradict](bugs/gateway/header-that-other-fields-contradict.md): Wrong JUNGFRAU headers were believed although other fields contradicted them
 - [high-gain-converted-with-g0](bugs/gateway/high-gain-converted-with-g0.md): High-gain frames were converted with G0
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [import-loses-incomplete-count](bugs/gateway/import-loses-incomplete-count.md): An imported JUNGFRAU run had no incomplete frames
+- [inherited-pause-never-ended](bugs/gateway/inherited-pause-never-ended.md): A successor never ended the pause for a lost first frame
 - [interrupt-at-start-of-close](bugs/gateway/interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [killed-gateway-loses-series](bugs/gateway/killed-gateway-loses-series.md): A killed gateway's series left no run, gap or warning
 - [killed-gateway-tail](bugs/gateway/killed-gateway-tail.md): A killed gateway's last images were not a gap
@@ -477,6 +489,9 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [late-run-hides-next-series](bugs/gateway/late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bugs/gateway/late-start-message.md): A late start message split its series
 - [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [lost-packets-start-shedding](bugs/gateway/lost-packets-start-shedding.md): One short loss of packets made all readers shed a burst
+- [lost-reference-hides-missed-trigger](bugs/gateway/lost-reference-hides-missed-trigger.md): Losses on two ports in turn hid a missed trigger
+- [lost-series-between-saved-ones](bugs/gateway/lost-series-between-saved-ones.md): Series that were lost between saved ones were not reported
 - [lost-start-with-repeated-ids](bugs/gateway/lost-start-with-repeated-ids.md): Two series with the same ids shared a run, unmarked, if a start message was lost
 - [metadata-keys-in-the-log](bugs/gateway/metadata-keys-in-the-log.md): A metadata key such as `filename` made `wait` hang for good
 - [missed-trigger-mixes-exposures](bugs/gateway/missed-trigger-mixes-exposures.md): A missed trigger, or unequal counters, mixed two exposures in frames that looked whole
@@ -579,6 +594,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [startup-drops-valid-copy](bugs/receivers/startup-drops-valid-copy.md): A starting receiver erased the valid copy of a record
 - [starved-reads](bugs/receivers/starved-reads.md): Reads starved beside ingest
 - [swapped-starts-when-ids-begin-to-repeat](bugs/receivers/swapped-starts-when-ids-begin-to-repeat.md): Two series swapped their start messages when their ids began to repeat
+- [thread-limit-ended-streams](bugs/receivers/thread-limit-ended-streams.md): A short time at the limit of threads ended write streams for good
 - [unreported-repeat-in-the-original-session](bugs/receivers/unreported-repeat-in-the-original-session.md): An unreported repeat in the session of its original was discarded
 
 ## Bugs: registry
@@ -590,6 +606,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [busy-coordinator-causes-a-storm-of-routes](bugs/registry/busy-coordinator-causes-a-storm-of-routes.md): A busy coordinator made its clients change routes, until it answered nobody
 - [claims-depose-coordinator](bugs/registry/claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [corrupt-database-blocks-restart](bugs/registry/corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
+- [damaged-membership-stops-the-registry](bugs/registry/damaged-membership-stops-the-registry.md): One damaged record of the membership or of an archive kept every coordinator from starting
 - [drain-passes-over-every-series](bugs/registry/drain-passes-over-every-series.md): A drain blocked a coordinator that kept 10,000 runs
 - [dropped-copy-counts-as-a-loss](bugs/registry/dropped-copy-counts-as-a-loss.md): A healthy stream warned "Counting copies"
 - [empty-member-list-ends-guard](bugs/registry/empty-member-list-ends-guard.md): An empty member list ended a registry node
@@ -597,11 +614,14 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [exclusions-split-from-their-run](bugs/registry/exclusions-split-from-their-run.md): A takeover could start a reprocessed run without its non-hits
 - [expired-reservation-creates-run](bugs/registry/expired-reservation-creates-run.md): `create_run` succeeded with attachments that the cluster had deleted
 - [failing-run-jobs-starve-wedges](bugs/registry/failing-run-jobs-starve-wedges.md): Failing run jobs occupied every slot of the archiver
+- [failing-wedges-store-repeated-errors](bugs/registry/failing-wedges-store-repeated-errors.md): Each failing wedge stored up to 16 kB of repeated errors
 - [followers-skip-unreachable-records](bugs/registry/followers-skip-unreachable-records.md): A following export listed intact records as lost
 - [forced-finish-exceeds-transaction](bugs/registry/forced-finish-exceeds-transaction.md): `finish --force` with 4,096 partitions exceeded etcd's limit on operations
+- [forced-finish-loops-for-ever](bugs/registry/forced-finish-loops-for-ever.md): A forced finish could keep the coordinator in one step for ever
 - [full-assessment-causes-takeovers](bugs/registry/full-assessment-causes-takeovers.md): With 192 receivers and 16 senders, each takeover caused the next
 - [full-directory-blocks-registry-state](bugs/registry/full-directory-blocks-registry-state.md): One full directory kept the registry's state from a receiver's other directories
 - [full-receiver-starved-repair](bugs/registry/full-receiver-starved-repair.md): Metadata that waited for a full receiver slowed every repair
+- [garbage-collector-scans-every-run](bugs/registry/garbage-collector-scans-every-run.md): The garbage collector paused a coordinator with 10,000 runs for up to 2.7 s
 - [hidden-errors-and-growth](bugs/registry/hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [high-frame-numbers-cause-takeovers](bugs/registry/high-frame-numbers-cause-takeovers.md): Frame numbers near 2^28 and one absent sender caused takeovers
 - [hits-only-runs-block-takeover](bugs/registry/hits-only-runs-block-takeover.md): Kept hits-only runs of one-frame wedges stopped the registry for good
@@ -609,6 +629,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lists-limited-by-count](bugs/registry/lists-limited-by-count.md): Replies were limited by count, so long lists failed for good or were cut silently
 - [omit-damaged-prints-traceback](bugs/registry/omit-damaged-prints-traceback.md): A successful `registry restore --omit-damaged` printed a traceback
 - [overload-executes-abandoned-calls](bugs/registry/overload-executes-abandoned-calls.md): An overloaded coordinator executed abandoned calls, and let leases expire
+- [overloaded-coordinator-is-left-late](bugs/registry/overloaded-coordinator-is-left-late.md): Clients left a coordinator that hung while it was overloaded after up to 9 s
+- [parent-deletion-drops-exclusion-of-a-non-hit](bugs/registry/parent-deletion-drops-exclusion-of-a-non-hit.md): The deletion of a parent dropped its exclusion of non-hits from the stage
 - [parked-claims-in-one-turn](bugs/registry/parked-claims-in-one-turn.md): All parked claims were answered in one turn of the event loop
 - [priority-change-starves-run](bugs/registry/priority-change-starves-run.md): A lowered priority starved a run
 - [quota-forgets-buffered-frames](bugs/registry/quota-forgets-buffered-frames.md): A full registry forgot the buffered frames of a crashed sender
@@ -620,8 +642,10 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repeated-metadata-blocks-coordinator](bugs/registry/repeated-metadata-blocks-coordinator.md): Adding a growing timing file again and again caused takeovers
 - [replaced-host-and-concurrent-recovery](bugs/registry/replaced-host-and-concurrent-recovery.md): Registry hosts evicted each other, and two recoveries deadlocked
 - [restart-of-many-receivers-never-ends](bugs/registry/restart-of-many-receivers-never-ends.md): After a restart of 192 receivers, the coordinator did not recover
+- [reverted-coordinator-accepts-every-witness](bugs/registry/reverted-coordinator-accepts-every-witness.md): A coordinator that was reverted with its memory did not halt for a client that had seen a lost write
 - [slow-etcd-renews-leases](bugs/registry/slow-etcd-renews-leases.md): A slow etcd renewed a paused worker's lease for ever
 - [stage-results-prolong-takeover](bugs/registry/stage-results-prolong-takeover.md): Each kept stage prolonged a takeover
+- [status-advises-a-pending-finish](bugs/registry/status-advises-a-pending-finish.md): Status advised a finish that had been requested already
 - [stuck-learner-blocks-rejoins](bugs/registry/stuck-learner-blocks-rejoins.md): One node that could not catch up cost every restarted node its vote
 - [takeover-ends-space-reservation](bugs/registry/takeover-ends-space-reservation.md): Repair takes the space of a sender that is paused across a takeover (open)
 - [takeover-forgets-skipped-frames](bugs/registry/takeover-forgets-skipped-frames.md): A skipping sender that was paused across a takeover stopped repair
@@ -648,6 +672,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [damaged-manifest-ignored](bugs/restore/damaged-manifest-ignored.md): The export and the import ignored a damaged manifest
 - [deleted-run-takes-the-name](bugs/restore/deleted-run-takes-the-name.md): A deleted stage or reprocessed run took the live run's directory
 - [deletion-hides-unadopted-run](bugs/restore/deletion-hides-unadopted-run.md): The deletion of a later run kept an unadopted run from returning
+- [export-drops-exclusion-of-pending-frames](bugs/restore/export-drops-exclusion-of-pending-frames.md): `export cluster` erased the exclusion of frames that were saved after the last manifest
 - [export-drops-exclusions](bugs/restore/export-drops-exclusions.md): The export dropped exclusions, and kept a pause that had ended
 - [export-drops-initial-pause](bugs/restore/export-drops-initial-pause.md): `export cluster` dropped the pause with which a gateway had created a run
 - [export-fails-for-good](bugs/restore/export-fails-for-good.md): `export cluster` failed for good, and could export a refused call
@@ -659,6 +684,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [forgotten-run-reported-as-deleted](bugs/restore/forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
 - [import-hides-what-a-migration-could-not-know](bugs/restore/import-hides-what-a-migration-could-not-know.md): An import said nothing of what a migration could not know
 - [import-takes-stage-from-older-export](bugs/restore/import-takes-stage-from-older-export.md): An import took a stage from an older export
+- [import-trusts-the-age-of-a-dump](bugs/restore/import-trusts-the-age-of-a-dump.md): An import did not warn of a run that was paused or had frames excluded after the dump
 - [inherited-label-stayed-outdated](bugs/restore/inherited-label-stayed-outdated.md): A recovered stage kept a label that its parent had corrected
 - [interrupted-restore](bugs/restore/interrupted-restore.md): An interrupted restore left an empty registry in service
 - [merge-keeps-forgotten-results](bugs/restore/merge-keeps-forgotten-results.md): `merge --follow` ended with results that a restore had forgotten
@@ -669,6 +695,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [older-state-replaces-newer-manifest](bugs/restore/older-state-replaces-newer-manifest.md): An older state replaced a newer manifest
 - [only-record-of-a-registry-hidden](bugs/restore/only-record-of-a-registry-hidden.md): Three commands hid or destroyed the only record of a registry
 - [outdated-disk-passes-after-reset](bugs/restore/outdated-disk-passes-after-reset.md): After a reset, outdated files passed for a receiver's disk
+- [outdated-files-on-every-receiver](bugs/restore/outdated-files-on-every-receiver.md): An export from outdated files on every receiver omitted runs without a word
 - [pause-on-the-receivers-was-not-exported](bugs/restore/pause-on-the-receivers-was-not-exported.md): `export cluster` ignored a pause that a gateway had stored on the receivers
 - [purge-accepts-unnamed-directory](bugs/restore/purge-accepts-unnamed-directory.md): The purge took `unnamed-ID/` for the copy of a named run
 - [recorded-loss-erased](bugs/restore/recorded-loss-erased.md): The export and the import erased a recorded loss
@@ -680,6 +707,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repeated-deletion-trusts-the-dump](bugs/restore/repeated-deletion-trusts-the-dump.md): A repeated deletion trusted the dump's record of a removed archive directory
 - [reprocessed-run-lost-its-exclusions](bugs/restore/reprocessed-run-lost-its-exclusions.md): A run that was reprocessed after the dump was recovered without its exclusions
 - [reset-revived-a-dead-receiver](bugs/restore/reset-revived-a-dead-receiver.md): A reset made a receiver active that `drain --dead` had retired
+- [reset-starts-archive-on-mount-point](bugs/restore/reset-starts-archive-on-mount-point.md): After a reset, a running archiver made a new archive of an unmounted mount point
 - [restore-after-directory-change](bugs/restore/restore-after-directory-change.md): A restore soon after a change of `DIR` omitted what the old archive held
 - [restore-awaits-moved-disks](bugs/restore/restore-awaits-moved-disks.md): A restore awaits disks whose replacements were accepted before the dump
 - [restore-denied-released-frames](bugs/restore/restore-denied-released-frames.md): After a restore, acknowledged frames read as not saved
@@ -740,6 +768,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: tests
 
+- [first-gateway-finished-before-its-kill](bugs/tests/first-gateway-finished-before-its-kill.md): A test's first gateway finished the run before its kill
 - [foreign-client-takes-detector-messages](bugs/tests/foreign-client-takes-detector-messages.md): Any TCP client could take half of a test detector's messages
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
@@ -782,6 +811,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [output-read-early](bugs/workers/output-read-early.md): A program's output was read before its end, or was truncated by a full disk
 - [packages-and-programs-mixed-results](bugs/workers/packages-and-programs-mixed-results.md): Two versions of a package or program mixed unnoticed, and two kinds of program were refused for ever
 - [peakfinder-calls-spots-non-hits](bugs/workers/peakfinder-calls-spots-non-hits.md): `peakfinder` took saturated, dense and faint spots for blank frames
+- [peakfinder-dense-spots-between-pixels](bugs/workers/peakfinder-dense-spots-between-pixels.md): `peakfinder` called frames of bright, dense spots non-hits
 - [peakfinder-false-peaks](bugs/workers/peakfinder-false-peaks.md): Hot pixels and cut spots made false hits
 - [peakfinder-guessed-defects](bugs/workers/peakfinder-guessed-defects.md): `peakfinder` took spots for defects without evidence, and an offset for photons
 - [prefetch-timeout-under-gil](bugs/workers/prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s

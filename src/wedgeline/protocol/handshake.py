@@ -16,7 +16,7 @@ from wedgeline.config import Credential, Role
 from wedgeline.errors import AuthenticationError, ProtocolError
 
 MAGIC = b"WDGL"
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 NONCE_SIZE = PROOF_SIZE = 32
 GREETING = struct.Struct(f"<4sHH{NONCE_SIZE}s")
 CHALLENGE = struct.Struct(f"<4sH{NONCE_SIZE}s{PROOF_SIZE}s")

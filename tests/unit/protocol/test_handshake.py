@@ -34,7 +34,7 @@ def test_reflected_and_replayed_proofs_are_refused():
 
 def test_other_version_is_named():
     client, server = start_handshake(ADMIN)
-    with pytest.raises(ProtocolError, match="version 9, expected 7"):
+    with pytest.raises(ProtocolError, match="version 9, expected 8"):
         client.answer_challenge(server.challenge[:4] + b"\x09\x00" + server.challenge[6:])
 
 
