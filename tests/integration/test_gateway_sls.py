@@ -901,6 +901,22 @@ def test_successor_whose_lookup_times_out_pauses_the_rest_of_the_acquisition(sta
     assert (run.metadata["first_received_image_id"], run.get_status().pause_reason) == (12, UNREAD_FRAMES_REASON)
 
 
+def test_successor_whose_lookup_times_out_pauses_no_run_that_its_predecessor_checks(start_gateway, client, monkeypatch):
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", BLOCKED_LOOKUP_PROGRAM])
+    with ScriptedPorts((1, 2), 512) as ports:
+        (gateway := start_gateway(ports, *LONG_TIMEOUT)).wait_for_events("granted")
+        ports.send_frames([500, 501], origin=500)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_frames([502, 503], origin=500)
+        successor.wait_for_events("run_shared")
+        gateway.stop()
+        ports.send_frames([504], origin=500)
+        ports.send_ends()
+        successor.wait_for_events("run_finished")
+    assert (run.get_status().saved_frame_count, run.get_status().pause_reason) == (5, None)
+
+
 @pytest.mark.usefixtures("unlimited_lookup")
 def test_successor_ends_the_inherited_pause_for_a_lost_first_frame(start_gateway, client):
     def send_frames(numbers):

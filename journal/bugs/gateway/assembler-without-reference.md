@@ -6,6 +6,9 @@
 
 **Fix.** Each piece carries its port's timestamps of the previous 256 frames, so an assembler compares from the first frame that the ports have in common.
 
+The same tester then killed the only assembler after 2,200 frames. Its successor compared with the start, where the drift could hide a period, and missed a trigger of that moment. It now also compares with the frame 256 before its first one.
+If the killed assembler had over 256 unchecked frames, a miss among the earlier of them still shows only as the `exposure_check` `none` of the next frame.
+
 | Option | Verdict |
 |---|---|
 | The leader names a common frame when it opens the acquisition | Not built. It does not cover a port that joins later, or a reader that is restarted |
@@ -14,4 +17,4 @@
 **Cost.** A piece with a timestamp is 2 KiB larger on its way to the assembler.
 An assembler that joins over 256 frames after such a shift does not name the port. The run is paused by then, and the reason says to exclude every later frame.
 
-**Test.** The seeded `test_trigger_that_is_missed_soon_after_the_ports_have_subscribed_marks_every_later_frame`.
+**Tests.** `test_trigger_that_a_module_misses_while_the_only_assembler_restarts_pauses_the_run`, and the seeded `test_trigger_that_is_missed_soon_after_the_ports_have_subscribed_marks_every_later_frame`.

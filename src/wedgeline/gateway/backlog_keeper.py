@@ -71,11 +71,12 @@ class BacklogKeeper(threading.Thread):
             return self._changed.wait_for(is_recorded, timeout)
 
     def has_connected_peer(self, timeout: float) -> bool:
-        """Return whether the registry says within `timeout` that another gateway of these endpoints is connected."""
+        """Return whether another gateway of these endpoints is connected. After `timeout`, the last answer counts."""
         with self._changed:
             self._is_refresh_requested = True
             self._changed.notify_all()
-            return self._changed.wait_for(lambda: not self._is_refresh_requested, timeout) and self._awaits_predecessor
+            self._changed.wait_for(lambda: not self._is_refresh_requested, timeout)
+        return self._awaits_predecessor
 
     def start(self) -> None:
         self._index.is_backlog_loaded.clear()

@@ -10,6 +10,7 @@ import contextlib
 import logging
 import threading
 from concurrent import futures
+from typing import NamedTuple
 
 from wedgeline.client.run import Run
 from wedgeline.errors import UnavailableError
@@ -24,6 +25,13 @@ ANSWER_TIMEOUT = 1.0  # The marker is stored after this wait for the registry.
 MARKER_PAYLOAD = b'{"is_doubted":true}'  # Every gateway stores the same bytes, because an address has one content.
 
 
+class UncheckedStart(NamedTuple):
+    """The gateway's frames are doubtful for `reason`, unless another one has saved the run up to `image_id`."""
+
+    image_id: int
+    reason: str
+
+
 class RunPause:
     """Thread-safe. Only `wait_until_durable` blocks: the client repeats each call, in order, until it is answered."""
 
@@ -32,6 +40,7 @@ class RunPause:
         # The run of an earlier gateway has this reason. Set it before `add_run`. A part of it ends only if the tracker
         # has found the same reason, and has changed or withdrawn that.
         self.fixed_reason: str | None = None
+        self.unchecked_start: UncheckedStart | None = None  # Set or clear it before `add_run`.
         self._own_reasons: set[str | None] = set()  # These have been values of `reason`.
         self._runs: list[tuple[Run, RecordClient]] = []
         self._threads: list[threading.Thread] = []  # Each ends once one pause is durable.
@@ -39,7 +48,8 @@ class RunPause:
 
     def get_full_reason(self) -> str | None:
         inherited_reasons = [each for each in split_reasons(self.fixed_reason) if each not in self._own_reasons]
-        return join_reasons([*inherited_reasons, *split_reasons(self.reason)])
+        start_reasons = [start.reason] if (start := self.unchecked_start) else []
+        return join_reasons([*inherited_reasons, *start_reasons, *split_reasons(self.reason)])
 
     def set_reason(self, reason: str | None) -> None:
         """None resumes the runs that are still paused for the previous reason."""
@@ -68,8 +78,8 @@ class RunPause:
             return
         request = control.SetPaused(run.info.run_id, bool(reason), reason or previous_reason, run.info.frame_set_id)
         call = run.registry.start_call(request)
-        if self.reason:
-            logger.error(self.reason, extra={"event": "ambiguous_series", "run": run.name})
+        if self.reason or self.unchecked_start:
+            logger.error(self.reason or reason, extra={"event": "ambiguous_series", "run": run.name})
             arguments = call, records, run.info
             self._threads.append(thread := threading.Thread(target=_store_marker, args=arguments, daemon=True))
             thread.start()

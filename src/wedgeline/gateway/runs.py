@@ -54,7 +54,7 @@ from wedgeline.gateway.earlier_runs import (
 )
 from wedgeline.gateway.finish_object import FinishObject
 from wedgeline.gateway.granted_run import GrantedRun
-from wedgeline.gateway.overlap import is_same_acquisition
+from wedgeline.gateway.overlap import POLL_INTERVAL, is_same_acquisition
 from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY, RunCreator
 from wedgeline.gateway.series import DetectorSeries, Finish, FrameCount
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
@@ -234,6 +234,10 @@ class SeriesRuns:
     def _resume_run(
         self, run: Run, status: RunStatus, saved_ids: BitMap, fingerprint: str | None, stored_dates: list[str] | None
     ) -> None:
+        if start := self._series.pause.unchecked_start:
+            status = self._wait_for_saved_frame(run, status, start.image_id)
+            if (saved_ids := get_saved_ids(status)) and saved_ids.max() >= start.image_id:
+                self._series.pause.unchecked_start = None
         self._main = _Destination(
             run,
             is_flagged=status.pause_reason is not None,
@@ -244,6 +248,16 @@ class SeriesRuns:
         )
         self._series.stored_ids, self._series.pause.fixed_reason = saved_ids, status.pause_reason
         self._series.pause.add_run(run, self.client.records, status.pause_reason)
+
+    def _wait_for_saved_frame(self, run: Run, status: RunStatus, image_id: int) -> RunStatus:
+        """Return the status once another sender has reached `image_id` or has closed. It holds the run until then."""
+        deadline = time.monotonic() + self._settings.silence_timeout
+        while status.sender_count and max(get_saved_ids(status)[-1:], default=-1) < image_id:
+            if time.monotonic() > deadline or self._buffer.get_occupancy() > FALLBACK_OCCUPANCY:
+                break
+            time.sleep(POLL_INTERVAL)
+            status = run.get_status(None, NO_TIMEOUT)
+        return status
 
     def get_duplicate_ids(self) -> AbstractBitMap | None:
         """Return the ids that need not be sent, or None unless the series has `own_start` and is resumed."""

@@ -1,12 +1,14 @@
 """Which of the earlier runs an acquisition continues, during which a gateway has started."""
 
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from tests.unit.gateway.sls_simulation import Simulation
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import continuation
+from wedgeline.gateway.sls.service import SlsGateway
 
 ENDPOINTS = ["tcp://receiver:30001"]
 
@@ -43,3 +45,12 @@ def test_acquisition_continues_the_undeclared_runs_with_its_numbers(
     acquisition = SimpleNamespace(first_frame_number=origin, members={"port": member})
     assert list(lookup.find_continued_runs(acquisition)) == expected_run_ids
     assert (lookup.earlier_run_id, lookup.is_complete) == (0 if is_late else 9, True)
+
+
+def test_gateway_that_stops_between_two_acquisitions_asks_for_its_successor():
+    """The next acquisition can begin while the readers drain their sockets."""
+    gateway = MagicMock()
+    gateway._tracker = tracker = Simulation(2).tracker
+    gateway.backlog_keeper.has_connected_peer.return_value = True
+    SlsGateway._drain_sources(gateway, deadline=0)
+    assert tracker.has_successor

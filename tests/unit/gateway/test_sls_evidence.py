@@ -412,3 +412,13 @@ def test_each_frame_records_what_was_checked(fields, unchecked_ids, other_check)
     (run,) = simulation.run()
     checks = [run.metadata[image_id]["exposure_check"] for image_id in range(30)]
     assert checks == ["none" if image_id in unchecked_ids else other_check for image_id in range(30)]
+
+
+def test_trigger_that_a_module_misses_while_the_only_assembler_restarts_pauses_the_run():
+    """After 2,000 frames, the drift since the start may exceed half a period."""
+    simulation = Simulation(2, assembler_count=1)
+    simulation.clocks = [(1000, 1.0), (30_000, 1.0)]
+    simulation.add_acquisitions([TrueAcquisition(101, 2600, period=0.001, missed_triggers={1: 2490})])
+    simulation.schedule(2.59, simulation.kill_assembler)
+    (run,) = simulation.run()
+    assert run.mixed_ids and run.mixed_ids <= run.shifted_ids - run.unpaused_ids

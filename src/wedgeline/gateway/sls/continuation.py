@@ -10,7 +10,7 @@ Rules:
 - It then takes the run's pause and shifted ports, and its clocks are compared with those of the run's last frames.
   That does not depend on whether it resumes the run, or gets one of its own.
 - If the lookup has failed or is not complete when such an acquisition opens, its run is paused, unless it has one
-  module or bunch ids.
+  module or bunch ids, or resumes a run whose gateway has saved, and so has checked, its first frames too.
 """
 
 import contextlib
@@ -38,9 +38,11 @@ from wedgeline.gateway.earlier_runs import (
     shares_endpoint,
     wait_for_earlier_runs,
 )
+from wedgeline.gateway.run_pause import UncheckedStart
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
+from wedgeline.gateway.sls.doubts import UNREAD_FRAMES_REASON
 from wedgeline.gateway.sls.exposures import SHIFTED_PORTS_KEY, TIMESTAMP_OFFSETS_KEY
 from wedgeline.gateway.sls.messages import EarlierClocks
 from wedgeline.gateway.sls.sequences import Acquisition
@@ -83,7 +85,8 @@ def continue_acquisition(
     if not (earlier and (clocks := earlier.clocks)):
         is_unknown = earlier is not None or not is_lookup_complete
         if is_unknown and acquisition.layout.image_shape[0] > 1 and not all(start.bunch_id for start in starts):
-            acquisition.doubts.record_unread_frames()
+            image_id = max(start.first_frame_number for start in starts) - acquisition.first_frame_number
+            acquisition.doubts.pause.unchecked_start = UncheckedStart(image_id, UNREAD_FRAMES_REASON)
         return None
     # Each start of the detector begins its timestamps anew, with other differences between the modules.
     first = min(starts, key=lambda start: start.first_frame_number)

@@ -39,7 +39,7 @@ UNREAD_FRAMES_REASON = (
 class Doubts:
     def __init__(self) -> None:
         self.pause = RunPause()
-        self.is_repeated = self._has_unequal_counts = self._has_conflict = self._has_unread_frames = False
+        self.is_repeated = self._has_unequal_counts = self._has_conflict = False
         self._shifted_ports: set[int] = set()
         # These ports have another origin than the acquisition. The verified ones are known to count like the others.
         self._offset_ports: set[int] = set()
@@ -52,10 +52,6 @@ class Doubts:
 
     def record_conflict(self) -> None:
         self._has_conflict = True
-        self._update_pause()
-
-    def record_unread_frames(self) -> None:
-        self._has_unread_frames = True
         self._update_pause()
 
     def record_report(self, report: ExposureReport) -> None:
@@ -82,8 +78,6 @@ class Doubts:
             reason = SHIFT_REASON.format(format_numbers(sorted(self._shifted_ports)))
         elif self._refuted_ports:
             reason = COUNTER_REASON.format(format_numbers(sorted(self._refuted_ports)))
-        elif self._has_unread_frames:
-            reason = UNREAD_FRAMES_REASON
         elif ports := self._offset_ports - self._verified_ports:
             reason = OFFSET_REASON.format(format_numbers(sorted(ports)))
         elif self.is_repeated:

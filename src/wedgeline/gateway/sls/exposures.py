@@ -224,13 +224,17 @@ class ExposureChecker:
                     unchecked_ports.clear()
                     is_conclusive |= _is_conclusive(durations, tolerance, interval)
         if unchecked_ports:
-            for start_id in {piece.clock.start_id for piece in pieces.values()}:
+            # Long after the start, the drift could hide a shift, and only a recent frame shows one.
+            start_ids = {piece.clock.start_id for piece in pieces.values()}
+            recent_id = next(iter(pieces.values())).image_id - EARLIER_TIMESTAMP_COUNT
+            for start_id in {*start_ids, max(recent_id, min(start_ids))}:
                 durations = _measure_durations(pieces, start_id)
                 if not durations:
                     continue
                 tolerance = _get_tolerance(durations, interval, math.inf)
                 disagreeing_ports |= _find_outliers(durations, tolerance)
-                is_conclusive |= len(durations) == len(pieces) and _is_conclusive(durations, tolerance, interval)
+                if start_id in start_ids and len(durations) == len(pieces):
+                    is_conclusive |= _is_conclusive(durations, tolerance, interval)
         if pieces and len(disagreeing_ports) == len(pieces):
             disagreeing_ports.remove(min(pieces))
         return disagreeing_ports, is_conclusive

@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 LOOKUP_TIMEOUT = 2.0  # The readers wait this long for the lookup of the earlier gateway's run.
 TRANSIT_SHARE = 1 / 8  # The limit of a queue of pieces is this share of the buffer, within `TRANSIT_RANGE`.
 TRANSIT_RANGE = (128 << 20, 1 << 30)
-SUCCESSOR_TIMEOUT = 1.0  # A stop during an acquisition waits this long to learn whether a successor is connected.
+SUCCESSOR_TIMEOUT = 1.0  # A stop waits this long to learn whether a successor is connected.
 ANNOUNCEMENT_INTERVAL = 0.1  # The assemblers need the extents only for their timeouts.
 MAX_LOGGED_RANGE_COUNT = 1000
 OVERLOAD_SECONDS = 2 * REPORT_INTERVAL  # A reader counts as overloaded for this long after it has said so.
@@ -414,8 +414,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         """An assembler that has had its own SIGTERM first is restarted, because the readers may still hold pieces."""
         for supervisor in self._reader_supervisors:
             supervisor.prevent_restart()
-        if self._tracker.open_acquisitions or self._tracker.matcher.pending:
-            self._tracker.has_successor = self.backlog_keeper.has_connected_peer(SUCCESSOR_TIMEOUT)
+        self._tracker.has_successor = self.backlog_keeper.has_connected_peer(SUCCESSOR_TIMEOUT)
         self._tracker.outlier_filter.stop_holding()
         for process in self._list_processes():
             process.send_message(link.StopReading())
