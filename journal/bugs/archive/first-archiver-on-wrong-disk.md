@@ -1,4 +1,4 @@
-# The very first archiver can release frames to an empty mount point (open)
+# The very first archiver can release frames to an empty mount point
 
 **Found by** the developers (models), as a known issue without a test.
 
@@ -15,3 +15,5 @@ other will mount a file system over it tomorrow. The archiver has the same input
 stops. A delay does not help, since the mount can come after any delay. The test shows this: up to the rename, it does what the tests of a plain release do.
 
 **Test.** `test_first_archiver_on_an_empty_mount_point_releases_nothing_to_it` in tests/faults/test_archive.py, which is expected to fail.
+
+**Later.** This became [a stated limit](../../decisions/archive-limits.md), and status warns [until the operator confirms the disk](../../../docs/guarantees.md#files) (`test_frames_that_were_released_to_an_empty_mount_point_are_reported_and_can_be_moved`).

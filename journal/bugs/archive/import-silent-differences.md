@@ -10,7 +10,7 @@
 | Such a file of 0.2.0 was imported | It has no origin | The master file has a checksum of each wedge file's frames, which a file without an origin must match. An outdated copy of the run's own file is refused too |
 | A directory that two runs share could not be imported | Exactly one description was required | `--name` selects one, and its master file names the wedge files |
 
-**Open.** Beside a master file of 0.3.1 or earlier, or one that does not list it, a foreign file of 0.2.0 is recognized only if it has frames past the end of a finished run. No other file of the
+**Left open then.** Beside a master file of 0.3.1 or earlier, or one that does not list it, a foreign file of 0.2.0 is recognized only if it has frames past the end of a finished run. No other file of the
 directory has the checksums of the frames. A comparison with the start message would miss runs without one, and omit intact frames of a file with damaged metadata.
 
 No check can cover existing directories. Take two runs of 0.2.0 with one name and equal settings, whose frames are not images and differ only in their bytes.
@@ -21,3 +21,5 @@ every intact file of 0.2.0, and those must open whole.
 **Tests.** `test_import_of_an_open_run_keeps_its_expected_frame_count` and the three after it in tests/compatibility/test_import.py.
 `test_import_omits_a_foreign_wedge_file_of_0_2_within_the_run` covers the checksums.
 `test_import_omits_a_foreign_wedge_file_of_0_2_beside_a_master_file_of_0_3` is expected to fail.
+
+**Later.** This became [a stated limit](../../../docs/guarantees.md#files), and [the migration](../../decisions/migration.md) reports such a file as unverified (`test_file_of_0_2_beside_a_master_file_without_checksums_is_reported_as_unverified`).

@@ -27,7 +27,7 @@ original's directory was removed.
 
 **Cost.** Each such wedge takes twice its space. Readers of 0.3.2 do not find the new copies.
 
-**Open.** An outdated backup still erases the released frames that it lacks if the file has no copy. These tests are expected to fail:
+**Left open then.** An outdated backup still erases the released frames that it lacks if the file has no copy. These tests are expected to fail:
 
 - The file grew and was never lost: `test_outdated_backup_erases_no_frame_of_a_file_that_was_never_lost`, `..._that_an_export_has_added`,
   `..._of_a_file_that_grew_after_a_restore` and `..._of_a_file_that_grew_before_the_upgrade`.
@@ -40,3 +40,5 @@ original's directory was removed.
 `test_file_that_grows_without_a_loss_is_not_copied`, `test_unreleased_file_is_not_copied_on_a_replaced_file_system`,
 `test_lost_file_that_never_grew_is_linked_again_without_a_copy`, `test_reprocessed_run_keeps_the_copy_of_a_rewritten_file`,
 `test_import_reads_the_copy_of_an_overwritten_file`, `test_copy_with_the_name_of_0_3_2_is_read_and_merged` and `test_file_that_is_only_put_back_is_not_copied`.
+
+**Later.** Fixed: [archive files are now written once](../../decisions/write-once-archive.md), which replaced these copies and their tests (`test_earlier_backup_erases_no_frame`).

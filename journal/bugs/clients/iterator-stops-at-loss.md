@@ -8,7 +8,7 @@ itself finds, and every loss while any receiver is down.
 **Fix.** After a failed read it asks for the status. If that lists the record as lost, it skips the listed records and raises at the end.
 Otherwise the fault is the reader's own, and it raises at once instead of waiting for each block in turn.
 
-**Open.** A result is skipped only once no receiver can return with it, so `iter_results` still stops at a lost one while any receiver is
+**Left open then.** A result is skipped only once no receiver can return with it, so `iter_results` still stops at a lost one while any receiver is
 down. The first fix skipped it in a pass from the start. An independent tester (a model) showed that a reader which starts there and
 resumes at its last cursor then misses 128 of 400 intact results for good, so that was undone. The last inventory of the receiver that is
 down proves nothing, because it can lack the newest results: repair, or a worker's failover, may have written a copy there just before the
@@ -19,3 +19,5 @@ them twice, and out of commit order. Expected to fail:
 `test_results_after_a_lost_one_are_yielded_while_an_unrelated_receiver_is_down`.
 
 **Test.** `tests/faults/test_lost_records.py::test_iterator_that_finds_a_loss_yields_the_intact_records_first`.
+
+**Later.** The stop at a lost result became [a deliberate limit](../../decisions/archive-limits.md), which [the guarantees](../../../docs/guarantees.md#deliberate-limits) state.

@@ -15,7 +15,7 @@ failed sender now count until a later sender of their partition has closed, and 
 **Failed attempts.** Reporting such a sender without a stored flag kept the alarm on after `--stopped-early`. Setting `expects_partitions`
 for it made `run exclude --gaps` omit gaps after a successful retry and a refill in another layout.
 
-**Open,** and not tried. A fifth tester found a false alarm that 0.3.2 does not raise: a failed sender of the whole run counts as a failed partition, even after every partition has closed.
+**Left open then,** and not tried. A fifth tester found a false alarm that 0.3.2 does not raise: a failed sender of the whole run counts as a failed partition, even after every partition has closed.
 `test_failed_refill_needs_no_action_after_both_partitions_closed` is expected to fail.
 
 **Cost.** The optional field `expects_retries` in the record of a frame set. Runs that 0.3.2 or earlier finished lack it.
@@ -25,3 +25,5 @@ for it made `run exclude --gaps` omit gaps after a successful retry and a refill
 `test_refill_in_another_layout_needs_no_action_after_both_partitions_closed`,
 `test_missing_partition_needs_action_while_another_sends`, `test_missing_partition_needs_action_after_the_other_sender_has_closed`
 and `test_missing_partition_needs_action_after_a_finish_with_a_frame_count`.
+
+**Later.** The false alarm is fixed: `test_failed_refill_needs_no_action_after_both_partitions_closed` passes.

@@ -16,9 +16,11 @@ unless it reaches `expected_frame_count`. Every saved wedge is processed, and `r
 **Cost.** One confirmation after a sender's host has failed, or after a crash that the active coordinator did not see: during a takeover,
 before a restore, or behind a relay. The frames of a returning sender past the count are still refused, with an error.
 
-**Open.** A firewall or proxy that resets the connection of a live sender, and also keeps it from every receiver, causes the same events as
+**Left open then.** A firewall or proxy that resets the connection of a live sender, and also keeps it from every receiver, causes the same events as
 a crash. That run is complete [until the sender returns](../archive/refused-frames-of-returned-sender.md). The only remedy is a confirmation after
 every crash, which would break programs that finish such a run and wait for it.
 
 **Tests.** `test_run_is_complete_only_if_no_timeout_has_given_up_its_sender`, `test_run_is_not_complete_after_a_sender_presumed_dead_returns_with_refused_frames`.
 `test_run_is_not_complete_while_a_sender_is_cut_off_by_connection_resets` is expected to fail.
+
+**Later.** Fixed: [only a declared count is final](../../decisions/declared-counts.md) now, and `test_run_is_not_complete_while_a_sender_is_cut_off_by_connection_resets` passes.

@@ -14,7 +14,7 @@ it did after a refill with an empty partition. A sender that has sent its share 
 seemed to start at that gap, so 1/2 seemed to have sent its share, and the finish took effect at 300 of 400 frames. After a split, the same gap made
 the finish wait. The continuation now starts at its first saved frame, and reported gaps count as sent.
 
-**Open.** If a split lies in the last block, the other partition has no share of the continuation, and a plain finish needs `frame_count`:
+**Left open then.** If a split lies in the last block, the other partition has no share of the continuation, and a plain finish needs `frame_count`:
 `test_finish_takes_effect_after_a_split_in_the_last_block` (xfail). A third tester (a model) showed the same wait if that partition reports its whole share as gaps,
 or omits its last frame: `test_finish_takes_effect_after_a_split_although_the_last_frame_is_omitted` (xfail). Version 0.3.2 finished these runs. The rule stays,
 because a wait that names its remedy is better than a short count.
@@ -34,3 +34,5 @@ Replacing the other layout in every case: 1/4 and 3/4 could not retry a crashed 
 `test_refill_in_a_nested_layout_keeps_the_other_closed_partitions`,
 `test_finish_after_a_split_awaits_only_a_partition_that_stopped_earlier`, `test_empty_partition_of_a_refill_keeps_the_other_closed_partitions`,
 `test_finish_awaits_a_continuation_after_a_missing_last_frame`, `test_finish_after_a_split_counts_a_reported_gap_as_sent`.
+
+**Later.** Fixed: [only a declared count is final](../../decisions/declared-counts.md) now, both tests of a split pass, and so does `test_finish_refuses_no_frame_of_an_unstarted_partition_of_a_second_pass`.

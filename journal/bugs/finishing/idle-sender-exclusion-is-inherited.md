@@ -30,6 +30,8 @@ frames that the sender then saved. For 10 s after a takeover or restore, `reproc
 the new run waits until the exclusion is repeated. A longer pause still looks like an exit. Awaiting every such sender was the second version, above.
 Test: `test_reprocess_before_an_idle_sender_reconnects_inherits_no_exclusion` (xfail for a pause of 15 s).
 
-**Open,** as a further tester (a model) showed, and not tried. Nothing inherits when those 10 s end, so the new run can wait where 0.3.2 did not:
+**Left open then,** as a further tester (a model) showed, and not tried. Nothing inherits when those 10 s end, so the new run can wait where 0.3.2 did not:
 `test_reprocess_right_after_a_takeover_inherits_an_exclusion_if_the_idle_sender_never_returns` (xfail). `exclude_frames` lacks the same check:
 `test_exclusion_before_an_idle_sender_reconnects_is_not_inherited` (xfail).
+
+**Later.** Fixed: [gaps are optional until a result excludes them](../../decisions/optional-frames.md), so nothing is copied too early or too late (`test_reprocessed_run_processes_an_excluded_frame_that_an_idle_sender_saves_later` and `test_reprocess_right_after_a_takeover_inherits_an_exclusion_if_the_idle_sender_never_returns`).

@@ -1,4 +1,4 @@
-# Repair takes the space of a paused sender without an expected frame count (open)
+# Repair takes the space of a paused sender without an expected frame count
 
 **Found by** an independent tester (a model): after a pause of 25 s, during which a receiver was retired, 56 of 110 frames were saved.
 The others were refused with "the disk is full".
@@ -12,3 +12,5 @@ stays connected, as [another estimate](../receivers/small-frames-block-repair.md
 **Workaround.** Give the run an `expected_frame_count`.
 
 **Test.** `test_repair_leaves_space_for_a_paused_sender_without_an_expected_count` in `tests/unit/registry/test_repair_progress.py` is expected to fail.
+
+**Later.** Fixed by [a declared reservation](../../decisions/repair-reservation.md), which keeps a tenth for a run without a count (`test_paused_sender_without_a_count_keeps_the_headroom`).

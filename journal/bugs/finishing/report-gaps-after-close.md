@@ -1,4 +1,4 @@
-# `report_gaps` of a closed sender is ignored (open)
+# `report_gaps` of a closed sender is ignored
 
 **Found by** an independent tester (a model). The call returned normally, and status showed neither the reason nor an exclusion.
 
@@ -8,3 +8,5 @@
 and does not expect an error there.
 
 **Test.** `test_report_gaps_of_a_closed_sender_is_refused` (xfail).
+
+**Later.** Fixed: the call raises `InvalidRequestError`, and `test_report_gaps_of_a_closed_sender_is_refused` passes.

@@ -1,4 +1,4 @@
-# A run without an image takes those of a later series (open)
+# A run without an image takes those of a later series
 
 **Found by** an independent tester (a model). A detector that repeats its ids was armed and disarmed. The gateway missed the next start
 message, and stored that series under the earlier one.
@@ -12,3 +12,5 @@ the previous series with those ids was dated at its arming. A second tester (a m
 while armed, a series then lost its start message and `store_only`. With unique ids too, the late image of a one-image series missed its gap.
 
 **Test.** `test_run_without_an_image_takes_none_of_a_later_series`, which is expected to fail.
+
+**Later.** Fixed: `test_run_without_an_image_takes_none_of_a_later_series` passes with [the new assignment of series](../../decisions/series-by-ids.md).

@@ -12,4 +12,6 @@
 | The gateway's resume undid an operator's pause | The registry stored one flag for both | It records the operator's pause separately | `test_lost_first_frame_of_a_module_pauses_the_run_until_its_end` |
 | A reprocessed run of doubtful frames was processed without a warning | The pause belonged to one run | The new run inherits it | `test_scan_with_equal_headers_pauses_its_runs_including_the_finished_first_one` |
 
-**Open.** An acquisition that begins while two gateways run gets a run from each. Each gateway generates its own id for it, and creates its run without asking the registry. `test_acquisition_that_begins_while_two_gateways_run_gets_one_run` is expected to fail.
+**Left open then.** An acquisition that begins while two gateways run gets a run from each. Each gateway generates its own id for it, and creates its run without asking the registry. `test_acquisition_that_begins_while_two_gateways_run_gets_one_run` is expected to fail.
+
+**Later.** Fixed: [the later gateway resumes its predecessor's run](overlap-stores-acquisitions-twice.md), and `test_acquisition_that_begins_while_two_gateways_run_gets_one_run` passes.

@@ -1,4 +1,4 @@
-# A full queue at the detector splits a series (open)
+# A full queue at the detector splits a series
 
 **Found by** an independent tester (a model). One of two connections stalled until the PUSH socket skipped it, and the other then stalled
 with the last images. The run was finished short without a warning, and those images went to `NAME-part2`.
@@ -11,3 +11,5 @@ waited for `--silence-timeout` and got an uncertain count, and with repeated ids
 than splitting one. The rule also missed a lagging connection that holds all the images which show the skip.
 
 **Test.** `test_last_images_join_their_series_after_a_full_queue_was_skipped`, which is expected to fail.
+
+**Later.** Fixed: [the two ids select the run](../../decisions/series-by-ids.md) now, whatever the positions of the connections, and `test_last_images_join_their_series_after_a_full_queue_was_skipped` passes.

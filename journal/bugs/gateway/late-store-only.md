@@ -1,4 +1,4 @@
-# A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+# A late start message did not reach continuations, and its `store_only` misses the first run
 
 **Found by** an independent tester (a model), for the first run, and by a developer (a model), for continuations.
 
@@ -12,9 +12,11 @@ has no processor if that says `store_only`.
 
 **Cost.** One listing of the runs for each continuation of a run without a start message.
 
-**Open.** The first run exists before its label is known, and a run's processor is immutable. Creating it without one would leave
+**Left open then.** The first run exists before its label is known, and a run's processor is immutable. Creating it without one would leave
 an ordinary series unprocessed while its start message is missing. Deleting it would remove a run that clients follow and that
 the gateway's chain begins with. Pausing it would leave a warning in status for ever. `run pause` stops its processing.
 
 **Tests.** `test_continuation_after_a_late_store_only_has_no_processor` in `tests/integration/test_gateway_continuations.py`, and
 `test_late_store_only_leaves_no_run_with_a_processor`, which is expected to fail.
+
+**Later.** Fixed: [a run without a start message has no processor](../../decisions/series-by-ids.md), and `test_late_store_only_leaves_no_run_with_a_processor` passes.

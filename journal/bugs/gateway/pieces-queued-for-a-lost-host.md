@@ -19,5 +19,7 @@ If the assembler is paused, waiting makes it whole. So after a pause of over 150
 
 **Tests.** `test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout` in the model, and `test_other_assembler_takes_the_pieces_that_are_queued_for_an_unresponsive_one` with real processes.
 
-**Open.** The loss after a pause was first listed as something that cannot be known. The last option shows that it is avoidable, so it is a known issue. `test_frames_of_a_paused_assembler_stay_whole` is expected to fail
+**Left open then.** The loss after a pause was first listed as something that cannot be known. The last option shows that it is avoidable, so it is a known issue. `test_frames_of_a_paused_assembler_stay_whole` is expected to fail
 for a pause of three quarters of the silence timeout: with a lag of five frames between two ports, five frames lack a piece.
+
+**Later.** The fix above [was undone](../../decisions/jungfrau-matching.md), so `test_frames_of_a_paused_assembler_stay_whole` passes, and the pieces for a lost host again wait for up to five minutes.

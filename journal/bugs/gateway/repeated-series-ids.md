@@ -28,7 +28,7 @@ also with unique ids. One paused reader would then fill the buffer and cost the 
 **Tests.** `tests/unit/gateway/test_series_assignment.py::test_endpoints_with_any_delays_give_whole_series` and
 `test_round_robin_with_repeated_ids_and_any_delays_gives_whole_series`.
 
-**Open cases.** `test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series` is expected to fail. So is
+**Cases left open then.** `test_round_robin_with_repeated_ids_and_no_dates_gives_whole_series` is expected to fail. So is
 `test_single_image_after_a_restart_stays_out_of_the_next_series`: a restart or a lost message can leave a connection with one image of a long
 series.
 
@@ -39,3 +39,5 @@ Of 16,523 schedules with a wrong assignment, 13,144 remained, and none without o
 worse, 453 of them with more wrong images: the extra series without a start message takes that of the next series, which shifts the later ones.
 Five narrower variants, such as only after the connection's own end message or only for dates over 1 s apart, still made 158 to 316 worse.
 A sixth, which also kept a start message from a series that lacks its first images, made 177 worse. The change was not kept.
+
+**Later.** The gateway now [pauses such runs with a warning](../../decisions/series-by-ids.md) (`test_repeated_ids_on_a_lagging_connection_are_flagged`), and the series of their images is [a stated limit](../../../docs/guarantees.md#a-detectors-series).

@@ -54,4 +54,6 @@ The same pair of worlds, with d between -T and 0, shows that no rule can both jo
 A second reader showed that a lag above `--reorder-timeout` is no unknowable case. With a lag of 2 s and one start every 2 s, the real gateway mixed 22 of 30 frames, although each acquisition had its own `rx_jsonpara` and armed count.
 Sequences of different ports with restarted numbers must now agree in both, as the segments of one port already had to. The cost is that modules with different `rx_jsonpara` values are not joined in such a scan.
 
-**Open.** With equal headers the pieces are still mixed. Separating the port would be safe, so this is a known issue and not a limit.
+**Left open then.** With equal headers the pieces are still mixed. Separating the port would be safe, so this is a known issue and not a limit.
+
+**Later.** The runs of a scan with equal headers [are now paused](restarted-numbers-join-acquisitions.md) (`test_port_that_lags_by_a_whole_acquisition_is_not_joined_to_the_next`), and the acquisition of their pieces is [a stated limit](../../../docs/guarantees.md#a-jungfraus-frames).

@@ -1,4 +1,4 @@
-# A receiver finalizes the segments of another cluster's directory (open)
+# A receiver finalizes the segments of another cluster's directory
 
 **Found by** an independent reviewer (a model), by reading.
 
@@ -17,3 +17,5 @@ receiver that starts with its cluster, and delays each restart during an outage.
 of the registry's hosts, a receiver's own directory can fail both checks until the restore, which needs that receiver's answer.
 
 **Test.** `tests/faults/test_foreign_directory.py`, expected to fail.
+
+**Later.** Fixed: `test_receiver_changes_no_byte_of_a_directory_of_another_cluster` passes, and only another cluster with the same secret is still [a known issue](../../../docs/known-issues.md).

@@ -30,3 +30,5 @@ a standing load for each sender, and trials on capped links. The second case of 
 - `tests/unit/flow/test_scheduler.py::test_reads_fill_an_idle_link_without_a_long_queue_and_no_class_starves`
 - `tests/unit/transport/test_connection.py::test_socket_keeps_the_congestion_control_of_the_host`
 - `tests/unit/flow/test_slow_receiver.py::test_slow_receiver_delays_only_its_own_reads`
+
+**Later.** The audit's case became [a deliberate limit](../../decisions/slow-receiver-trials.md), whose test passes, but no later entry has a fix for the backlog beside a slow link.

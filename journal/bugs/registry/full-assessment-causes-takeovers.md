@@ -1,7 +1,5 @@
 # With 192 receivers and 16 senders, each takeover caused the next
 
-**Open.**
-
 **Found by** the loss of 32 of 192 receivers in [the repeated main job](../../measurements/main-job-repeated.md).
 
 **Symptom.** A standby took over 46 s after the loss, and 50 more takeovers followed, one every 7 to 57 s, until the run had drained. Claims and commits took 18 to 20 s at p99, and repair 1,000 s. No frame or result was lost.
@@ -25,3 +23,5 @@ those came from the two unbounded callers. Handshakes of clients had 17%. The pr
 A change of one receiver could also mark only the records that it holds. Neither was tried.
 
 **Test.** `test_request_after_the_loss_of_a_receiver_stays_within_the_assessment_budget`, which is expected to fail.
+
+**Later.** Fixed: [the takeovers had four causes](receiver-loss-causes-takeovers.md), and `test_request_after_the_loss_of_a_receiver_stays_within_the_assessment_budget` passes.

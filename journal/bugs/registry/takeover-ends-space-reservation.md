@@ -1,4 +1,4 @@
-# Repair takes the space of a sender that is paused across a takeover (open)
+# Repair takes the space of a sender that is paused across a takeover
 
 **Found by** a developer (a model), in a trial of [the fix for its skipped frames](takeover-forgets-skipped-frames.md), and shown on the
 registry's state machine. It matters only if the disks cannot hold both the repair and the sender's expected frames.
@@ -10,3 +10,5 @@ and [its space](../clients/repair-takes-space-of-senders.md) is no longer reserv
 finishes its run, and a second disk failure would lose saved frames.
 
 **Test.** `test_repair_leaves_space_for_the_expected_frames_of_a_paused_sender[True]`, expected to fail.
+
+**Later.** Fixed by [a declared reservation](../../decisions/repair-reservation.md), which reads no state of a sender (`test_paused_sender_keeps_the_rest_of_its_expected_count`).

@@ -11,7 +11,9 @@ state which a dump from before the release gives, and a backup of the file or a 
 An independent tester (a model) then showed that a job which fills a gap drops the corrupt frame from the file before it reports it, so the adoption waited
 for that frame. The job now also reports the corrupt rows of the file that it replaced. If it crashes before its commit, the adoption waits and status names the file.
 
-**Open,** and not tried. A further tester (a model) stopped a receiver during that job. The registry then ignores the row, which is reported only once, and the adoption
+**Left open then,** and not tried. A further tester (a model) stopped a receiver during that job. The registry then ignores the row, which is reported only once, and the adoption
 waits: `test_adoption_ends_if_a_receiver_is_down_while_a_corrupt_frame_is_dropped` is expected to fail.
 
 **Tests.** `test_corrupt_frame_is_adopted_as_lost`, `test_corrupt_frame_is_adopted_as_lost_if_its_file_is_rewritten`.
+
+**Later.** This case is gone, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md) and the adoption.

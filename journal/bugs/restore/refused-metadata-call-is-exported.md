@@ -1,7 +1,5 @@
 # `export cluster` exported a part of a refused call of `add_frame_metadata`
 
-**Open.**
-
 **Found by** an independent tester (a model), at the level of `select_chunks`.
 
 **Rule.** A call is stored whole or not at all.
@@ -16,3 +14,5 @@
 | Record the call's first object id in each chunk, and omit all chunks with the id of a contradicted one | Exact. Not built: it changes the chunk's stored format |
 
 **Test.** `test_cluster_export_omits_every_chunk_of_a_refused_call`, which is expected to fail for a call of two blocks.
+
+**Later.** Fixed: [the registry skips an id after each call](export-fails-for-good.md), and `test_cluster_export_omits_every_chunk_of_a_refused_call` passes.

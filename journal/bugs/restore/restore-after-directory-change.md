@@ -17,6 +17,8 @@ in the new one, and with it every release. A change of the archive now ends thos
 
 **Cost.** After a change of `DIR`, releases pause for one run job of each such run. One optional field in the `destination` record.
 
-**Open.** If those run jobs fail, as they do when the old archive hangs, releases resume so that acquisition continues. A restore then omits the runs whose jobs failed.
+**Left open then.** If those run jobs fail, as they do when the old archive hangs, releases resume so that acquisition continues. A restore then omits the runs whose jobs failed.
 
 **Tests.** `tests/unit/registry/test_adoption.py`.
+
+**Later.** This case is gone, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md) and the adoption.

@@ -16,7 +16,9 @@ an intact file with the only copy of other frames. That part is reverted: only t
 
 **Cost.** The whole run awaits adoption until the operator puts the file back or gives it up.
 
-**Open.** Of an absent or damaged file, only the whole frames that an intact master file lists are noticed. The others become gaps
+**Left open then.** Of an absent or damaged file, only the whole frames that an intact master file lists are noticed. The others become gaps
 (`test_adoption_awaits_a_damaged_file_if_the_master_file_is_damaged_too`).
 
 **Tests.** `tests/faults/test_forgotten_files.py`.
+
+**Later.** This case is gone, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md) and the adoption.

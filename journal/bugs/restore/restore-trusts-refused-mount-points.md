@@ -13,7 +13,7 @@ A second tester (a model) showed that a refused copy of a disk still counted, be
 **Cost.** One optional field in `ReceiverReport`. After the restore of a dump from before two disk replacements, the next restore needs
 `accept-disks` first, as that tester showed. The error now says so. Counting a refused disk that has segments would also count the outdated files below a mount.
 
-**Open.** A mount point that 0.3.1 or earlier wrote last has no list of known disks, and still counts.
+**Left open then.** A mount point that 0.3.1 or earlier wrote last has no list of known disks, and still counts.
 So does a directory that was a known disk at its last use, before a mount covered it. With the registry's disks lost, such files equal those of a cluster that
 stopped when they were written, so refusing them would refuse that cluster's restore too. The later epoch is stored only on the registry's disks, which are lost, and on the
 unmounted disks. A receiver cannot write it below a mount, and a dump can predate it. Taking the epoch from the clock would need no evidence, but was not tried:
@@ -21,3 +21,5 @@ a count of seconds puts ids above 2^53, which JSON readers round, a coarser unit
 Those two cases of `test_outdated_files_below_mount_points_are_no_evidence` are expected to fail.
 
 **Test.** `test_refused_mount_points_are_no_evidence_until_they_are_accepted`.
+
+**Later.** These cases are gone, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md), and a reset starts a registry with a new id.

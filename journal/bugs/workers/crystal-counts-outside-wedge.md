@@ -1,4 +1,4 @@
-# `crystal_counts` accepts a frame outside the wedge (open)
+# `crystal_counts` accepts a frame outside the wedge
 
 **Found by** a developer (a model), from a lead. A commit or a `{report}` named frame 4 for the frames 0 to 3, and was accepted.
 
@@ -10,3 +10,5 @@ which reports a count of 0 for the masked image of an excluded frame then failed
 
 **Tests.** `test_lease_of_a_run_without_groups_refuses_a_frame_outside_the_wedge` and
 `test_report_in_a_run_without_groups_fails_for_a_frame_outside_the_wedge`, which are expected to fail.
+
+**Later.** Fixed: a run without groups refuses a frame outside the wedge too, and neither test is expected to fail.

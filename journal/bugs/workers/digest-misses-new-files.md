@@ -18,10 +18,12 @@ for a new file takes another slot's output for an input. Guessing outputs from o
 **Cost.** A few `stat` calls for each attempt, and one discarded attempt in each slot after a file appears. `--try` no longer hashes code, because
 it has no second attempt. A named file that the program first writes after the run's first result, and not on every wedge, stops the run with an error.
 
-**Open.** Nothing tells an unprivileged worker which process wrote a file. So a new file that another process edits during every execution counts
+**Left open then.** Nothing tells an unprivileged worker which process wrote a file. So a new file that another process edits during every execution counts
 as an output, and an output that exists at a worker's start counts as an input. Expected to fail:
 `test_new_file_that_another_process_edits_during_every_execution_is_pinned` and `test_output_with_the_suffix_of_a_parameter_file_stops_no_later_worker`.
 
 **Tests.** `tests/unit/test_command_files.py`, and in `tests/faults/test_worker_evidence.py`: `test_file_that_is_missing_at_the_start_of_the_worker_is_pinned`,
 `test_file_that_appears_during_an_attempt_reaches_no_result_of_an_older_run` and `test_edited_file_with_a_space_in_the_value_of_an_option_stops_the_run`.
 The opposite error: `test_file_that_the_program_creates_blocks_no_run_even_with_a_new_worker` and `test_output_with_the_suffix_of_a_parameter_file_fails_no_attempt`.
+
+**Later.** Now [a write to a named file fails the attempt](../../decisions/code-identity.md), whoever made it, so `test_new_file_that_another_process_edits_during_every_execution_is_pinned` passes, and the refusal of a program's own output is [a stated limit](../../../docs/guarantees.md#programs).

@@ -1,4 +1,4 @@
-# After a dry run, a slot takes its program's output for an input (open)
+# After a dry run, a slot takes its program's output for an input
 
 **Found by** an independent tester (a model). The command wrote `refined.geom`, and a run of the earlier code had a backlog. The worker executed
 a dry run on that run, and then discarded every result of a new run with "refined.geom has changed".
@@ -12,3 +12,5 @@ so the slot would miss an earlier run that it serves today, and every later work
 **Workaround.** Write the output below `{scratch}`, or put `{wedge}` in its name.
 
 **Test.** `test_dry_run_does_not_add_an_output_to_the_digest`, expected to fail.
+
+**Later.** The dry run is gone, because [commits now carry the digests](../../decisions/code-identity.md), and a write to a named file fails the attempt, which is [a stated limit](../../../docs/guarantees.md#programs).

@@ -1,7 +1,5 @@
 # A program that reopens its standard output has a truncated result accepted
 
-**Open** in part.
-
 **Found by** an independent tester (a model). A loop of `dd of=/dev/stdout` in `--command` left 3 of 30 lines. In a script it did so after
 one transient failure whose traceback contained "seek".
 
@@ -26,7 +24,7 @@ Rejected: tracing system calls slows every program, and a file lease cannot be t
 **Its cost.** A program that rewrites its whole table through `/dev/stdout` now fails and needs `{output}`.
 It also [refused programs that only resize the file](resized-standard-output-is-refused.md).
 
-**Open.** A write over earlier output, by two descriptors with their own offsets, is the same as a header update. Through the file's real
+**Left open then.** A write over earlier output, by two descriptors with their own offsets, is the same as a header update. Through the file's real
 path, or on NFS, which renames an open file instead of unlinking it, a write and a truncation still give the same events. A kernel that
 reports the truncation before the open can merge it with a write to descriptor 1 just before it. Neither NFS nor such a kernel was tested.
 
@@ -35,3 +33,5 @@ reports the truncation before the open can merge it with a write to descriptor 1
 `test_read_error_before_the_second_start_keeps_the_pipe`, `test_result_is_refused_if_reopening_the_standard_output_truncates_it`,
 `test_reopening_the_standard_output_without_data_loss_is_accepted`, and the expected failures `test_overwritten_standard_output_is_not_accepted`
 and `test_reopening_the_standard_output_truncates_nothing`, which requires the whole result instead of a refusal.
+
+**Later.** These cases are gone, because the standard output is now [a write-only pipe](../../decisions/write-only-result-pipe.md), whose bytes no program can change (`test_written_bytes_cannot_change`).

@@ -16,8 +16,10 @@ The argument also differed from its equal in `wedge.iter_frames()`. It now compa
 deep-copied, or if no channel has been read in the wedge. Such a function loses the pixels that are invalid only in a channel which it ignores.
 The frames of `wedge.iter_frames()` record reads too, and a call without any takes the channels of the earlier calls.
 
-**Open.** A function that reads one channel from its argument and another from a cache or the payload must mask the second
+**Left open then.** A function that reads one channel from its argument and another from a cache or the payload must mask the second
 itself. Recording reads for the whole slot would make a result depend on the wedges that the slot processed earlier.
 
 **Tests.** `test_transform_keeps_the_invalid_pixels_of_each_channel_that_it_reads`, `test_argument_of_a_transform_equals_the_frame_of_its_wedge`,
 and `test_transform_keeps_the_invalid_pixels_that_it_reads_from_a_copy`, whose case `partly tracked` is expected to fail.
+
+**Later.** Fixed: a pixel is now invalid if it is invalid in any channel, whichever the function reads (`test_transform_keeps_the_invalid_pixels_of_every_channel`).

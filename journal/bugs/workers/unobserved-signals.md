@@ -22,7 +22,9 @@ Untraced, a signal that a restored handler takes before the supervisor gets one 
 `test_signal_to_a_native_handler_that_is_removed_again_fails_the_attempt` and
 `test_untraced_result_is_released_if_a_native_handler_may_have_taken_the_signal`.
 
-**Open** for a thread that the attempt starts. `PTRACE_O_TRACECLONE` makes `test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt`
+**Left open then** for a thread that the attempt starts. `PTRACE_O_TRACECLONE` makes `test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt`
 pass, and was not kept. Each read of frames starts threads, so a slot would stop whenever its supervisor does, and
 `test_paused_worker_has_its_commit_refused_and_carries_on` would depend on a race: on one loaded core, two of three runs did not end within 130 s.
 Seizing new threads at intervals only narrows the window.
+
+**Later.** Fixed: [every thread is traced](../../decisions/undeclared-results.md) after all (`test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt`).
