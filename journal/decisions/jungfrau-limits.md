@@ -53,7 +53,7 @@ W could be 0.5 s for every frame. That would delay every healthy run, and hold 5
 If L is at most half of the pause between the acquisitions, A has been silent since before B's image, and S - L is at least L. So A begins the second acquisition within the wait, unless L exceeds 0.5 s. Beyond that bound, the run is paused as soon as A begins it.
 
 The wait needs a first image or a skip. If B loses exactly one acquisition's worth of images, from frame i of the first to frame i of the second, its headers are consecutive, like those of a port that has stalled.
-Only a wait before every frame would cover that. The property test found this case in 2 of about 2,000 schedules.
+Only a wait before every frame would cover that. The property test found this case in 4 of 2,600 schedules.
 
 If A never delivers the second acquisition, the two streams never differ.
 

@@ -422,3 +422,14 @@ def test_trigger_that_a_module_misses_while_the_only_assembler_restarts_pauses_t
     simulation.schedule(2.59, simulation.kill_assembler)
     (run,) = simulation.run()
     assert run.mixed_ids and run.mixed_ids <= run.shifted_ids - run.unpaused_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new assembler compares only the last 256 frames")
+def test_trigger_that_is_missed_long_before_a_restarted_assembler_has_every_port_pauses_the_run():
+    """The killed assembler holds 400 pieces of port 0, which await those of port 1."""
+    simulation = Simulation(2, assembler_count=1)
+    simulation.clocks, simulation.lags = [(1000, 1.0), (30_000, 1.0)], [0, 0.4]
+    simulation.add_acquisitions([TrueAcquisition(101, 2700, period=0.001, missed_triggers={1: 2200})])
+    simulation.schedule(2.65, simulation.kill_assembler)
+    (run,) = simulation.run()
+    assert not run.mixed_ids & run.unpaused_ids
