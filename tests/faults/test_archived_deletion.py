@@ -100,6 +100,19 @@ def test_run_that_shares_its_frames_needs_a_current_manifest(client, archive, st
     assert (len(manifest.excluded_frames), manifest.is_finished) == (change == "exclusion", change == "finish")
 
 
+def test_manifest_that_lists_an_excluded_frame_as_a_non_hit_is_outdated(client, archive, start_archiver):
+    original = test_archive.create_run(client, "original", 5, find_hits=lambda numbers: [0])
+    archiver, hits = start_archiver(), test_archive.process_run(client, original.reprocess("hits", hits_only=True))
+    wait_until_archived(hits)
+    stop_archiver(client, archiver)
+    hits.exclude_frames([3], "ice rings")
+    with pytest.raises(PreconditionError, match="exclusions or pause in"):
+        hits.delete()
+    start_archiver()
+    wait_until_archived(hits)
+    hits.delete()
+
+
 def test_no_other_copy_is_a_substitute_for_a_record_file(cluster, client, archive, start_archiver, tmp_path):
     def find_hits(numbers):
         return [0] if 0 in numbers else []

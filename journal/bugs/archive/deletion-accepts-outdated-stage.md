@@ -9,3 +9,5 @@
 **Cost.** Such a deletion waits for the archiver's next run job, which takes up to 10 s.
 
 **Tests.** `test_run_that_shares_its_frames_needs_a_current_manifest`.
+
+A second tester (a model) found a remaining case: the exclusion of a non-hit changes only its reason, and the check compared only frame numbers. It now also compares which frames are non-hits, and the text of a pause. `test_manifest_that_lists_an_excluded_frame_as_a_non_hit_is_outdated`.

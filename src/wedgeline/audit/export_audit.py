@@ -60,7 +60,7 @@ from wedgeline.protocol.records import (
     format_numbers,
     unpack_rows,
 )
-from wedgeline.protocol.status import RunStatus
+from wedgeline.protocol.status import Gap, RunStatus
 from wedgeline.storage.disk_reader import DiskReader, evict_file
 
 MAX_LISTED_PROBLEM_COUNT = 3
@@ -144,12 +144,18 @@ def _is_stream_part(part: bytes | None, result: bytes) -> bool:
     return part in (chunks, stream.header + chunks)
 
 
+def _get_non_hits(excluded_frames: list[Gap]) -> BitMap:
+    """Return the frames that are excluded only as non-hits. An import classifies those again, and no others."""
+    return get_gap_frames(gap for gap in excluded_frames if gap.reason == control.NON_HIT_REASON)
+
+
 def _has_current_state(manifest: Manifest, status: RunStatus) -> bool:
     """Return whether `manifest` has the frame count, the exclusions and the pause of `status`."""
     return (
         status.frame_count in (None, manifest.frame_count)
-        and (manifest.pause_reason is None) == (status.pause_reason is None)
+        and manifest.pause_reason == status.pause_reason
         and get_gap_frames(manifest.excluded_frames) == get_gap_frames(status.excluded_frames)
+        and _get_non_hits(manifest.excluded_frames) == _get_non_hits(status.excluded_frames)
         and (manifest.is_finished or not status.is_finished)
         and (manifest.is_frame_count_uncertain == status.is_frame_count_uncertain or not status.is_finished)
     )

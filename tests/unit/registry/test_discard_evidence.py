@@ -10,8 +10,10 @@ from tests.unit.registry.test_archiving import get_counts
 from tests.unit.registry.test_retention import list_titles, release_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
+from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.archive.generations import compute_version
+from wedgeline.registry.retention.discards import DiscardPolicy
 
 
 def commit_marks(admin, hit_frames, unclassified_frames=(), **fields):
@@ -67,13 +69,42 @@ def test_wedge_without_a_declaration_is_archived_whole_with_a_warning(harness, a
     assert "processed_frames" in finding.detail
 
 
-@pytest.mark.parametrize("is_packed", [False, True])
-def test_result_from_before_declarations_were_stored_permits_no_discard(harness, admin, run, is_packed):
-    commit_marks(admin, [3])
+def remove_declaration(harness, run):
+    """Give the first result only the fields of version 0.4.1."""
     wedge = harness.active_node.core.machine.state.runs[run.run_id].get_wedge(0)
     fields = msgspec.msgpack.decode(msgspec.msgpack.encode(wedge.result))
     old_fields = fields[: wedge.result.__struct_fields__.index("unclassified_frames")]
     wedge.result = msgspec.msgpack.decode(msgspec.msgpack.encode(old_fields), type=schema.StoredResult)
+
+
+def test_discard_without_a_declaration_needs_its_frame_and_ends_at_the_upgrade(harness, admin, run):
+    commit_marks(admin, [3])
+    archiver = ModelArchiver(harness, keeps_only_hits=True)
+    assert archiver.complete_jobs() == [[3]]
+    remove_declaration(harness, run)
+    plan = admin.wait_for_reply(control.PlanDeletion(run.run_id))
+    assert (list(decode_bitmap(plan.frames)), list(decode_bitmap(plan.non_hits))) == (list(range(10)), [])
+    options = msgspec.structs.replace(archiver.settings.options, marker_inode=1, directory_identity="host:1:1")
+    archiver.settings = archiver.client.wait_for_reply(options)
+    assert archiver.complete_jobs() == [list(range(10))]
+
+
+def test_exclusion_of_a_discarded_frame_keeps_its_discard(harness, admin, run):
+    commit_marks(admin, [3])
+    create_hits_only_run(admin, run, [3])
+    commit_marks(admin, [3])
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [[3]]
+    hits_run = admin.call(control.GetRun("hits"))
+    admin.wait_for_reply(control.ExcludeFrames(hits_run.run_id, BitMap([1, 2]).serialize(), "ice"))
+    state = harness.active_node.core.machine.state
+    non_hits = DiscardPolicy(state).find_non_hits(state.runs[run.run_id].frame_set, BitMap(range(10)))
+    assert list(non_hits) == sorted({*range(10)} - {3})
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_result_from_before_declarations_were_stored_permits_no_discard(harness, admin, run, is_packed):
+    commit_marks(admin, [3])
+    remove_declaration(harness, run)
     if is_packed:
         harness.advance_time(PACK_DELAY + 2)
         harness.restart_coordinator()

@@ -140,6 +140,8 @@ class ArchiveScheduler:
             self._retention.cancel_discards()
             self._failures.clear()
             self._marker_conflicts.clear()
+        elif archive and request.directory_identity and not archive.directory_identity:
+            self._retention.cancel_discards()  # No archiver since version 0.4.2 has run, so none had a declaration.
         if not self._list_archivers():
             self._progress_time = state.clock.service
         releases_frames = any(options.may_release for options in (request, *self._list_archivers()))

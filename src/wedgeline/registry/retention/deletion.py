@@ -91,6 +91,8 @@ class Deleter:
         self._require_no_obstacle(run)
         frames, names = self._list_last_copies(run)
         discarded_frames = self._state.copies.get_frame_copies(run.info.frame_set_id).discarded.numbers
+        # A discard that no result confirms any more needs a file with the frame, as `select_removable_records` does.
+        discarded_frames = self._discards.find_non_hits(run.frame_set, frames & discarded_frames)
         verification_id = (self._state.head.position.epoch << ID_COUNTER_BITS) + next(self._verification_counter)
         return control.RunContents(
             bitmaps.serialize_bitmap(frames - discarded_frames),
@@ -112,7 +114,8 @@ class Deleter:
             frame_set.frame_count,
             frame_set.is_frame_count_uncertain,
             compute_bitmap_checksum(run.find_omitted_frames()),
-            run.record.pause_reason is not None,
+            len(run.exclusions.by_reason.get(control.NON_HIT_REASON, ())),
+            run.record.pause_reason,
             len(frame_set.chunks.entries),
         )
         return compute_checksum(msgspec.msgpack.encode(facts))

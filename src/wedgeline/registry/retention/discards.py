@@ -37,11 +37,14 @@ class DiscardPolicy:
         copies = self._state.copies.get_frame_copies(frame_set.frame_set_id)
         frames = frames - copies.protected.numbers
         # A discard stays valid after the deletion of the run that justified it.
-        justified_frames = frames & copies.discarded.numbers
+        discarded_frames = frames & copies.discarded.numbers
+        justified_frames = discarded_frames.copy()
         for run in runs:
             non_hits = self._find_declared_non_hits(run, frames)
             justified_frames |= non_hits
-            frames &= non_hits | (frames & run.exclusions.by_reason.get(NON_HIT_REASON, BitMap()))
+            skipped_frames = frames & run.exclusions.by_reason.get(NON_HIT_REASON, BitMap())
+            # An operator's exclusion of a skipped frame replaces its reason, which does not undo its discard.
+            frames &= non_hits | skipped_frames | (discarded_frames & run.excluded)
         return frames & justified_frames
 
     def has_hits(self, run: Run) -> bool:
