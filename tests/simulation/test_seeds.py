@@ -10,6 +10,7 @@ from tests.simulation.batching_worker import BATCH_SEEDS
 from tests.simulation.finishing import FINISH_SEEDS, OPERATOR_SEEDS
 from tests.simulation.stages import FIRST_STAGE_SEED
 from tests.simulation.world import World
+from wedgeline.registry import machine
 
 SEEDS_PER_TEST = 100
 EXPECTED_EVENTS = [
@@ -86,6 +87,12 @@ EXPECTED_STAGE_EVENTS = [
 
 
 pytestmark = pytest.mark.starts_first
+
+
+@pytest.fixture(autouse=True)
+def remove_notification_limit(monkeypatch):
+    """`MAX_NOTIFICATION_ROUND_COUNT` would hide a cycle of notifications, which must fail at the test's timeout."""
+    monkeypatch.setattr(machine, "MAX_NOTIFICATION_ROUND_COUNT", sys.maxsize)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 300, SEEDS_PER_TEST))

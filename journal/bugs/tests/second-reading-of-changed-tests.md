@@ -59,7 +59,7 @@ A row counts if the fact cannot be known, *and* the outcome is refused or marked
 
 ## The changes after 01c51ec2
 
-**Read by** a second reader (a model), who wrote none of them. Nobody else has read the restorations, and the product passes each.
+**Read by** a second reader (a model), who wrote none of them. The product passes each restoration, and [a later reader](#the-changes-after-7465af68) has read them.
 
 | Check | It had lost | Now |
 |---|---|---|
@@ -78,3 +78,41 @@ The other changes are as strict or stricter. That includes the five restorations
 |---|---|
 | An archive on a mount point that holds files | **It does not count.** The fact cannot be known, but frames are released with the health ok until a mount hides them. That a mark would cover each new local archive is a cost, of one `rm`, and no proof |
 | Outdated files on every receiver, after a reset without a dump | **It counts in part.** The fact cannot be known. Each count that no archive has is marked as uncertain, and an import warns of that run. Nothing marks a run that only the hidden disks have. A warning would have to cover only the exports without a dump, not every export |
+
+## The changes after 7465af68
+
+**Read by** a second reader (a model), who wrote none of them. The first three checks below and the test of idle buffers were run. The other verdicts come from reading. Nobody else has read the two restorations.
+
+| Check | It had lost | Now |
+|---|---|---|
+| The simulation's seeds under pytest | A cycle of notifications. The coordinator now stops after 16 rounds, and only `python -m tests.simulation` removed that limit | `test_seeds.py` removes it too, and passes |
+| `test_new_archive_in_a_local_directory_is_unconfirmed` | The path in the warning | It asserts the file system that the warning names |
+| `test_takeover_reads_an_error_once_for_all_wedges` | Its meaning. It is no longer expected to fail, but passes only because its error is one repeated letter, which compresses | **Still weaker.** With one random error of 4,096 characters, 20 wedges store 49,580 bytes, and the bound is 12,288. An error is stored once for each wedge, not once for all. That costs only time |
+
+**Looser, and accepted.** The registry may pause either of two runs of one acquisition, because it pauses the one that gets the common frames later. The side run of a hand-over may lack a piece that the stop has preceded.
+The tests of duplicates give each gateway an id. Two gateways without one are not compared, but they have an earlier protocol version and cannot connect.
+
+**They follow a replaced rule or a fixed bug:** the deleted `test_overlap.py`, whose late run the registry now pauses; checksums in place of arrival times; a worker's search beside a long queue; damage to both copies of the membership;
+the used bytes of a drained receiver; the unconfirmed archive; the hit profile; invalid JSON lines; the import's warning; the expected failure for outdated files, which is now a test of the export's warning; and the other removed expected failures.
+
+**As strict or stricter:** the scripted deletion before an adoption, the oracle's derived count, the tests of the ledger, the late end message, the suspended reader, the read faults, the bounded nonces, the uncompressed pages, `is_running`, and the bound of a step.
+The test of idle buffers still fails if no page is freed. The three restorations after 01c51ec2 are sound. The third asserts whole frames in place of shed pieces, as its replaced rule requires.
+
+### The limits
+
+A row counts if the fact cannot be known, *and* the outcome is refused or marked, or a mark would have to cover every healthy run.
+
+| Row | Verdict |
+|---|---|
+| The registry's disks, the end of a run, and the files | They count. The export and the import print the marks that the rows name. Two rely on the exception: a rollback without a witness, and outdated files with a dump of the same age |
+| A Stream V2 series, except the next row | They count. The image that passes a start message relies on the exception |
+| A series of which nothing was saved | It counts in part. A warning would have to follow every start of a gateway, but not every healthy run has a lost connection, and only the log shows that |
+| The first overflow of slsReceiver | The proof holds, and the loss is marked. It covers one queue length. The wait for a second overflow, if `rx_zmqhwm` is no multiple of 500 or the timestamps are 0, is outside it |
+| A JUNGFRAU's missed trigger, in its five cases | They count, by `exposure_check` and by the exception. The mark is weak: one frame has `none`, like the first of every healthy run, and the mixed frames after it have `timestamp`. The bound of 1,000 periods rests on an unmeasured drift |
+| A counter that is ahead, or that differs within 2% | They count. Every frame has `none` |
+| A counter that is behind; a module that has missed a whole acquisition | **They do not count.** The fact cannot be known, but the mixed frames are unmarked, and the proof's other stream is not healthy: a port has lost its last frames, or lags by an acquisition and has lost the last. A mark would cover only such runs |
+| The acquisition or the frame of a piece | They count. "The run is then paused" needs another port to deliver the second acquisition, as the proof says. The row on `sync 0` states a fact, not an unknown |
+| What a program reads; a directory that exists within one attempt; a switched link; which directory has a named file | **They do not count.** Results can be mixed without a mark, and the entries on [code identity](../../decisions/code-identity.md#what-the-worker-does-not-observe) and [absent files](../../decisions/code-identity-absences.md) call each a choice. Only a program in a container or on another host cannot be traced |
+| Who wrote a named file | It counts where the attempt fails. **The exemption of `.log`, `.err` and `.pid` does not**: it is a guess, and an edited input with such a name is unmarked |
+| Another host's file on a network file system; code in a path with `{wedge}` | **They do not count.** Nothing is marked. A mark would cover only the attempts whose shared directory has changed, or the commands with such a path |
+| A replaced standard output; an early stop; a filtered log; a defect that all frames share | They count by the exception. A redirected log and other doubtful pixels are marked |

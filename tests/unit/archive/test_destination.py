@@ -97,7 +97,9 @@ def test_new_archive_in_a_local_directory_is_unconfirmed(mount_point, mount_tabl
     destination = Destination(
         parent / "beamtime", open_archive(CLIENT, parent / "beamtime", False, True).options.marker_id
     )
-    assert destination.describe_unconfirmed_mount().startswith("the archive began in ") == is_unconfirmed
+    expected_mount = parent if mount_table.startswith("tmpfs") else "/"
+    expected_text = f"the archive began in a directory of the local file system {expected_mount} of "
+    assert destination.describe_unconfirmed_mount().startswith(expected_text) == is_unconfirmed
     unmounted_path = destination.path.rename(parent / "unmounted")
     destination.path.mkdir()
     assert destination.describe_unconfirmed_mount() is None
