@@ -688,3 +688,21 @@ def test_launcher_has_no_digest_only_in_a_python_environment(marker, name):
     Path("wrapper").rename(f"environment/bin/{name}")
     _, digests = process_wedge(CommandProcessor(f"environment/bin/{name}"))
     assert any(digests.values()) == (marker == "other")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The worker does not trace which files a program reads")
+@pytest.mark.parametrize(
+    ("command", "name"),
+    [
+        ("python -c \"open('settings' + '.json').read()\"", "settings.json"),
+        ("sh -c 'cat settings.json'", "settings.json"),
+        ("cat progress.log", "progress.log"),
+        ("sh -c 'cp cutoffs.p? {scratch}/{wedge}.py; python {scratch}/{wedge}.py'", "cutoffs.py"),
+    ],
+    ids=["opened", "in a script", "suffix of a log", "copied for a wedge"],
+)
+def test_edit_of_an_input_that_no_rule_names_refuses_or_marks_the_result(command, name):
+    _, digests = process_wedge(CommandProcessor(command))
+    append_line(name)
+    _, later_digests = process_wedge(CommandProcessor(command))
+    assert has_conflict(digests, later_digests) or has_conflict(digests.observed, later_digests.observed)

@@ -433,3 +433,16 @@ def test_trigger_that_is_missed_long_before_a_restarted_assembler_has_every_port
     simulation.schedule(2.65, simulation.kill_assembler)
     (run,) = simulation.run()
     assert not run.mixed_ids & run.unpaused_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a port that has lost its last frames")
+@pytest.mark.parametrize("has_missed_acquisition", [False, True])
+def test_module_whose_counter_is_behind_mixes_no_frame_of_an_unpaused_run(has_missed_acquisition):
+    if has_missed_acquisition:
+        acquisitions = [TrueAcquisition(501, 4), TrueAcquisition(505, 4, number_offsets={1: -4})]
+        omit_port(acquisitions[0], 1)
+    else:
+        acquisitions = [TrueAcquisition(1000, 30, number_offsets={1: -1}, omitted={(1, 0)})]
+    simulation = Simulation(2)
+    simulation.add_acquisitions(acquisitions)
+    assert [run.mixed_ids for run in simulation.run() if run.mixed_ids and not run.is_paused] == []
