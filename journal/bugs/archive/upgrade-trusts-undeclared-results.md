@@ -9,3 +9,5 @@
 **Cost.** Runs that were processed before 0.4.2 are archived whole, and status does not say why. **What remains.** If 0.4.2 or 0.4.3 has stored such a result again, as packing does, it has the value false, and nothing tells it from a declaration.
 
 **Tests.** `test_result_from_before_declarations_were_stored_permits_no_discard`.
+
+A second tester (a model) found the same mistake in the count of declared results. An old result made its processor pass for one that declares frames, so each later result without a declaration was incomplete, and a stage got the non-hits. Only a stored declaration counts now, and a packed summary with an old result counts none. `test_only_a_stored_declaration_makes_a_later_inferred_result_incomplete`.

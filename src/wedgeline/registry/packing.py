@@ -243,6 +243,7 @@ class Packer:
         marks = [
             frames for wedge in wedges if wedge.result and (frames := wedge.result.decode_hit_frames()) is not None
         ]
+        inferred_flags = [wedge.result.is_inferred for wedge in wedges if wedge.result]
         summary = schema.RunSummaryRecord(
             run.run_id,
             parts,
@@ -256,7 +257,7 @@ class Packer:
             sum(wedge.result.is_complete for wedge in wedges if wedge.result),
             groups,
             len(wedges) - len(pointers),
-            sum(bool(wedge.result.is_inferred) for wedge in wedges if wedge.result),
+            None if None in inferred_flags else inferred_flags.count(True),
         )
         run.parts.add_parts(parts, indexes)
         self._require_records(parts, [])
@@ -274,7 +275,9 @@ class Packer:
         add_group_counts(run.groups, summary.groups)
         run.hit_frame_count += summary.hit_frame_count
         run.marked_wedge_count += summary.marked_wedge_count
-        run.inferred_result_count += summary.inferred_result_count
+        if summary.inferred_result_count is not None:
+            run.inferred_result_count += summary.inferred_result_count
+            run.declared_result_count += summary.marked_wedge_count - summary.inferred_result_count
         run.complete_result_count += summary.complete_result_count
         run.inline_result_count += summary.inline_result_count
         run.result_bytes += sum(size for _, size in summary.required)

@@ -505,7 +505,8 @@ class RunSummaryRecord(Record):
     complete_result_count: int = 0
     groups: dict[str, GroupStatus] = {}
     inline_result_count: int = 0  # The part holds these results itself, so `required` omits them.
-    inferred_result_count: int = 0  # This counts the results of `marked_wedge_count` that have `is_inferred`.
+    # This counts the results of `marked_wedge_count` that have `is_inferred`. It is None if that is None in any result.
+    inferred_result_count: int | None = None
 
     @property
     def key(self) -> bytes:

@@ -112,6 +112,20 @@ def test_result_from_before_declarations_were_stored_permits_no_discard(harness,
     assert get_counts(admin, run) == (10, 10, 0)
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+def test_only_a_stored_declaration_makes_a_later_inferred_result_incomplete(harness, admin, is_old):
+    run = admin.create_run("longer")
+    admin.save_frames(run, range(20))
+    commit_marks(admin, [3])
+    if is_old:
+        remove_declaration(harness, run)
+    harness.advance_time(PACK_DELAY + 2)
+    harness.restart_coordinator()
+    admin.connect(harness.active_node)
+    commit_marks(admin, [13], is_inferred=True)
+    assert admin.wait_for_reply(control.ListResults(run.run_id, 1)).results[0].is_complete == is_old
+
+
 def test_selection_by_an_undeclared_result_is_no_evidence_after_the_deletion_of_its_run(harness, admin, run):
     commit_marks(admin, [3], is_inferred=True)
     create_hits_only_run(admin, run, [3])

@@ -144,6 +144,7 @@ class Run:
         self.hit_frame_count = 0  # This counts the hits of the results in `marked_wedge_count`.
         # This counts the results that are known to account for every frame of their wedge.
         self.inferred_result_count = 0  # This counts the results in `marked_wedge_count` that declare no frames.
+        self.declared_result_count = 0  # This counts those that do. A result from before 0.4.2 is in neither count.
         self.complete_result_count = 0
         self.inline_result_count = 0
         self.result_bytes = 0  # This counts the bytes of the results that are not inline.
@@ -457,6 +458,7 @@ class Run:
             self.inline_result_count += 1
         if (hit_frames := result.decode_hit_frames()) is not None:
             self.marked_wedge_count += 1
+            self.declared_result_count += result.is_inferred is False
             self.hit_frame_count += len(hit_frames)
         self.inferred_result_count += bool(result.is_inferred)
         self.complete_result_count += result.is_complete

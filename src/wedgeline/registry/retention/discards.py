@@ -67,7 +67,7 @@ class DiscardPolicy:
         frames = BitMap()
         for run in self._state.list_runs(frame_set):
             if not run.is_drained:
-                awaits_hit = run.marked_wedge_count > run.inferred_result_count and not self.has_hits(run)
+                awaits_hit = run.declared_result_count > 0 and not self.has_hits(run)
                 frames |= frame_set.saved if awaits_hit else run.find_unprocessed_frames(not frame_set.is_closed)
         return frames
 

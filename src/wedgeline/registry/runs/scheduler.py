@@ -247,7 +247,7 @@ class Scheduler:
         has_own_duration = lease.claim_size > 1 and request.attempt_seconds > 0  # The comparison is False for NaN.
         is_inferred = request.is_inferred and request.is_complete and hit_frames is not None
         # A processor that has declared the frames of other wedges has examined no frame of this one.
-        lacks_declaration = is_inferred and run.marked_wedge_count > run.inferred_result_count
+        lacks_declaration = is_inferred and run.declared_result_count > 0
         wedge.result = StoredResult(
             len(run.completed) + 1,
             lease.terms.worker_id,
