@@ -177,12 +177,13 @@ def test_takeover_reads_little_of_a_drained_stage(use_bulk_receivers):
     assert measure_stored_bytes(harness, schema.ExclusionRecord) < 2000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each failing wedge stores its own errors in etcd")
 def test_takeover_reads_an_error_once_for_all_wedges(harness, admin):
-    run = admin.create_run(wedge_size=1)
+    run, error = admin.create_run(wedge_size=1), random.Random(0).randbytes(limits.MAX_TEXT_LENGTH // 2).hex()
     admin.save_frames(run, range(20))
     for grant in admin.claim_wedges(20):
-        admin.release_lease(grant, large_states.LONG_TEXT)
-    assert measure_stored_bytes(harness, schema.WedgeRecord) < 3 * len(large_states.LONG_TEXT)
+        admin.release_lease(grant, error)
+    assert measure_stored_bytes(harness, schema.WedgeRecord) < 3 * len(error)
 
 
 def test_repeated_errors_of_a_wedge_take_the_space_of_one_and_survive_a_takeover(harness, admin):
