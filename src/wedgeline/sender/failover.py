@@ -22,7 +22,8 @@ Rules:
   batches of overdue routes take more than half as much of the sender's buffer as is free.
 - A batch that is retried goes before new ones. One that was refused and exceeds the receiver's credit may fit on no
   disk, so it waits apart for `OVERSIZE_RETRY_DELAY`, and smaller batches are sent meanwhile.
-- Every timeout is relative to the other receivers, so general overload ends in backpressure.
+- Every timeout is relative to the other receivers, so general overload ends in backpressure. The answer to a batch
+  that started later shows that a silence is not general, even if most receivers share it.
 
 See journal/decisions/sender-flow-control.md and journal/decisions/spurious-failovers.md.
 """
@@ -193,6 +194,7 @@ class FailoverPolicy:
         self._link = LinkBacklog()
         self._tick_time: float | None = None
         self._median_latency = 0.0
+        self._answered_start_time = 0.0  # The latest start of an attempt that has succeeded.
         self.resent_bytes_by_cause: Counter[ResendCause] = Counter()
 
     @property
@@ -272,6 +274,8 @@ class FailoverPolicy:
             if via == name:
                 self._link.record_answer(attempt.batch.cost, now)
             if attempt.start_time is not None:
+                if failure is None:
+                    self._answered_start_time = max(self._answered_start_time, attempt.start_time)
                 peer.latency += (now - attempt.start_time - peer.latency) / (8 if peer.latency else 1)
             for other in attempt.batch.attempts:
                 if other.start_time is None and other.route.via is peer:
@@ -303,11 +307,16 @@ class FailoverPolicy:
         self._link.update_peak(decay)
         pauses: dict[_Peer, float] = {}
         latencies: dict[_Peer, float] = {}
+        # A pause that has not ended counts at most as this. The first value gives the longest timeout of a hang.
+        pause_limit = max(
+            self._settings.minimum_stall_timeout * MAX_MINIMUM_TIMEOUT_FACTOR / self._settings.pause_factor,
+            now - self._answered_start_time,
+        )
         for peer in self._peers.values():
             peer.longest_pause *= decay
             # Only direct attempts count: a late forwarded copy may be the fault of its primary.
             if peer.credit and peer.start_times and (age := self._get_route(peer, peer).get_age(now)):
-                pauses[peer] = max(peer.longest_pause, min(age, now - peer.progress_time))
+                pauses[peer] = max(peer.longest_pause, min(age, now - peer.progress_time, pause_limit))
                 latencies[peer] = max(peer.latency, age)
             elif peer.credit and peer.latency:  # One that has had no batch says nothing.
                 pauses[peer], latencies[peer] = peer.longest_pause, peer.latency

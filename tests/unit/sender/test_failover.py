@@ -557,3 +557,17 @@ def test_direct_transfer_does_not_delay_the_timeout_of_a_forwarded_copy(transfer
     transferring_driver.submit_batch(5, "iaef")
     transferring_driver.report_copy(5, "i")
     assert transferring_driver.advance_time(0.15) == [Send(5, "e", None)]
+
+
+def test_silent_majority_is_given_up_once_a_later_batch_is_answered():
+    """The pauses of the silent receivers are the median, which would otherwise grow with the timers that it limits."""
+    driver = Driver("abcdef")
+    for batch_id, names in enumerate(("ab", "bc", "cd", "da")):
+        driver.submit_batch(batch_id, names)
+    assert driver.advance_time(0.8) == []
+    driver.submit_batch(4, "ef")
+    driver.advance_time(TICK_INTERVAL)
+    driver.report_copy(4, "e")
+    driver.report_copy(4, "f", via="e")
+    copies = {(send.batch_id, name) for send in driver.advance_time(0.1) for name in send[1:] if name}
+    assert copies == {(batch_id, name) for batch_id in range(4) for name in "ef"}

@@ -1,0 +1,12 @@
+# A sender did not fail over when most receivers were cut off at once
+
+**Found by** an independent tester (a model), who dropped the packets to four of six receivers. In about one trial of eight, frames waited until the fault ended, and a sender with a buffer of 2 s refused a third of them.
+
+**Cause.** The timeout is three times the median receiver's pause, and pauses that have not ended count, so that a pause of all receivers causes no resend. If most fell silent together, the median grew with the timers that it limited.
+
+**Fix.** The answer to a batch that started later shows that the silence is not general. A pause that has not ended therefore counts for at most the time since the latest start of an answered copy, or 0.29 s if that is more.
+The timeout is then 0.875 s. In 40 further trials the longest wait was 1.2 s, and the resends of the model did not change. Using the time of the last answer instead was rejected by reading: in a general overload, the first answer would time all other receivers out.
+
+**What remains.** The failover needs a batch that reaches a healthy receiver, so a sender without new frames waits for TCP's timeout of 10 s.
+
+**Test.** `test_silent_majority_is_given_up_once_a_later_batch_is_answered`.
