@@ -9,6 +9,7 @@ import sysconfig
 import pytest
 
 import wedgeline
+from benchmarks.harness import get_memory_bytes, list_pids
 from tests.support import run_cli, wait_until
 from wedgeline.audit.verification import verify_run
 from wedgeline.cluster import probes, python_installation
@@ -96,3 +97,18 @@ def test_damaged_interpreter_stops_no_receiver_and_is_installed_again(tmp_path, 
 def test_receiver_does_not_import_the_client():
     program = f"{interpreter.TRIAL_PROGRAM}, sys; print('wedgeline.client.client' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the heaps of a receiver's threads keep their pages")
+def test_memory_of_a_receiver_returns_to_its_level_after_runs_are_deleted(create_cluster, monkeypatch):
+    monkeypatch.setenv(interpreter.SWITCH_VARIABLE, "1")
+    cluster, generator, sizes = create_cluster(receiver_count=2), random.Random(0), []
+    with wedgeline.connect(cluster.config_path) as client:
+        for index in range(20):
+            run, frame_count = client.create_run(f"run-{index}", None), generator.randint(3, 3000)
+            with run.open_sender() as sender:
+                sender.send_frames(0, [bytes(1000)] * frame_count)
+            list(run.iter_frames(range(frame_count)))
+            run.delete(force=True)
+            sizes.append(sum(get_memory_bytes(pid, "RssAnon") for pid in list_pids(cluster, "receiver")))
+    assert sizes[-1] - sizes[0] < 1e6

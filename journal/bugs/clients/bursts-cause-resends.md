@@ -10,8 +10,9 @@ then lengthened the same queue. The suspension of the doubling in a short buffer
 **Fix.** Time on the sender's own link does not count against a receiver.
 
 - At each tick, `TransferTracker` asks the kernel about the oldest unanswered batch of each receiver. That batch is in transit if the receiver's TCP lacks a part of it, has room, and has either
-  acknowledged more or is waiting for this host. The timer of the pause starts when that ends. A hung process fills its window or has the whole batch, and a lost host acknowledges nothing, so neither is excused.
-- The limit on a batch's age remains, for a receiver whose link trickles. It now also allows for the time that `LinkBacklog` gives for the sender's recent backlog.
+  acknowledged more or has all that the socket was given.
+- The timer of the pause starts when that ends, but only while several transfers are slow at once, and for at most three times what `LinkBacklog` says that the link needs for the sender's recent backlog.
+- The limit on a batch's age allows for that backlog too.
 
 | Rule | Extra bytes sent in the model, in 10 s | Refused, of 11,000 | Acknowledgment p99, s |
 |---|---|---|---|
@@ -32,13 +33,24 @@ A batch that is resent to a pair counts twice here.
 | | Resent copies | Refused frames | Acknowledgment p99, s |
 |---|---|---|---|
 | Before | 154%, 167%, 151% | 0, 5, 7 | 4.7, 7.0, 6.5 |
-| After | 2.6%, 2.5%, 2.5% | 0, 0, 0 | 1.4, 1.3, 1.2 |
+| The last rule of the table | 2.6%, 2.5%, 2.5% | 0, 0, 0 | 1.4, 1.3, 1.2 |
+| With the limits below | 3.7%, 7.6%, 7.0% | 0, 0, 0 | 1.3, 1.6, 1.2 |
 
-A receiver that hung after eight stalls held a frame for 1.22, 0.91 and 0.77 s before, and for 1.00, 0.65 and 0.89 s after, in simultaneous pairs on that machine.
+## The first version delayed real failovers
 
-**Cost.** One `getsockopt` in each tick for each receiver with an unanswered batch. A receiver whose link trickles now keeps a batch for six timeouts, at least 0.75 s, where it kept it for one.
+The model has no TCP, so it showed neither case.
 
-**What remains.** The sender cannot see the transfer of a forwarded copy, so those timeouts are most of the remaining resends, and only the budget bounds them. The kernel's counters are not read for frames that the
+**A hang.** The worst acknowledgment of `failover-700mb` rose from 0.15 s to between 0.20 and 0.25 s. The kernel of a stopped receiver goes on taking a batch of 9 MB for about 0.1 s, in steps of one delayed acknowledgment, as its buffer grows.
+Each step restarted the timer. The connection's time at the limit of the window did not show all of those steps. Ignoring one advance after three idle ticks left 7 of 15 hangs slow, because several advances can follow each other.
+Requiring several slow transfers gave 0.15 to 0.16 s in four runs, and 0.31 s in one on a contended host, against 0.15 to 0.17 s for 01c51ec2.
+
+**No route.** An independent tester (a model) found that frames waited for 9 to 13 s, and were refused, when the sender's host had no route to four of six receivers, or its firewall dropped the packets. Such a socket has an open window and nothing
+unacknowledged, which counted as a wait for this host. Only an empty socket counts now. The same tester's shared link of 2 Mbit/s led to the limit of three backlogs. The longest waits are now 0.2 to 0.3 s without a route, 0.3 to 1.2 s behind the firewall, and
+0.3 to 0.9 s on the slow link, where they were 0.2 to 0.9 s before any of this.
+
+**Cost.** One `getsockopt` in each tick for each receiver with an unanswered batch. If the links of several receivers trickle during a burst, they keep their batches for three times the length of that burst.
+
+**What remains.** The sender cannot see the transfer of a forwarded copy, nor tell that the last transfer of a burst is slow through its own link. Those timeouts are the remaining resends, and only the budget bounds them. The kernel's counters are not read for frames that the
 reader processes of a gateway send, nor on Linux before 5.4, which does not report the peer's window. The trial on many hosts was not repeated.
 
-**Tests.** `test_bursts_of_uneven_frames_cost_less_than_two_percent_of_resent_bytes`, the last four of `test_failover.py`, `test_transfer_tracker.py`, and `test_tick_names_the_receiver_whose_batch_has_not_left_the_sender`.
+**Tests.** `test_bursts_of_uneven_frames_cost_less_than_two_percent_of_resent_bytes`, the tests of transfers and of the link's backlog in `test_failover.py`, `test_transfer_tracker.py`, and `test_tick_names_the_receiver_whose_batch_has_not_left_the_sender`.

@@ -22,4 +22,8 @@ Ever rarer bursts added threads for as long as the soak ran.
 **What remains.** The threads were expected to explain all of the growth, and they do not: with a constant number of them, receivers still gained 16 MB an hour in that quarter of an hour. Only the soak has runs of up to 3,000 frames,
 so the heaps of the permanent threads may be filling with more classes of sizes. That would end, but no run was long enough to show it. A collection every 30 s and `MIMALLOC_PURGE_DELAY=0` lowered the level by up to 5 MB, and not the growth.
 
-**Tests.** `test_elastic_executor.py`.
+**Whether it ends.** Two receivers got runs of 3 to 3,000 frames of 1 kB from three threads, each run read and deleted at once. Their anonymous memory was 53 MB at the start, 93 MB after 1,000 runs, 99 MB after 5,900,
+and between 99 and 104 MB from 8,400 to 18,400 runs, where the trial ended. So that load has a limit. A soak of 70 minutes with four runs a second did not reach one: a receiver's resident memory was 251, 259, 262, 263, 265 and 270 MB in its sixths.
+The last two rose together with the number of threads, as the machine's load average rose to 500.
+
+**Tests.** `test_elastic_executor.py`. `test_memory_of_a_receiver_returns_to_its_level_after_runs_are_deleted` is expected to fail.

@@ -48,3 +48,10 @@ def test_delay_is_learned_while_the_scrub_waits_for_it_to_fall():
     model.greedy_traffic = [(TrafficClass.SCRUB, (DISK,))]
     model.run(10)
     assert model.scheduler.ingest._queue_delay.unloaded_delay > 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ingest moves away from a saturated source of repair")
+@pytest.mark.parametrize("bottleneck", ["link", "cpu"])
+def test_saturated_receiver_gives_repair_a_fifth_of_its_rate(bottleneck):
+    model = Model(rate=80e6, load=1, bottleneck=bottleneck, has_live_workers=True, greedy_traffic=(REPAIR_READ,))
+    assert model.run(10)[REPAIR_READ] > 0.2
