@@ -375,6 +375,7 @@ def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
             wait_until(lambda: run.get_status().is_exported)
         run_cli("registry", "dump", dump_path, cluster=cluster)
         archive.rename(tmp_path / "unmounted")
+        assert "lacks .wedgeline-archive, but the dump has it as the archive" in export_with_dump(1)
         archive.mkdir()
         (archive / "NOT_MOUNTED").touch()
         start_empty_registry(cluster)

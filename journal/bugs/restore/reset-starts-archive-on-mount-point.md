@@ -9,3 +9,5 @@
 **What remains.** Without a dump, an archiver that starts after the reset is a first archiver: status warns if it has `--release`, and the export and the purge go on.
 
 **Tests.** `test_reset_makes_no_new_archive_of_a_mount_point`.
+
+A second tester (a model) found a remaining case: an archive in a subdirectory of the mount does not exist at all without it, and the export created it. The first fix had exempted an absent directory, so that a lost archive could keep its path. That exemption is gone.

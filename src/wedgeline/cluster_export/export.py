@@ -116,12 +116,12 @@ def export_cluster(
 
 
 def _validate_archive_mount(root: Path, expected_marker_id: str) -> None:
-    """Refuse a directory in place of the archive with `expected_marker_id`, unless it is a confirmed later archive.
+    """Refuse a `root` that is not the archive with `expected_marker_id`, unless it is a confirmed later archive.
 
     An archiver that starts after the reset begins a new archive in a mount point that is not mounted.
     """
     with name_path_in_errors("read", root):
-        if not (expected_marker_id and root.exists()) or (marker_id := read_marker(root)) == expected_marker_id:
+        if not expected_marker_id or (marker_id := read_marker(root)) == expected_marker_id:
             return
         if not marker_id or (root / UNCONFIRMED_NAME).exists():
             problem = "has a new archive on a local disk" if marker_id else f"lacks {MARKER_NAME}"
