@@ -25,3 +25,6 @@ And it required equal `rx_jsonpara` values, which can change before a successor'
 
 **Tests.** `test_later_run_of_an_acquisition_that_two_gateways_have_stored_is_paused`, `test_run_is_paused_when_it_gets_a_frame_of_the_run_of_a_later_gateway`,
 `test_rest_of_an_acquisition_is_compared_with_each_run_that_has_its_numbers`, `test_gateway_that_withdraws_its_doubt_leaves_the_pause_of_a_duplicate` and `test_repeated_acquisition_of_a_single_port_after_a_hand_over_is_not_paused`.
+
+**Open.** A further independent tester (a model) showed the price of ignoring the `rx_jsonpara` values. If the lookup is late, a run that lacks its first frames is paused as a duplicate of an earlier point with the same numbers.
+Comparing the values again would leave true duplicates unpaused, so the false pause stays. `test_rest_of_another_point_is_no_duplicate_after_a_late_lookup` is expected to fail.

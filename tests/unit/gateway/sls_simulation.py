@@ -321,7 +321,7 @@ class Simulation:
         if not acquisition.number and all(each.first_frame_number > acquisition.first_frame_number for each in starts):
             earlier = self.earlier_acquisition
             earlier = earlier if earlier and earlier.is_continued_by(acquisition) else None
-            clocks = continue_acquisition(acquisition, earlier, self.is_lookup_complete)
+            clocks = continue_acquisition(acquisition, {}, earlier, self.is_lookup_complete)
         info = messages.AcquisitionInfo(*position, armed_count=armed_count, earlier_clocks=clocks)
         return Description(info, SeriesKey(None, acquisition.first_frame_number), None, armed_count)
 

@@ -8,6 +8,8 @@ import pytest
 from tests.unit.gateway.sls_simulation import Simulation
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import continuation
+from wedgeline.gateway.sls.doubts import OTHER_PARAMETERS_REASON
+from wedgeline.gateway.sls.messages import EarlierClocks
 from wedgeline.gateway.sls.service import SlsGateway
 
 ENDPOINTS = ["tcp://receiver:30001"]
@@ -54,3 +56,21 @@ def test_gateway_that_stops_between_two_acquisitions_asks_for_its_successor():
     gateway.backlog_keeper.has_connected_peer.return_value = True
     SlsGateway._drain_sources(gateway, deadline=0)
     assert tracker.has_successor
+
+
+@pytest.mark.parametrize("point", ["0", "1"])
+def test_acquisition_with_other_parameters_inherits_nothing_and_is_paused(monkeypatch, point):
+    run = create_run(1, 1, user_data={"point": "0"})
+    run.get_status().pause_reason = "missed trigger"
+    monkeypatch.setattr(continuation, "list_gateway_runs", lambda _: [run])
+    monkeypatch.setattr(continuation, "read_clocks", lambda *_: EarlierClocks(shifted_ports=(1,)))
+    (lookup := continuation.EarlierRunLookup(Mock(), GatewaySettings(endpoints=ENDPOINTS, processor="p"))).run()
+    start = SimpleNamespace(first_frame_number=13, bunch_id=0, armed_counts=None, timestamp=5)
+    pause = SimpleNamespace(fixed_reason=None, unchecked_start=None)
+    acquisition = Mock(first_frame_number=1, members={"port": SimpleNamespace(start=start)})
+    acquisition.doubts.pause, acquisition.layout.image_shape = pause, (2, 512, 1024)
+    clocks = continuation.continue_acquisition(acquisition, {"point": point}, lookup.acquisitions[1], True)
+    if point == "0":
+        assert (clocks.shifted_ports, pause.fixed_reason, pause.unchecked_start) == ((1,), "missed trigger", None)
+    else:
+        assert (clocks, pause.fixed_reason, pause.unchecked_start) == (None, None, (12, OTHER_PARAMETERS_REASON))

@@ -383,3 +383,17 @@ def test_rest_of_an_acquisition_is_compared_with_each_run_that_has_its_numbers(h
         gateway.client.call(gateway.store_series(name, numbers, metadata=metadata))
         gateway.client.report_frames(gateway.grant.session_id, numbers)
     assert list_pause_reasons(harness)["rest"] == DUPLICATE_REASON.format("first")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that the first run was over by then")
+def test_rest_of_another_point_is_no_duplicate_after_a_late_lookup(harness):
+    for name, numbers, metadata in (
+        ("first", range(9), ACQUISITION_METADATA),
+        ("rest", [7, 8], REST_METADATA | {"user_data": {"point": "4"}}),
+    ):
+        gateway = ModelGateway(harness)
+        gateway.client.call(gateway.store_series(name, numbers, metadata=metadata))
+        gateway.client.report_frames(gateway.grant.session_id, numbers)
+        run = gateway.client.call(control.GetRun(name))
+        gateway.client.finish_run(run, 9)
+    assert not list_pause_reasons(harness).get("rest")

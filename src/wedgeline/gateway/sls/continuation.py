@@ -6,7 +6,8 @@ those timestamps in their metadata, so they are the record, and it survives a ki
 Rules:
 - Only the latest runs of these endpoints can be continued, and only while their frame counts are not declared.
 - An acquisition *continues* such a run if it has the same first `frameNumber`, and begins past the run's frames.
-  Its `rx_jsonpara` values prove nothing, because they can change within an acquisition. A wrong verdict pauses a run.
+  If the numbers can repeat and the `rx_jsonpara` values differ, that is unknown, because those can change within an
+  acquisition. It then takes nothing from the run, and is paused as if the lookup had failed.
 - It then takes the run's pause and shifted ports, and its clocks are compared with those of the run's last frames.
   That does not depend on whether it resumes the run, or gets one of its own.
 - If the lookup has failed or is not complete when such an acquisition opens, its run is paused, unless it has one
@@ -42,7 +43,7 @@ from wedgeline.gateway.run_pause import UncheckedStart
 from wedgeline.gateway.runs import is_declared
 from wedgeline.gateway.series import FIRST_RECEIVED_ID_KEY, UNCONVERTED_PART_KEY
 from wedgeline.gateway.settings import NO_TIMEOUT, GatewaySettings
-from wedgeline.gateway.sls.doubts import UNREAD_FRAMES_REASON
+from wedgeline.gateway.sls.doubts import OTHER_PARAMETERS_REASON, UNREAD_FRAMES_REASON
 from wedgeline.gateway.sls.exposures import SHIFTED_PORTS_KEY, TIMESTAMP_OFFSETS_KEY
 from wedgeline.gateway.sls.messages import EarlierClocks
 from wedgeline.gateway.sls.sequences import Acquisition
@@ -62,6 +63,7 @@ class EarlierAcquisition:
     extent: int
     pause_reason: str | None
     clocks: EarlierClocks | None = None  # It is None if the saved frames have not been read.
+    parameters: Mapping[str, Any] | None = None  # These `rx_jsonpara` values are None if the numbers identify the run.
 
     def is_continued_by(self, acquisition: Acquisition) -> bool:
         first_number = max(member.start.first_frame_number for member in acquisition.members.values())
@@ -72,21 +74,26 @@ class EarlierAcquisition:
 
 
 def continue_acquisition(
-    acquisition: Acquisition, earlier: EarlierAcquisition | None, is_lookup_complete: bool
+    acquisition: Acquisition,
+    parameters: Mapping[str, Any],
+    earlier: EarlierAcquisition | None,
+    is_lookup_complete: bool,
 ) -> EarlierClocks | None:
     """Give `acquisition`, during which the gateway has started, its doubts. Return the clocks for its assemblers.
 
     `earlier` is None unless `acquisition` continues it.
     """
     starts = [member.start for member in acquisition.members.values()]
-    if earlier:
+    has_other_parameters = earlier is not None and earlier.parameters not in (None, parameters)
+    if earlier and not has_other_parameters:
         reasons = (each for each in split_reasons(earlier.pause_reason) if not is_duplicate_reason(each))
         acquisition.doubts.pause.fixed_reason = join_reasons(reasons)
-    if not (earlier and (clocks := earlier.clocks)):
+    if has_other_parameters or not (earlier and (clocks := earlier.clocks)):
         is_unknown = earlier is not None or not is_lookup_complete
         if is_unknown and acquisition.layout.image_shape[0] > 1 and not all(start.bunch_id for start in starts):
             image_id = max(start.first_frame_number for start in starts) - acquisition.first_frame_number
-            acquisition.doubts.pause.unchecked_start = UncheckedStart(image_id, UNREAD_FRAMES_REASON)
+            reason = OTHER_PARAMETERS_REASON if has_other_parameters else UNREAD_FRAMES_REASON
+            acquisition.doubts.pause.unchecked_start = UncheckedStart(image_id, reason)
         return None
     # Each start of the detector begins its timestamps anew, with other differences between the modules.
     first = min(starts, key=lambda start: start.first_frame_number)
@@ -181,13 +188,15 @@ class EarlierRunLookup(threading.Thread):
                 if FIRST_RECEIVED_ID_KEY in metadata:  # The gateway that has its first frames may still be running.
                     continue
                 return
+            description = describe_earlier_run(run, status)
             if run is runs[0]:
-                self.resumable_run = describe_earlier_run(run, status)
+                self.resumable_run = description
+            parameters = None if description else metadata.get("user_data", {})
             extent = 0 if is_late else status.saved_frame_count + status.missing_frame_count
             facts = metadata.get("series_id", -1), extent, status.pause_reason
-            self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts)
+            self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, None, parameters)
             clocks = read_clocks(get_saved_ids(status), run.info.expected_frame_count, partial(_read_metadata, run))
-            self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, clocks)
+            self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, clocks, parameters)
 
 
 def _read_metadata(run: Run, image_id: int) -> Mapping[str, Any] | None:

@@ -165,7 +165,7 @@ class AcquisitionDescriber:
         if first_image_id > 0 and all(member.ordinal == 1 for member in members):  # It has preceded the subscription.
             is_complete = self._lookup.is_complete  # It is read first, because the lookup sets it last.
             earlier_runs = self._lookup.find_continued_runs(acquisition)
-            clocks = continue_acquisition(acquisition, next(iter(earlier_runs.values()), None), is_complete)
+            clocks = continue_acquisition(acquisition, parameters, next(iter(earlier_runs.values()), None), is_complete)
             if earlier_runs:  # Their gateways may still be running.
                 metadata["earlier_run_id"] = min(metadata["earlier_run_id"], min(earlier_runs) - 1)
             if earlier_runs or not acquisition.number:

@@ -30,6 +30,10 @@ COUNTER_REASON = (
     "the ports {} have started at another frameNumber than the others, and their timestamps or last numbers show that "
     "they count differently, so each frame has pieces of two exposures"
 )
+OTHER_PARAMETERS_REASON = (
+    "the gateway started during this acquisition, whose numbers continue an earlier run with other rx_jsonpara values; "
+    "if that is another acquisition, resume this run, and otherwise compare timestamp_offsets across the restart"
+)
 UNREAD_FRAMES_REASON = (
     "the gateway started during this acquisition, and could not read its earlier frames in time, so it does not know "
     "whether a module has missed a trigger; compare timestamp_offsets in the frames before and after the restart"
