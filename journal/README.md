@@ -170,7 +170,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [scale](measurements/scale.md): Scale
 - [shift-with-disk-errors](measurements/shift-with-disk-errors.md): A shift with `--keep hits --release`, disk errors and kills
 - [six-receivers](measurements/six-receivers.md): Six receivers on their own hosts
-- [small-frames-after-the-failover-changes](measurements/small-frames-after-the-failover-changes.md): Small frames became 7% slower to send
+- [small-frames-after-the-failover-changes](measurements/small-frames-after-the-failover-changes.md): Small frames seemed 7% slower to send, and a kill three times slower
+- [sweep-after-the-redesign](measurements/sweep-after-the-redesign.md): The long sweep after the redesign
 - [tail-latency](measurements/tail-latency.md): The slowest 1% of wedges, through failures and a storm of workers
 - [tcp-tuning](measurements/tcp-tuning.md): From 5 to 10 GB/s without a disk
 - [ten-thousand-workers](measurements/ten-thousand-workers.md): Ten thousand workers
@@ -215,7 +216,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [export-refuses-valid-input](bugs/archive/export-refuses-valid-input.md): An export needed huge pages, and a valid bitshuffle chunk was refused
 - [failing-run-stopped-all-releases](bugs/archive/failing-run-stopped-all-releases.md): One run that could not be archived stopped every release
 - [finish-outdates-the-result-index](bugs/archive/finish-outdates-the-result-index.md): `run delete` refused an intact export of results
-- [first-archiver-on-wrong-disk](bugs/archive/first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point (open)
+- [first-archiver-on-wrong-disk](bugs/archive/first-archiver-on-wrong-disk.md): The very first archiver can release frames to an empty mount point
 - [group-archives-share-names](bugs/archive/group-archives-share-names.md): The DIALS files of one group replaced those of another
 - [group-export-replaced-its-own-source](bugs/archive/group-export-replaced-its-own-source.md): `export results --archive --group` overwrote the last copy of the results
 - [growing-archive-reports-loss](bugs/archive/growing-archive-reports-loss.md): A healthy, growing archive reported lost frames
@@ -290,6 +291,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [tiny-wedges-released-first](bugs/archive/tiny-wedges-released-first.md): The tiny wedges of short runs kept the slots from freeing space
 - [two-unexplained-refusals](bugs/archive/two-unexplained-refusals.md): A refused deletion and refused drafts, which a soak test of 0.3.3 left unexplained
 - [unclassified-frame-counted-as-a-hit](bugs/archive/unclassified-frame-counted-as-a-hit.md): One unclassified frame got a run without hits discarded
+- [unconfirmed-discard-blocks-deletion](bugs/archive/unconfirmed-discard-blocks-deletion.md): A discard that no result confirmed any more blocked the run's deletion for good
 - [unexamined-frames-discarded](bugs/archive/unexamined-frames-discarded.md): Frames that no processor had examined were discarded
 - [unmounted-archive-counted-as-confirmed](bugs/archive/unmounted-archive-counted-as-confirmed.md): A brief unmount ended the warning that an archive may be unmounted
 - [unreported-repeat-counts-as-discarded](bugs/archive/unreported-repeat-counts-as-discarded.md): An acknowledged repeat of a discarded frame still counted as discarded
@@ -349,7 +351,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [read-of-added-metadata-after-a-takeover](bugs/clients/read-of-added-metadata-after-a-takeover.md): A read of added metadata failed if the registry learned of a loss only after the listing
 - [read-waits-for-each-receiver-of-a-dead-domain](bugs/clients/read-waits-for-each-receiver-of-a-dead-domain.md): A read waited for each receiver of a dead failure domain in turn
 - [repair-takes-space-of-senders](bugs/clients/repair-takes-space-of-senders.md): Repair took the space that a sender's expected frames needed
-- [repair-takes-space-of-unordered-sender](bugs/clients/repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks (open)
+- [repair-takes-space-of-unordered-sender](bugs/clients/repair-takes-space-of-unordered-sender.md): Repair takes the space of a sender that interleaves distant blocks
 - [repeats-fill-the-sender-buffer](bugs/clients/repeats-fill-the-sender-buffer.md): Duplicates fill a sender's buffer during a registry outage
 - [replaced-sender-returns](bugs/clients/replaced-sender-returns.md): A run stayed complete after refusing the frames of a replaced sender
 - [reprocess-restores-excluded-frames](bugs/clients/reprocess-restores-excluded-frames.md): `run reprocess` took back the frames that an operator had excluded
@@ -363,6 +365,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [sender-queue-starves-repair](bugs/clients/sender-queue-starves-repair.md): A queue on a sender's own link starved repair on idle receivers
 - [short-future-timeout-never-expires](bugs/clients/short-future-timeout-never-expires.md): A very short timeout of a frame's future never expired
 - [sigpipe-kills-sender](bugs/clients/sigpipe-kills-sender.md): A receiver's death killed the sender's program
+- [silent-majority-stopped-failover](bugs/clients/silent-majority-stopped-failover.md): A sender did not fail over when most receivers were cut off at once
 - [silently-wrong-geometry](bugs/clients/silently-wrong-geometry.md): Wrong geometry passed without a message
 - [slow-holder-behind-a-dead-domain](bugs/clients/slow-holder-behind-a-dead-domain.md): A read waited for 32 dead receivers before it asked a slow holder again
 - [slow-holder-misses-every-retry](bugs/clients/slow-holder-misses-every-retry.md): A slow holder behind a dead failure domain still failed reads
@@ -414,11 +417,11 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lost-last-frames](bugs/finishing/lost-last-frames.md): Lost last frames left no gap
 - [on-gap-excludes-deliverable-frames](bugs/finishing/on-gap-excludes-deliverable-frames.md): `on_gap="exclude"` excluded frames that another sender delivered, and kept gaps that nobody would fill
 - [other-cluster-file-aborts-clients](bugs/finishing/other-cluster-file-aborts-clients.md): Another cluster's file ended running clients
-- [paused-sender-without-count](bugs/finishing/paused-sender-without-count.md): Repair takes the space of a paused sender without an expected frame count (open)
+- [paused-sender-without-count](bugs/finishing/paused-sender-without-count.md): Repair takes the space of a paused sender without an expected frame count
 - [repair-takes-last-frames-space](bugs/finishing/repair-takes-last-frames-space.md): Repair on full disks left an open sender too little for its last frames
 - [repeated-finish-excludes-idle-sender](bugs/finishing/repeated-finish-excludes-idle-sender.md): A repeated finish excluded the later frames of an idle sender
 - [repeated-open-gets-sealed-session](bugs/finishing/repeated-open-gets-sealed-session.md): A repeated `open_sender` returned a sender with a sealed session
-- [report-gaps-after-close](bugs/finishing/report-gaps-after-close.md): `report_gaps` of a closed sender is ignored (open)
+- [report-gaps-after-close](bugs/finishing/report-gaps-after-close.md): `report_gaps` of a closed sender is ignored
 - [reported-gaps-block-repair](bugs/finishing/reported-gaps-block-repair.md): Reported gaps stopped repair on nearly empty disks
 - [reprocess-blocked-by-excluded-gaps](bugs/finishing/reprocess-blocked-by-excluded-gaps.md): A reprocessed run blocked on gaps that the original had excluded
 - [reprocess-excludes-acknowledged-gap](bugs/finishing/reprocess-excludes-acknowledged-gap.md): A reprocessed run inherited the exclusion of a gap that had been filled
@@ -460,10 +463,10 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [detector-link-outage](bugs/gateway/detector-link-outage.md): An outage of the detector's link lost its queued images
 - [disconnected-predecessor-duplicates-runs](bugs/gateway/disconnected-predecessor-duplicates-runs.md): Two gateways processed each acquisition twice if the first had no connection to the registry
 - [doubt-during-an-outage](bugs/gateway/doubt-during-an-outage.md): A doubt during an outage of the registry was lost with its gateway
-- [doubt-is-lost](bugs/gateway/doubt-is-lost.md): A gateway's doubt of a run can be lost (open)
+- [doubt-is-lost](bugs/gateway/doubt-is-lost.md): A gateway's doubt of a run can be lost
 - [duplicates-were-found-by-clocks](bugs/gateway/duplicates-were-found-by-clocks.md): Two runs of one acquisition were recognized by their hosts' clocks
 - [early-stop-after-silence-or-restart](bugs/gateway/early-stop-after-silence-or-restart.md): An early stop got a false gap if its series had been silent or resumed
-- [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series (open)
+- [empty-run-takes-later-series](bugs/gateway/empty-run-takes-later-series.md): A run without an image takes those of a later series
 - [end-message-ends-next-series](bugs/gateway/end-message-ends-next-series.md): After a gateway restart, an end message ended the next series
 - [excluded-losses-were-green](bugs/gateway/excluded-losses-were-green.md): Half of a JUNGFRAU run was lost, and status, log, metrics and exit status showed nothing
 - [first-faults-of-the-new-matching](bugs/gateway/first-faults-of-the-new-matching.md): Faults that a tester found in the new matching
@@ -471,7 +474,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [first-run-of-a-scan-mixes-before-its-pause](bugs/gateway/first-run-of-a-scan-mixes-before-its-pause.md): The first run of a scan with equal headers got mixed frames before it was paused
 - [foreign-image-format](bugs/gateway/foreign-image-format.md): A foreign `image_format` in a start message lost its series
 - [frames-wait-for-the-calibration](bugs/gateway/frames-wait-for-the-calibration.md): No frame was saved until a large calibration was
-- [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series (open)
+- [full-queue-splits-series](bugs/gateway/full-queue-splits-series.md): A full queue at the detector splits a series
 - [gateway-drops-too-many](bugs/gateway/gateway-drops-too-many.md): A full gateway dropped more images than necessary
 - [gateway-silent-connect-and-json-text](bugs/gateway/gateway-silent-connect-and-json-text.md): The gateway hid failed connections, and did not parse an image's JSON text
 - [green-after-lost-acquisitions](bugs/gateway/green-after-lost-acquisitions.md): Status stayed green after whole JUNGFRAU acquisitions were lost
@@ -488,7 +491,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [late-image-joins-next-series](bugs/gateway/late-image-joins-next-series.md): After a malformed message, a late image was stored in the next series
 - [late-run-hides-next-series](bugs/gateway/late-run-hides-next-series.md): The late run of one series hid the next series
 - [late-start-message](bugs/gateway/late-start-message.md): A late start message split its series
-- [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run (partly open)
+- [late-store-only](bugs/gateway/late-store-only.md): A late start message did not reach continuations, and its `store_only` misses the first run
 - [lost-packets-start-shedding](bugs/gateway/lost-packets-start-shedding.md): One short loss of packets made all readers shed a burst
 - [lost-reference-hides-missed-trigger](bugs/gateway/lost-reference-hides-missed-trigger.md): Losses on two ports in turn hid a missed trigger
 - [lost-series-between-saved-ones](bugs/gateway/lost-series-between-saved-ones.md): Series that were lost between saved ones were not reported
@@ -513,6 +516,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-loses-shifted-ports](bugs/gateway/restart-loses-shifted-ports.md): The advice of a pause was wrong after a restart of the gateway
+- [restart-marked-the-next-point](bugs/gateway/restart-marked-the-next-point.md): A restart across two points of a scan marked a healthy acquisition as mixed
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restarted-numbers-join-acquisitions](bugs/gateway/restarted-numbers-join-acquisitions.md): With restarted numbers, the pieces of two acquisitions were joined
@@ -569,7 +573,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [drain-of-absent-disk](bugs/receivers/drain-of-absent-disk.md): `drain` retired a receiver whose disk was not mounted
 - [empty-disk-erases-repeat](bugs/receivers/empty-disk-erases-repeat.md): An empty disk made the other copy of a repeat count as stale
 - [empty-mount-points](bugs/receivers/empty-mount-points.md): Receivers acknowledged frames into empty mount points
-- [foreign-directory-finalized](bugs/receivers/foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory (open)
+- [foreign-directory-finalized](bugs/receivers/foreign-directory-finalized.md): A receiver finalizes the segments of another cluster's directory
 - [host-name-splits-domain](bugs/receivers/host-name-splits-domain.md): Two names of one host were two failure domains
 - [hung-disk-delays-frames](bugs/receivers/hung-disk-delays-frames.md): One hung disk delayed frames by 20 s with two failure domains
 - [hung-disk-holds-buffer-pool](bugs/receivers/hung-disk-holds-buffer-pool.md): A hung disk held the buffers that a receiver's other disks needed
@@ -647,7 +651,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [stage-results-prolong-takeover](bugs/registry/stage-results-prolong-takeover.md): Each kept stage prolonged a takeover
 - [status-advises-a-pending-finish](bugs/registry/status-advises-a-pending-finish.md): Status advised a finish that had been requested already
 - [stuck-learner-blocks-rejoins](bugs/registry/stuck-learner-blocks-rejoins.md): One node that could not catch up cost every restarted node its vote
-- [takeover-ends-space-reservation](bugs/registry/takeover-ends-space-reservation.md): Repair takes the space of a sender that is paused across a takeover (open)
+- [takeover-ends-space-reservation](bugs/registry/takeover-ends-space-reservation.md): Repair takes the space of a sender that is paused across a takeover
 - [takeover-forgets-skipped-frames](bugs/registry/takeover-forgets-skipped-frames.md): A skipping sender that was paused across a takeover stopped repair
 - [takeover-keeps-dead-lease](bugs/registry/takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [takeover-reads-small-and-large-records-slowly](bugs/registry/takeover-reads-small-and-large-records-slowly.md): A takeover read a stage's 323 records in pages of 64, and failing wedges in pages of 10,000
@@ -785,13 +789,13 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [autoscaler-on-current-slurm](bugs/workers/autoscaler-on-current-slurm.md): `autoscale` worked on no Slurm since 23.02, and leaked jobs in a federation
 - [autoscaler-refuses-valid-scripts](bugs/workers/autoscaler-refuses-valid-scripts.md): The autoscaler refused a quoted `-a`, and misreported a UTF-16 script
 - [caught-read-error](bugs/workers/caught-read-error.md): A caught MemoryError in a frame read committed a partial result
-- [crystal-counts-outside-wedge](bugs/workers/crystal-counts-outside-wedge.md): `crystal_counts` accepts a frame outside the wedge (open)
-- [delayed-truncation-is-accepted](bugs/workers/delayed-truncation-is-accepted.md): A truncation long after the open was accepted (open in part)
+- [crystal-counts-outside-wedge](bugs/workers/crystal-counts-outside-wedge.md): `crystal_counts` accepts a frame outside the wedge
+- [delayed-truncation-is-accepted](bugs/workers/delayed-truncation-is-accepted.md): A truncation long after the open was accepted
 - [digest-covers-unimported-copies](bugs/workers/digest-covers-unimported-copies.md): An edit of a module that nothing imported stopped a run
 - [digest-misses-named-files](bugs/workers/digest-misses-named-files.md): The code digest missed files that a command names
 - [digest-misses-new-files](bugs/workers/digest-misses-new-files.md): The code digest missed files that appeared, disappeared or had a space in their path
 - [digest-misses-search-path](bugs/workers/digest-misses-search-path.md): The code digest missed modules on `sys.path` and `PYTHONPATH`
-- [dry-run-makes-output-an-input](bugs/workers/dry-run-makes-output-an-input.md): After a dry run, a slot takes its program's output for an input (open)
+- [dry-run-makes-output-an-input](bugs/workers/dry-run-makes-output-an-input.md): After a dry run, a slot takes its program's output for an input
 - [edited-processor](bugs/workers/edited-processor.md): An edited processor mixed two programs' results in one run
 - [escaped-dollar-in-command](bugs/workers/escaped-dollar-in-command.md): `--command` kept the backslash of `\$` in double quotes
 - [example-marks-no-hits](bugs/workers/example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
@@ -818,7 +822,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [program-failures-counted-as-non-hits](bugs/workers/program-failures-counted-as-non-hits.md): Some failures of CrystFEL and DIALS counted as non-hits or as unindexable
 - [removed-scratch-directory](bugs/workers/removed-scratch-directory.md): A worker failed every wedge after its scratch directory was removed
 - [reopened-standard-output](bugs/workers/reopened-standard-output.md): A program that reopens its standard output has a truncated result accepted
-- [resized-standard-output-is-refused](bugs/workers/resized-standard-output-is-refused.md): A program that only resized its standard output was refused (open in part)
+- [resized-standard-output-is-refused](bugs/workers/resized-standard-output-is-refused.md): A program that only resized its standard output was refused
 - [restarted-program-counts-twice](bugs/workers/restarted-program-counts-twice.md): A program that was started again multiplied the counts of its wedge
 - [rewritten-file-refuses-commits](bugs/workers/rewritten-file-refuses-commits.md): A file that the program rewrote on some wedges had the other commits refused
 - [rewritten-parameter-file](bugs/workers/rewritten-parameter-file.md): A command that wrote a parameter file failed for ever
@@ -827,7 +831,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [shadowed-import-mixes-results](bugs/workers/shadowed-import-mixes-results.md): An edit of an imported module mixed the results of two programs
 - [sigcont-hides-sigterm](bugs/workers/sigcont-hides-sigterm.md): SIGCONT before SIGTERM hid the signal from a slot's trace
 - [signal-handler-disables-timeout](bugs/workers/signal-handler-disables-timeout.md): A slow signal handler disabled the timeout of a frame's future
-- [staged-copy-gets-no-dry-run](bugs/workers/staged-copy-gets-no-dry-run.md): A new host gets no wedge if its local copy has the name of the original (open)
+- [staged-copy-gets-no-dry-run](bugs/workers/staged-copy-gets-no-dry-run.md): A new host gets no wedge if its local copy has the name of the original
 - [staged-file-locks-out-new-host](bugs/workers/staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
 - [stale-bytecode-under-new-digest](bugs/workers/stale-bytecode-under-new-digest.md): A worker ran old bytecode under the digest of the edited source
 - [surviving-programs](bugs/workers/surviving-programs.md): Programs outlived their attempt or their worker
