@@ -81,13 +81,13 @@ The other changes are as strict or stricter. That includes the five restorations
 
 ## The changes after 7465af68
 
-**Read by** a second reader (a model), who wrote none of them. The first three checks below and the test of idle buffers were run. The other verdicts come from reading. Nobody else has read the two restorations.
+**Read by** a second reader (a model), who wrote none of them, up to c35b01df. The first three checks below and the test of idle buffers were run. The other verdicts come from reading. Nobody else has read the two restorations.
 
 | Check | It had lost | Now |
 |---|---|---|
 | The simulation's seeds under pytest | A cycle of notifications. The coordinator now stops after 16 rounds, and only `python -m tests.simulation` removed that limit | `test_seeds.py` removes it too, and passes |
 | `test_new_archive_in_a_local_directory_is_unconfirmed` | The path in the warning | It asserts the file system that the warning names |
-| `test_takeover_reads_an_error_once_for_all_wedges` | Its meaning. It is no longer expected to fail, but passes only because its error is one repeated letter, which compresses | **Still weaker.** With one random error of 4,096 characters, 20 wedges store 49,580 bytes, and the bound is 12,288. An error is stored once for each wedge, not once for all. That costs only time |
+| `test_takeover_reads_an_error_once_for_all_wedges` | Its meaning. It was no longer expected to fail, but passed only because its error was one repeated letter, which compresses | Its error is random now, and it is expected to fail again. With one random error of 4,096 characters, 20 wedges store 49,580 bytes, and the bound is 12,288. An error is stored once for each wedge, not once for all. That costs only time |
 
 **Looser, and accepted.** The registry may pause either of two runs of one acquisition, because it pauses the one that gets the common frames later. The side run of a hand-over may lack a piece that the stop has preceded.
 The tests of duplicates give each gateway an id. Two gateways without one are not compared, but they have an earlier protocol version and cannot connect.
@@ -100,7 +100,7 @@ The test of idle buffers still fails if no page is freed. The three restorations
 
 ### The limits
 
-A row counts if the fact cannot be known, *and* the outcome is refused or marked, or a mark would have to cover every healthy run.
+A row counts if the fact cannot be known, *and* the outcome is refused or marked, or a mark would have to cover every healthy run. The rows that do not count have since moved to the README's known issues.
 
 | Row | Verdict |
 |---|---|
