@@ -19,6 +19,7 @@ from tests.faults.test_archive import (
 )
 from tests.faults.test_archive_files import is_on_receiver, stop_archiver
 from tests.support import wait_until
+from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.formats.export_layout import MARKER_NAME
 from wedgeline.formats.master_file import read_frame_lists
 from wedgeline.formats.result_file import read_index
@@ -41,6 +42,12 @@ def release_run(client, start_archiver):
         return archiver
 
     return release
+
+
+def leave_archive(client, archiver, archive):
+    """A stop between a manifest and its master file would leave that outdated, which rightly blocks a deletion."""
+    stop_archiver(client, archiver)
+    RunDirectory.open(archive / "run", "run").regenerate_derived_files()
 
 
 def test_hung_earlier_archive_does_not_occupy_the_slots(client, archive, start_archiver, release_run, tmp_path):
@@ -77,7 +84,7 @@ def test_no_job_reads_an_earlier_archive(
 ):
     run = client.create_run("run", None, WEDGE_SIZE)
     send_frames(run, range(12))
-    stop_archiver(client, release_run(run))
+    leave_archive(client, release_run(run), archive)
     (hook_directory := tmp_path / "hook").mkdir()
     (hook_directory / "sitecustomize.py").write_text(BLOCKING_HOOK.format(prefix=f"{archive}/"))
     monkeypatch.setenv("PYTHONPATH", str(hook_directory), prepend=os.pathsep)
@@ -112,7 +119,7 @@ def test_released_results_stay_in_the_earlier_archive(client, archive, start_arc
     client.claim_wedge("processor", timeout=60, lease_duration=600).commit(bytes(60_000_000))
     archiver = start_archiver("--release")
     wait_until(lambda: count_released_objects() == 2)
-    stop_archiver(client, archiver)
+    leave_archive(client, archiver, archive)
     start_archiver(directory=tmp_path / "second")
     index = wait_until(lambda: read_index(tmp_path / "second/run/run_results.bin"))
     assert (index.results, index.lost_wedges, index.earlier_wedges) == ([], [], [(0, 0)])
