@@ -506,6 +506,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [overload-costs-more-than-its-share](bugs/gateway/overload-costs-more-than-its-share.md): An overloaded JUNGFRAU gateway lost far more than its share
 - [padded-piece-taken-for-data](bugs/gateway/padded-piece-taken-for-data.md): slsReceiver's padded pieces were taken for the detector's data
 - [padded-series-id](bugs/gateway/padded-series-id.md): `{series_id:04}` named series 1 "1000"
+- [partial-frames-cancelled-a-pause](bugs/gateway/partial-frames-cancelled-a-pause.md): A predecessor's partial frames cancelled the pause for unread frames
 - [partial-geometry](bugs/gateway/partial-geometry.md): A `--geometry` file that lacked modules or chips was accepted
 - [pause-belonged-to-one-run](bugs/gateway/pause-belonged-to-one-run.md): A pause for a check held only one of the runs over the doubted frames
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded

@@ -902,6 +902,20 @@ def test_successor_whose_lookup_times_out_pauses_the_rest_of_the_acquisition(sta
     assert (run.metadata["first_received_image_id"], run.get_status().pause_reason) == (12, UNREAD_FRAMES_REASON)
 
 
+def test_successor_whose_lookup_times_out_pauses_a_run_that_has_only_partial_frames_since(
+    start_gateway, client, monkeypatch
+):
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", BLOCKED_LOOKUP_PROGRAM])
+    with ScriptedPorts((1, 2), 512) as ports:
+        (gateway := start_gateway(ports, *LONG_TIMEOUT)).wait_for_events("granted")
+        ports.send_frames([500, 501], origin=500)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_frames(range(502, 508), omitted={(number % 2, number) for number in range(502, 508)}, origin=500)
+        successor.wait_for_events("run_shared")
+        assert UNREAD_FRAMES_REASON in wait_until(lambda: run.get_status().pause_reason, 30)
+
+
 def test_successor_whose_lookup_times_out_pauses_no_run_that_its_predecessor_checks(start_gateway, client, monkeypatch):
     monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", BLOCKED_LOOKUP_PROGRAM])
     with ScriptedPorts((1, 2), 512) as ports:

@@ -2,14 +2,14 @@
 
 import contextlib
 import threading
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple
 
 from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import WedgelineError
+from wedgeline.errors import UnavailableError, WedgelineError
 from wedgeline.formats.continuation import GATEWAY_SOURCES, IMPORTED_KEY, get_first_image_id
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, SeriesKey, parse_image
 from wedgeline.gateway.buffer import HeldImage, ImagePayload
@@ -24,6 +24,7 @@ from wedgeline.rpc.registry_waits import record_registry_wait
 
 JOINED_ENDPOINTS_KEY = "joined_endpoints"
 COMPARISON_TIMEOUT = 2.0
+WHOLE_FRAME_TIMEOUT = 15.0  # A read that times out pauses a run that is probably healthy.
 
 
 class EarlierRun(NamedTuple):
@@ -208,3 +209,17 @@ def has_other_image(run: Run, saved_ids: BitMap, images: Iterable[tuple[int, Ima
                 checksum = payload.checksum if isinstance(payload, HeldImage) else compute_checksum(payload)
                 return checksum != compute_checksum(saved_payload)
     return False
+
+
+def read_frame_metadata(run: Run, image_id: int, timeout: float = COMPARISON_TIMEOUT) -> Mapping[str, Any] | None:
+    with contextlib.suppress(UnavailableError):
+        if payload := run.read_frame(image_id, timeout):
+            return dict(parse_image(payload).metadata)
+    return None
+
+
+def has_whole_frame(run: Run, image_ids: BitMap) -> bool:
+    """Return whether the first or the last of the saved `image_ids` is known to have the pieces of all ports."""
+    probed_ids = sorted({image_ids.min(), image_ids.max()}) if image_ids else []
+    frames = (read_frame_metadata(run, each, WHOLE_FRAME_TIMEOUT) for each in probed_ids)
+    return any(metadata is not None and "incomplete_ports" not in metadata for metadata in frames)

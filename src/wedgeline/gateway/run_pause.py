@@ -26,7 +26,7 @@ MARKER_PAYLOAD = b'{"is_doubted":true}'  # Every gateway stores the same bytes, 
 
 
 class UncheckedStart(NamedTuple):
-    """The gateway's frames are doubtful for `reason`, unless another one has saved the run up to `image_id`."""
+    """The gateway's frames are doubtful for `reason`, unless another one has saved a whole one from `image_id` on."""
 
     image_id: int
     reason: str

@@ -50,6 +50,7 @@ from wedgeline.gateway.earlier_runs import (
     find_start_fingerprint,
     get_saved_ids,
     has_other_image,
+    has_whole_frame,
     list_gateway_runs,
 )
 from wedgeline.gateway.finish_object import FinishObject
@@ -236,7 +237,8 @@ class SeriesRuns:
     ) -> None:
         if start := self._series.pause.unchecked_start:
             status = self._wait_for_saved_frame(run, status, start.image_id)
-            if (saved_ids := get_saved_ids(status)) and saved_ids.max() >= start.image_id:
+            saved_ids = get_saved_ids(status)
+            if has_whole_frame(run, saved_ids - BitMap(range(start.image_id))):
                 self._series.pause.unchecked_start = None
         self._main = _Destination(
             run,

@@ -11,7 +11,7 @@ Rules:
 - It then takes the run's pause and shifted ports, and its clocks are compared with those of the run's last frames.
   That does not depend on whether it resumes the run, or gets one of its own.
 - If the lookup has failed or is not complete when such an acquisition opens, its run is paused, unless it has one
-  module or bunch ids, or resumes a run whose gateway has saved, and so has checked, its first frames too.
+  module or bunch ids, or resumes a run whose gateway has saved a whole one of its frames, and so has checked it.
 """
 
 import contextlib
@@ -27,15 +27,14 @@ from pyroaring import BitMap
 
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
-from wedgeline.errors import UnavailableError, WedgelineError
+from wedgeline.errors import WedgelineError
 from wedgeline.formats.continuation import SIDE_SOURCE
-from wedgeline.formats.stream_v2 import parse_image
 from wedgeline.gateway.earlier_runs import (
-    COMPARISON_TIMEOUT,
     EarlierRun,
     describe_earlier_run,
     get_saved_ids,
     list_gateway_runs,
+    read_frame_metadata,
     shares_endpoint,
     wait_for_earlier_runs,
 )
@@ -195,12 +194,7 @@ class EarlierRunLookup(threading.Thread):
             extent = 0 if is_late else status.saved_frame_count + status.missing_frame_count
             facts = metadata.get("series_id", -1), extent, status.pause_reason
             self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, None, parameters)
-            clocks = read_clocks(get_saved_ids(status), run.info.expected_frame_count, partial(_read_metadata, run))
+            clocks = read_clocks(
+                get_saved_ids(status), run.info.expected_frame_count, partial(read_frame_metadata, run)
+            )
             self.acquisitions[run.info.run_id] = EarlierAcquisition(*facts, clocks, parameters)
-
-
-def _read_metadata(run: Run, image_id: int) -> Mapping[str, Any] | None:
-    with contextlib.suppress(UnavailableError):
-        if payload := run.read_frame(image_id, COMPARISON_TIMEOUT):
-            return dict(parse_image(payload).metadata)
-    return None
