@@ -10,3 +10,6 @@ The timeout is then 0.875 s. In 40 further trials the longest wait was 1.2 s, an
 **What remains.** The failover needs a batch that reaches a healthy receiver, so a sender without new frames waits for TCP's timeout of 10 s.
 
 **Test.** `test_silent_majority_is_given_up_once_a_later_batch_is_answered`.
+
+**Open.** A further independent tester (a model) sent a burst of six frames and no later one. With four of six receivers silent, it waited for the whole fault of 8 s in 12 of 16 trials.
+No fix has been tried. `test_silent_majority_is_given_up_without_a_later_batch` is expected to fail.

@@ -571,3 +571,11 @@ def test_silent_majority_is_given_up_once_a_later_batch_is_answered():
     driver.report_copy(4, "f", via="e")
     copies = {(send.batch_id, name) for send in driver.advance_time(0.1) for name in send[1:] if name}
     assert copies == {(batch_id, name) for batch_id in range(4) for name in "ef"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No batch shows that the idle receivers would answer")
+def test_silent_majority_is_given_up_without_a_later_batch():
+    driver = Driver("abcdef")
+    for batch_id, names in enumerate(("ab", "bc", "cd", "da")):
+        driver.submit_batch(batch_id, names)
+    assert {name for send in driver.advance_time(5) for name in send[1:]} & set("ef")
