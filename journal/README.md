@@ -484,6 +484,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [high-gain-converted-with-g0](bugs/gateway/high-gain-converted-with-g0.md): High-gain frames were converted with G0
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [import-loses-incomplete-count](bugs/gateway/import-loses-incomplete-count.md): An imported JUNGFRAU run had no incomplete frames
+- [incomplete-count-after-a-kill](bugs/gateway/incomplete-count-after-a-kill.md): Status counts too few incomplete frames after a gateway has ended (open)
 - [inherited-pause-never-ended](bugs/gateway/inherited-pause-never-ended.md): A successor never ended the pause for a lost first frame
 - [interrupt-at-start-of-close](bugs/gateway/interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
 - [killed-gateway-loses-series](bugs/gateway/killed-gateway-loses-series.md): A killed gateway's series left no run, gap or warning

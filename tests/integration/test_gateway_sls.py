@@ -63,6 +63,13 @@ from wedgeline.gateway.sls import continuation
 continuation.wait_for_earlier_runs = lambda _: threading.Event().wait()
 main()
 """
+UNREPORTED_COUNT_PROGRAM = """
+from wedgeline.__main__ import main
+from wedgeline.gateway import runs
+
+runs.SeriesRuns.record_incomplete_frames = lambda *_: None
+main()
+"""
 LARGE_CALIBRATION_PROGRAM = """
 from wedgeline.__main__ import main
 from wedgeline.gateway.sls import calibration_store
@@ -369,6 +376,23 @@ def test_restart_resumes_a_run_only_if_its_numbering_identifies_it(start_gateway
     assert [list_gaps(run) for run in runs] == ([[(4, 6)]] if is_resumed else [[(4, 11)], [(0, 6)]])
     assert [run.get_status().frame_count for run in runs] == [12] * len(runs)
     assert np.array_equal(read_images(runs[-1])[7][0], create_image(ports, first_number + 7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A successor has only the count that was reported")
+def test_status_counts_an_incomplete_frame_that_a_killed_gateway_had_not_reported(start_gateway, client, monkeypatch):
+    with ScriptedPorts((1, 2), 256) as ports:
+        with monkeypatch.context() as patch:  # The kill always precedes this gateway's report.
+            patch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", UNREPORTED_COUNT_PROGRAM])
+            gateway = start_gateway(ports, *LONG_TIMEOUT)
+        ports.send_frames(range(500, 504), omitted={(1, 501)}, origin=500)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 4)
+        gateway.kill()
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_frames([504], origin=500)
+        ports.send_ends()
+        successor.wait_for_events("run_finished")
+    assert run.get_status().incomplete_frame_count == 1
 
 
 def test_joined_host_gets_the_calibration_and_assembles_its_share(start_gateway, client, tmp_path):
