@@ -79,3 +79,8 @@ stay pending for the five minutes of the link's timeout, and the run does not fi
 The first pair lost frames, so its figures are too low. The withheld seconds also cover an overload trial that followed each run. The median of the total is 4% higher, which is within the spread of either version.
 Only the workers' 0.5 to 0.7 ms is consistent; `peakfinder` has gained checks for defects and possible spots since 0.4.1, which is the likely cause. At 150 frames/s on a shared machine, the totals were 24.1, 26.9 and 29.7 ms, against 27.1, 24.9 and 28.2 ms.
 In one thread, a reader's work besides the encoding took 17 to 28 µs for each piece in 0.4.1, and 19 to 40 µs later. That is at most 1% of the 2 ms that a piece costs a reader under load.
+
+## 0.4.3 against 0.4.4
+
+`rate --rates 550 --seconds 8` ran alternately on such a VM, after the changes of the restarts, the shedding and `peakfinder`. Both held in three of three runs, with every frame whole.
+A frame took 42.1, 40.7 and 38.2 ms of CPU time in 0.4.3, and 42.9, 36.9 and 40.0 ms in 0.4.4. No higher rate was tried.
