@@ -54,3 +54,6 @@ unacknowledged, which counted as a wait for this host. Only an empty socket coun
 reader processes of a gateway send, nor on Linux before 5.4, which does not report the peer's window. The trial on many hosts was not repeated.
 
 **Tests.** `test_bursts_of_uneven_frames_cost_less_than_two_percent_of_resent_bytes`, the tests of transfers and of the link's backlog in `test_failover.py`, `test_transfer_tracker.py`, and `test_tick_names_the_receiver_whose_batch_has_not_left_the_sender`.
+
+**The steady rate is unchanged.** `send_image` at 1,100 images/s for 20 s ran alternately with 0.4.3 and with 0.4.4 on one 32-core VM. 0.4.4 held in three of three runs, and 0.4.3 in two; its first had a contended host, and carried 705/s.
+The runs that held took 1.9 core-s for each GB in both versions.
