@@ -781,6 +781,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [mutation-needs-hundreds-of-seeds](bugs/tests/mutation-needs-hundreds-of-seeds.md): Two mutations of the simulation took hundreds of seeds to show
 - [second-reading-of-changed-tests](bugs/tests/second-reading-of-changed-tests.md): A second reading of the changed tests and limits
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
+- [stale-commit-missed-its-successor](bugs/tests/stale-commit-missed-its-successor.md): The mutation without a token check survived one run of eleven
 - [stop-between-manifest-and-master](bugs/tests/stop-between-manifest-and-master.md): A test's deletion failed if its first archiver stopped within a job
 - [tests-that-a-pause-failed](bugs/tests/tests-that-a-pause-failed.md): Three tests failed after a pause of a few seconds
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion

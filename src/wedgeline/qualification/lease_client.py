@@ -14,6 +14,7 @@ from wedgeline.qualification.scenario import Behavior
 
 REVOCATION_KINDS = ("released", "failed", "expired", "disconnected", "revoked")
 REVOCATION_TIMEOUT = 15.0
+SUCCESSOR_POLL_SECONDS = 0.05
 
 
 class LeaseClient:
@@ -75,10 +76,24 @@ class LeaseClient:
                 time.sleep(self._settings.lease_duration * self._generator.uniform(0.9, 1.1))
             case Behavior.DISCONNECT:
                 return
-        # Whatever the first answer is, the second must be the same.
+        # Whatever the first answer is, the later ones must be the same.
         self._commit(lease, result, behavior)
-        time.sleep(self._generator.uniform(0, self._settings.lease_duration))
+        repeat_time = time.monotonic() + self._generator.uniform(0, self._settings.lease_duration)
+        if behavior == Behavior.RELEASE and self._wait_for_successor(lease):
+            self._commit(lease, result, behavior)
+        time.sleep(max(repeat_time - time.monotonic(), 0))
         self._commit(lease, result, behavior)
+
+    def _wait_for_successor(self, lease: Lease) -> bool:
+        """Return whether another token holds the wedge of `lease` within one lease duration."""
+        deadline = time.monotonic() + self._settings.lease_duration
+        run = self._context.client.get_run(lease.run_name)
+        while time.monotonic() < deadline:
+            for event in run.get_wedge_history(lease.wedge_index).events[-1:]:
+                if event.kind in ("granted", "committed") and event.token != lease.token:
+                    return event.kind == "granted"
+            time.sleep(SUCCESSOR_POLL_SECONDS)
+        return False
 
     def _renew(self, lease: Lease) -> None:
         try:
