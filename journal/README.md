@@ -784,6 +784,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [stale-commit-missed-its-successor](bugs/tests/stale-commit-missed-its-successor.md): The mutation without a token check survived one run of eleven
 - [stop-between-manifest-and-master](bugs/tests/stop-between-manifest-and-master.md): A test's deletion failed if its first archiver stopped within a job
 - [tests-that-a-pause-failed](bugs/tests/tests-that-a-pause-failed.md): Three tests failed after a pause of a few seconds
+- [tooltip-vanished-before-its-measurement](bugs/tests/tooltip-vanished-before-its-measurement.md): The test of the narrow page found no tooltip
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
 
 ## Bugs: workers

@@ -33,6 +33,13 @@ from wedgeline.protocol.control import WedgeHistory
 from wedgeline.protocol.status import Finding, Health, WedgeEvent
 from wedgeline.synthetic.diffraction import DiffractionModel
 
+# This is one step, because any scroll or change of the layout can move the map from under a real pointer.
+MEASURE_TOOLTIP_SCRIPT = """({ x, y }) => {
+  const canvas = document.getElementById("map");
+  const { left, top } = canvas.getBoundingClientRect();
+  canvas.dispatchEvent(new PointerEvent("pointermove", { pointerType: "mouse", clientX: left + x, clientY: top + y }));
+  return document.getElementById("tooltip").getBoundingClientRect().toJSON();
+}"""
 FIND_COLOR_SCRIPT = """(state) => {
   const canvas = document.getElementById("map");
   const color = getComputedStyle(canvas).getPropertyValue(`--${state}`);
@@ -390,10 +397,10 @@ def test_narrow_page_clips_nothing(page, url, client):
     page.goto(f"{url}?run={run.name}")
     expect(page.locator("#runs [aria-current] .label")).to_have_text(run.name)
     for state in ("ready", "gap", "expected"):
+        position = page.wait_for_function(FIND_COLOR_SCRIPT, arg=state, polling=200).json_value()
+        box = page.evaluate(MEASURE_TOOLTIP_SCRIPT, position)
+        assert box["width"] > 0 and 0 <= box["x"] <= 390 - box["width"]
         click_state(page, state)
-        if box := page.locator("#tooltip").bounding_box():
-            assert 0 <= box["x"] <= 390 - box["width"]
-    assert box is not None
     assert page.evaluate(LIST_CLIPPED_ELEMENTS_SCRIPT) == []
 
 
