@@ -175,7 +175,9 @@ MUTATIONS = {
                 "registry/runs/scheduler.py",
                 "self._find_lease(pointer.collection_id, wedge_index, pointer.object_id)",
                 "next((x for x in self.leases.values() if x.wedge.wedge_index == wedge_index), None)",
-            )
+            ),
+            # Otherwise an inline result is still refused, because its client is not the holder.
+            Replacement("registry/runs/scheduler.py", "if lease.terms.client_id != client_id:", "if False:"),
         ],
     ),
     "restart-tokens-at-takeover": Mutation(

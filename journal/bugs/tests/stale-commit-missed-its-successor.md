@@ -6,4 +6,8 @@
 
 **Fix.** After a release, the client also waits for the wedge's next grant, and commits then. Its two other commits are unchanged, so every qualification now tries this case too.
 
+**That fix was not enough.** The mutation survived another full run, after 14 of 14 trials had caught it. This time the history was read. It had three releases, of the wedges 5, 14 and 17, and two of them did commit while a worker held the wedge. But every third wedge has an inline result, which these three happened to be, and the registry has a second guard for those: the client must be the lease's holder. The mutation had left that guard in place. The successor of wedge 5 was the other lease client, which committed within 52 ms. So a release showed the mutation only about every second time, and a run had three or four.
+
+**Second fix.** The mutation removes both guards, and the scenario is twice as long. The checker and its expected failure are unchanged. The first diagnosis had been made from counts, and 14 trials cannot show that a rate of 4 to 9% is gone.
+
 **Tests.** The mutation `skip-token-check`.
