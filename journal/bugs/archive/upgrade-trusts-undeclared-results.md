@@ -6,7 +6,7 @@
 
 **Fix.** The default is now None, and only a stored false permits a discard. That also covers the false non-hits of 0.4.1's `peakfinder`, CrystFEL and DIALS formats.
 
-**Cost.** Runs that were processed before 0.4.2 are archived whole, and status does not say why. **What remains.** If 0.4.2 or 0.4.3 has stored such a result again, as packing does, it has the value false, and nothing tells it from a declaration.
+**Cost.** Runs that were processed before 0.4.2 are archived whole, and status does not say why. If 0.4.2 or 0.4.3 has packed such a result, it has the value false; `repacked-results-count-as-declared.md` has that case.
 
 **Tests.** `test_result_from_before_declarations_were_stored_permits_no_discard`.
 

@@ -19,7 +19,10 @@ from typing import Any
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.protocol.records import ID_COUNTER_BITS
+
 LAST_CONVERTED_VERSION = 3
+DECLARED_BY_DEFAULT_VERSION = 6  # This format read a result without `is_inferred` as a declared one.
 SESSION_ENDED = 3  # These are the stored values of `SessionState.ENDED` and `SenderState.CLOSED`.
 SENDER_CLOSED = 3
 
@@ -196,3 +199,12 @@ def convert_value(body: memoryview, kind: str | None) -> memoryview:
     except (TypeError, KeyError, ValueError) as error:
         raise msgspec.DecodeError(f"the fields of the {kind} record have other types than expected") from error
     return memoryview(msgspec.msgpack.encode(values))
+
+
+def may_have_false_declaration(part_payload: bytes, part_id: int, token: int) -> bool:
+    """Return whether the result of `token` in a packed part can predate `is_inferred`, and yet have it as False.
+
+    Only packing stores an accepted result again. An upgrade begins a new epoch, so a result whose token is of the same
+    epoch as its part was accepted by the version that has packed it.
+    """
+    return part_payload[0] == DECLARED_BY_DEFAULT_VERSION and token >> ID_COUNTER_BITS != part_id >> ID_COUNTER_BITS

@@ -13,6 +13,7 @@ from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import schema
 from wedgeline.registry.archive.generations import compute_version
+from wedgeline.registry.model.run import PackedWedges
 from wedgeline.registry.retention.discards import DiscardPolicy
 
 
@@ -110,6 +111,28 @@ def test_result_from_before_declarations_were_stored_permits_no_discard(harness,
         harness.restart_coordinator()
     release_frames(harness, keeps_only_hits=True)
     assert get_counts(admin, run) == (10, 10, 0)
+
+
+@pytest.mark.parametrize(
+    ("format_version", "has_takeover", "expected_frames"),
+    [(6, True, list(range(10))), (6, False, [3]), (7, True, [3])],
+)
+def test_result_that_format_6_has_packed_after_a_takeover_permits_no_discard(
+    harness, admin, run, monkeypatch, format_version, has_takeover, expected_frames
+):
+    """Format 6 packed a result of version 0.4.1 with the bytes of a declaration. An upgrade is a takeover."""
+
+    def encode_stored(value, encode=schema.encode_stored):
+        return bytes([format_version]) + encode(value)[1:] if isinstance(value, PackedWedges) else encode(value)
+
+    monkeypatch.setattr(schema, "encode_stored", encode_stored)
+    commit_marks(admin, [3])
+    if has_takeover:
+        harness.restart_coordinator()
+    harness.advance_time(PACK_DELAY + 2)
+    harness.restart_coordinator()
+    assert harness.active_node.core.machine.state.runs[run.run_id].parts.entries
+    assert ModelArchiver(harness, keeps_only_hits=True).complete_jobs() == [expected_frames]
 
 
 @pytest.mark.parametrize("is_old", [False, True])

@@ -17,6 +17,7 @@ import msgspec
 from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import UnavailableError
+from wedgeline.migration.registry import may_have_false_declaration
 from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -474,12 +475,16 @@ class Run:
         problem = None
         for part, _ in self.parts.iter_parts(BitMap([wedge_index])):
             try:
-                packed = self.read_part(part)
+                (payload,) = self.part_cache.get_payloads([part], self.info.primaries)
             except UnavailableError as error:
                 problem = error
                 continue
-            if wedge_index in packed.wedge_indexes:
-                return wedge_decoder.decode(packed.records[packed.wedge_indexes.index(wedge_index)])
+            if wedge_index in (packed := _decode_wedge_part(payload)).wedge_indexes:
+                wedge = wedge_decoder.decode(packed.records[packed.wedge_indexes.index(wedge_index)])
+                assert wedge.result is not None
+                if may_have_false_declaration(payload, part.pointer.object_id, wedge.result.pointer.object_id):
+                    wedge.result = msgspec.structs.replace(wedge.result, is_inferred=None)
+                return wedge
         assert problem is not None, f"completed wedge {wedge_index} of run {self.run_id} has no record"
         raise problem
 
