@@ -400,6 +400,9 @@ def test_narrow_page_clips_nothing(page, url, client):
         position = page.wait_for_function(FIND_COLOR_SCRIPT, arg=state, polling=200).json_value()
         box = page.evaluate(MEASURE_TOOLTIP_SCRIPT, position)
         assert box["width"] > 0 and 0 <= box["x"] <= 390 - box["width"]
+        for x in range(0, 390, 30):  # Only near the ends of the row would a centered tooltip leave the page.
+            box = page.evaluate(MEASURE_TOOLTIP_SCRIPT, position | {"x": x})
+            assert 0 <= box["x"] <= 390 - box["width"]
         click_state(page, state)
     assert page.evaluate(LIST_CLIPPED_ELEMENTS_SCRIPT) == []
 
