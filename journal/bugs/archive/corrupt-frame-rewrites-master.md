@@ -34,3 +34,5 @@ So the filter needs a new file format version, whose readers are released before
 
 **Tests.** `test_master_file_is_not_rewritten_while_a_released_frame_is_corrupt` and `test_master_file_masks_a_corrupt_released_frame_until_it_is_restored`.
 `test_master_file_returns_no_wrong_pixels_before_a_verification` is expected to fail.
+
+**Later.** Fixed: wedge files of format 2 have [a checksum that HDF5 verifies](../../decisions/pixel-checksums.md), and `test_master_file_returns_no_wrong_pixels_before_a_verification` passes.

@@ -16,3 +16,5 @@ A timeout of a few seconds would end every attempt on an archive that is merely 
 **Still open.** Archiving can pause for those 60 s, and repeatedly if the marker answers while a file hangs. A read that no signal ends still holds its slot.
 
 **Test.** `test_earlier_archive_that_hangs_during_a_read_frees_the_slot` in tests/faults/test_earlier_archives.py. Its case of 20 s is expected to fail.
+
+**Later.** Fixed: [no job reads an earlier archive](../../decisions/write-once-archive.md#one-archive-for-each-job) any more, and `test_no_job_reads_an_earlier_archive` has replaced that test.

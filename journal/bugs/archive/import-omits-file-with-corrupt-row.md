@@ -14,3 +14,5 @@ zeroed one sector of an index, which also erases the offsets: none of the file's
 `test_import_omits_a_foreign_wedge_file_of_0_2_with_a_corrupt_row` is expected to fail.
 
 **Tests.** `test_corrupt_row_in_a_wedge_file_of_0_2_costs_only_its_frame` and `test_zeroed_rows_in_a_wedge_file_of_0_2_cost_only_their_frames`.
+
+**Later.** The import no longer reads such files. [The migration](../../decisions/migration.md) does, and reports a file whose run it cannot verify, so that test is gone.

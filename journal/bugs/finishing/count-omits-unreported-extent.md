@@ -44,3 +44,5 @@ nor a forgotten sender without any frame on the receivers or in a master file le
 to the registry each is an ordinary crash.
 Also `test_count_is_certain_if_a_stall_follows_the_exit_of_the_sender`, `test_close_of_one_forgotten_partition_hides_no_crash_of_another`,
 `test_extent_of_a_master_file_hides_no_forgotten_crash`, `test_exclusion_is_inherited_if_the_idle_sender_exits_after_a_stall`.
+
+**Later.** Fixed: [only a declared count is final](../../decisions/declared-counts.md) now, so the count after any crash is uncertain. Every case of `test_count_covers_an_unreported_extent_or_is_uncertain` passes, and the tests of forgotten senders went with `registry restore`.

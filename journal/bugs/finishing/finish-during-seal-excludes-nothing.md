@@ -12,3 +12,5 @@ and the close, which preceded the finish, had scheduled no exclusion.
 `test_stopped_early_during_the_seal_of_a_crashed_sender_excludes_its_unsent_frames` (xfail).
 
 **Test.** `test_finish_during_the_seal_of_a_closed_sender_excludes_its_unsent_frames`.
+
+**Later.** Fixed: [gaps are now optional](../../decisions/optional-frames.md) in place of being excluded by the finish, and `test_stopped_early_during_the_seal_of_a_crashed_sender_excludes_its_unsent_frames` passes.

@@ -28,3 +28,5 @@ longer leaves the images unsaved. `test_reordered_start_joins_its_series_althoug
 
 **Tests.** `test_reordered_start_with_an_approximate_arm_date_joins_its_series`, the tests after it, and
 `test_reordered_start_with_a_later_arm_date_gives_one_run`.
+
+**Later.** Fixed: [the two ids select the run](../../decisions/series-by-ids.md) now, and `test_reordered_start_joins_its_series_although_a_connection_lags_past_the_timeout` passes.

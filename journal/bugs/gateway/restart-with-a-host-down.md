@@ -32,3 +32,5 @@ bytes in both, so any rule that starts in the first loses a write in the second.
 `test_guard_waits_for_the_only_member_with_the_newest_writes` requires that wait.
 
 Test: `test_two_voters_restart_without_a_dead_third`, which is expected to fail.
+
+**Later.** This became [a stated limit](../../decisions/restarted-voter-cannot-prove-its-disk.md), so the test that asked for a start without the third voter is gone.

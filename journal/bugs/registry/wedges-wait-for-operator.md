@@ -22,3 +22,5 @@ critical, the run is not complete, and `run reprocess` works.
 
 **Tests.** `tests/unit/registry/test_operator_waits.py` has the first two conflicts, the command for the third, and an expected failure
 for each wait. `test_finish_evidence.py` runs the other commands.
+
+**Later.** The short last wedge of a crashed partition is now granted under [a provisional count](../../decisions/declared-counts.md). The other two waits are stated in [the guarantees](../../../docs/guarantees.md), and their tests require the refusal. No test of that file is expected to fail.

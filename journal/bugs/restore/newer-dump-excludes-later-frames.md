@@ -27,3 +27,5 @@ them if the replaced registry is lost, has a damaged record of that run, or has 
 the committed result of a short last wedge, and the closed master file, without the added frames.
 
 **Tests.** `tests/faults/test_restore_conflicts.py`.
+
+**Later.** This case is gone with its tests, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md).

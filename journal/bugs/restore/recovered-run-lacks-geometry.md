@@ -17,3 +17,5 @@ leave the same records, so no exact fix exists for those.
 silently have the angles and times of the first part. `test_recovered_continuation_keeps_its_image_format` is expected to fail.
 
 **Tests.** `test_recovered_run_keeps_its_image_format` and `test_recovered_run_gets_only_a_start_message_that_describes_its_frames`.
+
+**Later.** Fixed: the receivers store [each run's descriptor](../../decisions/run-descriptors.md) with its metadata and the names of its attachments. These tests went with `registry restore` in 0.4.0.

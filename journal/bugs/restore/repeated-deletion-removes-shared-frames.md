@@ -37,3 +37,5 @@ hold none of its results and attachments, have lost one, or are not all up, and 
 **Tests.** `test_forced_deletion_keeps_the_frames_of_a_forgotten_run_in_the_archive`, `test_repeated_deletion_keeps_the_frames_of_a_forgotten_run` and
 `test_repeated_deletion_keeps_the_frames_of_receivers_that_are_down`. For the missed deletion, `test_repeated_deletion_keeps_the_frames_if_a_receiver_missed_the_first`
 and `test_repeated_deletion_learns_of_the_first`.
+
+**Later.** This case is gone with its tests, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md).

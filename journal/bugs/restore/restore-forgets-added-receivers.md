@@ -36,3 +36,5 @@ those that have synced since the addition, which are all down. All that can be r
 start. The error names `drain --dead`. The wait stays, because no source proves that a receiver never synced: the dump and the other
 receivers may predate its first sync, and the replaced registry may have been rolled back. Ending the wait on their word would bring the loss above back.
 `test_finish_after_a_restore_ignores_receivers_that_never_started` is expected to fail.
+
+**Later.** These cases are gone with their tests, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md).

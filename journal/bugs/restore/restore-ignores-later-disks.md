@@ -41,3 +41,5 @@ A mount point that was refused before has the list. `test_restore_refuses_the_mo
 
 **Tests.** `test_restore_awaits_disks_that_were_mounted_after_the_dump`, `test_no_disk_replaces_an_absent_one_that_the_dump_lacks` and
 `test_restore_awaits_disks_that_only_the_metadata_of_other_disks_names`.
+
+**Later.** These cases are gone with their tests, because 0.4.0 [removed `registry restore`](../../decisions/one-history-per-registry-id.md).

@@ -9,3 +9,5 @@
 **A fix to try.** Store a run's own labels in its manifest, and apply them to the newest labels of its parent. A comparison of the two maps would be a guess.
 
 **Test.** `test_stage_gets_a_label_correction_that_only_its_parent_has`, which is expected to fail.
+
+**Later.** Fixed: [a manifest now records which run has set each label](inherited-label-stayed-outdated.md), and that test passes.

@@ -10,3 +10,5 @@
 leaving it out [mixed results](shadowed-import-mixes-results.md).
 
 **Test.** `test_digest_covers_a_copy_of_a_module_only_if_it_is_imported`. Its two cases with a shadowed copy are expected to fail.
+
+**Later.** Fixed: [digests now come from what a program loads](../../decisions/code-identity.md), so a shadowed copy has none. `test_edit_conflicts_only_if_the_processor_uses_the_file` has replaced that test.

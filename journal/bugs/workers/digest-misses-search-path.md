@@ -17,3 +17,5 @@ exports, is not found.
 
 **Tests.** `test_digest_covers_imports_from_an_added_search_directory` and `test_digest_omits_installed_packages_on_the_search_path`.
 For a computed directory, `test_digest_covers_imports_from_a_computed_search_directory` is expected to fail.
+
+**Later.** Fixed: [digests now come from what a program loads](../../decisions/code-identity.md), wherever it finds that. `test_edit_conflicts_only_if_the_processor_uses_the_file` has replaced these tests.

@@ -22,3 +22,5 @@ registry that knows the run. It must report the one and accept the other. A refu
 
 **Tests.** `test_import_reports_a_corrupt_description` in `tests/integration/test_archive_directories.py`. The two tests after it cover older
 and unreadable files. `test_import_reports_a_corrupt_description_of_0_3` is expected to fail.
+
+**Later.** This became [a stated limit](../../../docs/guarantees.md#files), and that test is gone: [the migration](../../decisions/migration.md) reports the settings of 0.3.0 or earlier as unverified.

@@ -15,3 +15,5 @@ results use (see [export](../../decisions/export.md)).
 **Cost.** None.
 
 **Tests.** `test_one_open_dataset_reads_more_wedge_files_than_descriptors` in `tests/unit/archive/test_master.py`, which is expected to fail.
+
+**Later.** This became [a stated limit](../../decisions/archive-limits.md), and `test_more_wedge_files_than_descriptors_give_right_pixels_or_an_error` has replaced that test.

@@ -12,3 +12,5 @@ commits are refused with an error.
 
 **Test.** `test_program_may_rewrite_a_parameter_file_with_the_same_content_on_some_wedges`. For the limit,
 `test_output_of_some_executions_does_not_change_the_file_count` is expected to fail.
+
+**Later.** The count of files is gone with both tests: [each named file now has its own digest](../../decisions/code-identity.md), and a write to it fails the attempt.

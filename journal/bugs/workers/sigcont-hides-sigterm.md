@@ -19,3 +19,5 @@ missed if the supervisor gets no signal, or if the main thread blocks the signal
 `test_result_is_released_if_sigcont_may_have_sent_the_signal_to_an_untraced_thread`.
 
 The open case is expected to fail in `test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt`.
+
+**Later.** Fixed: [the supervisor now traces every thread](../../decisions/undeclared-results.md), and `test_signal_to_a_native_handler_on_a_new_thread_fails_the_attempt` passes.

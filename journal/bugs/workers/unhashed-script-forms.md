@@ -22,3 +22,5 @@ No fix was tried for these: each changes the digest of commands that work today,
 
 **Tests.** `test_digest_covers_the_files_that_a_command_reads`, `test_digest_omits_python_and_system_programs`
 and `test_digest_covers_the_modules_of_a_wildcard_import`.
+
+**Later.** Fixed: [digests now come from what a program loads](../../decisions/code-identity.md) and from every file that its command names, so nothing parses a launcher's options. `test_edit_conflicts_only_if_the_processor_uses_the_file` has replaced these tests.
