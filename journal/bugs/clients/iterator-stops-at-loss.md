@@ -20,4 +20,4 @@ them twice, and out of commit order. Expected to fail:
 
 **Test.** `tests/faults/test_lost_records.py::test_iterator_that_finds_a_loss_yields_the_intact_records_first`.
 
-**Later.** The stop at a lost result became [a deliberate limit](../../decisions/archive-limits.md), which [the guarantees](../../../docs/guarantees.md#deliberate-limits) state.
+**Later.** The stop at a lost result became [a deliberate limit](../../decisions/archive-limits.md), which [the guarantees](../../../docs/guarantees.md#the-receivers) state.
