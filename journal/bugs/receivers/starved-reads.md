@@ -32,3 +32,5 @@ a standing load for each sender, and trials on capped links. The second case of 
 - `tests/unit/flow/test_slow_receiver.py::test_slow_receiver_delays_only_its_own_reads`
 
 **Later.** The audit's case became [a deliberate limit](../../decisions/slow-receiver-trials.md), whose test passes, but no later entry has a fix for the backlog beside a slow link.
+
+A second reader (a model) looked for a quick test of that backlog. In the model of one receiver, with a fifth of the rate and a load of 1 to 4, the reads kept up with the frames that the receiver took, with either kind of sender. So the issue still has no test.
