@@ -62,6 +62,12 @@ def test_other_version_of_a_package_differs(name, is_subprocess):
     assert list_differences(digests, process_wedge(settings)[1]) == ["package solver"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A module that is in memory passes through no loader")
+def test_package_that_the_worker_has_loaded_before_the_processor_has_a_digest():
+    _, digests = process_wedge(write_processor("import solver, xxhash"))
+    assert {"package solver", "package xxhash"} <= digests.observed.keys()
+
+
 def test_package_that_changes_under_a_running_worker_differs_for_a_subprocess():
     with start_slot(PACKAGE_COMMAND) as process:
         _, digests = process()

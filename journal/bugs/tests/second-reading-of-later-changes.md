@@ -24,7 +24,7 @@ A row counts if the fact cannot be known, *and* the outcome is refused or marked
 |---|---|
 | A backup's old master file | **It counts by the exception, but its condition was false.** Run: after the copy, h5py showed an old label and no exclusion, without a mark. The file has the bytes that were right before, and no code of ours runs between the copy and that read, so a mark would be in every master file. But the row said that this lasts "until wedgeline next reads that directory". `run delete` read it, refused, and left it outdated. Only a job, an export or `migrate` writes it again |
 | Both copies of the membership, or the head, are damaged in every member | **It is no unknown, and is rightly listed as not survived.** Run, with real etcd: nothing is served, and after a reset `export cluster` returns every frame. The page omitted the cost: the reset's dump is refused in the first case and absent in the second, so the results are gone unless an earlier dump or the archive has them. `cluster check` names a damaged head only after about a minute, and until then says that etcd has no quorum |
-| Packages that the worker has loaded before a Python processor | **It does not count.** Run: two workers with different copies of `xxhash` gave one run both results, without a mark. With `rich`, which the worker does not load, the run was marked. The worker could read those files, so the fact can be known. It concerns `attrs`, `cyclopts`, `msgspec`, `pyroaring`, `python-json-logger`, `typing_extensions`, `uvloop` and `xxhash`, and not NumPy. It belongs to the known issue of the inputs that a worker does not see |
+| Packages that the worker has loaded before a Python processor | **It does not count.** Run: two workers with different copies of `xxhash` gave one run both results, without a mark. With `rich`, which the worker does not load, the run was marked. The worker could read those files, so the fact can be known. It concerns `attrs`, `cyclopts`, `msgspec`, `pyroaring`, `python-json-logger`, `typing_extensions`, `uvloop` and `xxhash`, and not NumPy. It is now a known issue, with `test_package_that_the_worker_has_loaded_before_the_processor_has_a_digest`. No fix was tried: recording those packages at the start would also mark runs whose processor uses none of them |
 | A series of which nothing was saved | It counts, weakly. A detector that is restarted while it is idle gives the gateway the same events, and the log has them in both cases. No run or status claims anything about that series |
 | The first overflow of slsReceiver | It counts. The row omitted that shedding begins later without timestamps, or with some values of `rx_zmqhwm`. That loss is marked too |
 | `sync 0` | It stated a fact in place of an unknown. The unknown is whether `sync` is set, which no header says, so it counts by the exception |
@@ -50,4 +50,4 @@ A row counts if the fact cannot be known, *and* the outcome is refused or marked
 ## The installation
 
 On d063843e, `make demo` passed in a fresh clone. The README's trial, an image run through `peakfinder` and its export passed from a wheel and from a git URL, each in a new environment.
-Every command of the tutorial passed, apart from those of CrystFEL and DIALS, which were not run.
+Every command of the tutorial passed, apart from those of CrystFEL and DIALS, which were not run. So did the examples of the Python API, images, workers, stages, labels, added metadata and the HTTP API.
