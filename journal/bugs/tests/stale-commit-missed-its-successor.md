@@ -11,3 +11,5 @@
 **Second fix.** The mutation removes both guards, and the scenario is twice as long. The checker and its expected failure are unchanged. The first diagnosis had been made from counts, and 14 trials cannot show that a rate of 4 to 9% is gone.
 
 **Tests.** The mutation `skip-token-check`.
+
+**The other scenarios' margins.** Each mutation that a scenario checks was then run three or four times on an overloaded machine, counting the violations that match. `deny-unreported-frames` had 28, 20, 2 and 1 as the load average rose from 100 to 500, so its scenario now streams for 10 s instead of 3. At a load above 500, three mutations were missed once each, because the sender needed over 5 s to open its run, and the timed faults came before its first acknowledgment. That was not changed: a full test run has a load of about 100.
