@@ -4,7 +4,8 @@ Rules of the reader:
 - The header is the first line that has the frame column, with commas, semicolons, tabs or spaces as the delimiter.
   Earlier lines are titles. For a file without a frame column, it is the first line that is not empty or a comment.
 - A stored value is permanent, so a column that mixes text with other values is refused, unless it is declared as text.
-- No row that could hold values is skipped, and no text that could be a comment is stored. Both are refused.
+- A line is skipped only if it can be neither a row nor another header, with or without its "#". A line that starts with
+  "#" is never stored, and a row has a cell for each key. Any other line is refused, because it could shift values.
 - A number whose decimal separator is in doubt is refused, and never guessed.
 """
 
@@ -115,6 +116,16 @@ def _fits_64_bits(text: str) -> bool:
     return -(2**63) <= int(text) < 2**64
 
 
+def _is_text(cell: str) -> bool:
+    """Return whether `cell` could be a key, because it is no number, no boolean and no unknown value."""
+    text = cell.strip(PADDING)
+    return not (text.isdecimal() or _NUMBER.fullmatch(text) or text == "NA" or text.lower() in CONSTANTS)
+
+
+def _has_comment_mark(cell: str) -> bool:
+    return "#" in cell and cell.lstrip(PADDING).startswith("#") and _is_text(cell)
+
+
 def _split_line(line: str, delimiter: str) -> list[str]:
     return [
         cell.strip() for cell in next(csv.reader([line.strip("\r\n ")], delimiter=delimiter, skipinitialspace=True))
@@ -122,7 +133,7 @@ def _split_line(line: str, delimiter: str) -> list[str]:
 
 
 def _normalize_name(name: str) -> str:
-    return re.sub(r"[ -]", "_", name.casefold())
+    return name.strip().casefold().replace(" ", "_").replace("-", "_")
 
 
 def _find_header(lines: list[str], options: CsvOptions) -> tuple[int, str, list[str], int | None]:
@@ -151,64 +162,162 @@ def _find_header(lines: list[str], options: CsvOptions) -> tuple[int, str, list[
     )
 
 
+class _Header:
+    """The keys of a file, and the tests of whether another line has the form of a row or of a header."""
+
+    def __init__(self, first_lines: list[str], options: CsvOptions) -> None:
+        self.line_number, self.delimiter, keys, self.frame_index = _find_header(first_lines, options)
+        self.columns = [(index, key) for index, key in enumerate(keys) if key and index != self.frame_index]
+        validate_range("the number of columns", len(self.columns), 1, MAX_KEY_COUNT)
+        for _, key in self.columns:
+            validate_metadata_key(f"a key in line {self.line_number}", key)
+            if keys.count(key) > 1:
+                raise InvalidRequestError(f"the header in line {self.line_number} has the key {key!r} more than once")
+            if _COMMENT.search(key):
+                raise InvalidRequestError(
+                    f"the key {key!r} may end in a comment; move that from line {self.line_number}"
+                )
+            if not _is_text(key):
+                raise InvalidRequestError(
+                    f"line {self.line_number} has the value {key!r}, expected a header with the keys"
+                )
+        if absent_keys := set(options.text_keys) - {key for _, key in self.columns}:
+            raise InvalidRequestError(f"--text names {min(absent_keys)!r}, but the header has the keys {keys!r:.500}")
+        self._key_indexes = [index for index, key in enumerate(keys) if key]
+        self._names = [_normalize_name(keys[index]) for index in self._key_indexes]
+        self.keys = keys[: self._key_indexes[-1] + 1]
+        # The columns before the first key are ignored, because pandas writes its index there.
+        self.unnamed_indexes = [index for index in range(self._key_indexes[0], len(self.keys)) if not keys[index]]
+
+    def trim_cells(self, cells: list[str]) -> list[str]:
+        """Return `cells` without those after the last key, if these are empty or a comment."""
+        further_text = " ".join(cells[len(self.keys) :]).strip()
+        return cells if further_text and not _COMMENT.match(further_text) else cells[: len(self.keys)]
+
+    def split_line(self, line: str) -> list[str]:
+        """Return the cells that `line` has without its comment mark."""
+        return self.trim_cells(_split_line(line.lstrip(" ").removeprefix("#"), self.delimiter))
+
+    def could_be_row(self, cells: list[str]) -> bool:
+        if self.frame_index is None:
+            return len(cells) >= len(self.keys)
+        return (
+            len(cells) == len(self.keys)
+            and bool(cells[self.frame_index].strip())
+            and not _is_text(cells[self.frame_index])
+        )
+
+    def is_repeated(self, line_number: int, cells: list[str]) -> bool:
+        """Return whether `cells` equal the header, as in concatenated files. Refuse what could be another header."""
+        if len(cells) != len(self.keys) or not all(_is_text(cells[index]) for index in self._key_indexes):
+            return False
+        names = [_normalize_name(cells[index]) for index in self._key_indexes]
+        if names != self._names and not set(names).isdisjoint(self._names):
+            raise InvalidRequestError(
+                f"line {line_number} has the keys in another order, or other keys; add each file by itself. If it is "
+                f"a comment, remove it, and if it has values, give the file a column {FRAME_COLUMNS[1]!r}"
+            )
+        return names == self._names
+
+    def validate_titles(self, titles: list[str], could_be_values: bool) -> None:
+        """Refuse a line above the header that could be a row, or the real header if this one `could_be_values`."""
+        for line_number, title in enumerate(titles, 1):
+            cells, is_comment = self.split_line(title), title.startswith("#")
+            if self.frame_index is None:
+                if could_be_values and is_comment and len(cells) == len(self.keys):
+                    raise InvalidRequestError(
+                        f"line {line_number} or line {self.line_number} may be the header; remove the # from the "
+                        "first if it has the keys, and otherwise remove that line"
+                    )
+            elif not is_comment and self.could_be_row(cells) and any(cells[index] for index, _ in self.columns):
+                raise InvalidRequestError(
+                    f"line {line_number} may be a row, but is above the header in line {self.line_number}; move the "
+                    "header up, or start a title with #"
+                )
+            elif self.is_repeated(line_number, cells) and line_number < len(titles):
+                raise InvalidRequestError(
+                    f"line {line_number} is a header, but line {line_number + 1} is no row with a cell for each key"
+                )
+
+
 def _iter_records(lines: Iterable[str], delimiter: str, line_number: int) -> Iterator[tuple[int, list[str]]]:
     """Yield the line number and the cells of each record. The first of `lines` follows `line_number`."""
+    if delimiter == " ":  # Trailing spaces are no empty cell, because they do not show which cell is empty.
+        lines = (line.rstrip(PADDING + "\r\n") + "\n" for line in lines)
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    last_number = line_number
     try:
         for cells in reader:
-            yield line_number + reader.line_num, cells
+            first_number, last_number = last_number + 1, line_number + reader.line_num
+            if first_number != last_number and any(map(_has_comment_mark, cells)):
+                raise InvalidRequestError(
+                    f"lines {first_number} to {last_number} are one record with a comment; remove the quotation mark "
+                    "from that comment"
+                )
+            yield last_number, cells
     except csv.Error as error:
         raise InvalidRequestError(f"line {line_number + reader.line_num} is not valid CSV: {error}") from None
+
+
+def _create_comment_error(line_number: int) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"line {line_number} may be a comment or a row; remove a comment, and write NaN for an unknown value. "
+        f"For a text that starts with #, put a column {FRAME_COLUMNS[1]!r} first, and name the text's column in --text"
+    )
 
 
 def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int, int, dict[str, Value]]]:
     """Yield the line number, the frame number and the values of each row."""
     lines = (line.removeprefix("\N{BYTE ORDER MARK}") for line in lines)  # Each of several joined files can have one.
     first_lines = list(itertools.islice(lines, MAX_TITLE_LINE_COUNT))
-    header_number, delimiter, keys, frame_index = _find_header(first_lines, options)
-    lines = itertools.chain(first_lines[header_number:], lines)
+    header = _Header(first_lines, options)
+    keys, delimiter, frame_index = header.keys, header.delimiter, header.frame_index
+    lines = itertools.chain(first_lines[header.line_number :], lines)
     cell_parser = _CellParser(delimiter, options.decimal_separator)
-    columns = [(index, key) for index, key in enumerate(keys) if key and index != frame_index]
-    validate_range("the number of columns", len(columns), 1, MAX_KEY_COUNT)
-    for _, key in columns:
-        validate_metadata_key(f"a key in line {header_number}", key)
-        if keys.count(key) > 1:
-            raise InvalidRequestError(f"the header in line {header_number} has the key {key!r} more than once")
-        if _COMMENT.search(key):
-            raise InvalidRequestError(f"the key {key!r} may end in a comment; move that from line {header_number}")
-        if _NUMBER.fullmatch(key) or key.lower() in CONSTANTS or key == "NA":
-            raise InvalidRequestError(f"line {header_number} has the value {key!r}, expected a header with the keys")
-    if absent_keys := set(options.text_keys) - {key for _, key in columns}:
-        raise InvalidRequestError(f"--text names {min(absent_keys)!r}, but the header has the keys {keys!r:.500}")
-    key_count = max(index for index, key in enumerate(keys) if key) + 1
-    cell_parsers: list[Callable[[str], Value | None]] = [cell_parser.parse_cell] * key_count
+    cell_parsers: list[Callable[[str], Value | None]] = [cell_parser.parse_cell] * len(keys)
     cell_parsers[-1] = cell_parser.parse_last_cell
-    parsers = [(index, key, _parse_text if key in options.text_keys else cell_parsers[index]) for index, key in columns]
+    parsers = [
+        (index, key, _parse_text if key in options.text_keys else cell_parsers[index]) for index, key in header.columns
+    ]
     first_values: dict[str, Value] = {}
-    next_frame, empty_line_number, ambiguous_line_number = options.first_frame or 0, None, None
-    for line_number, cells in _iter_records(lines, delimiter, header_number):
-        is_comment, further_text = cells == ["sep=", ""], " ".join(cells[key_count:]).strip()
-        has_all_cells = len(cells) >= key_count and not (further_text and not _COMMENT.match(further_text))
-        if cells and cells[0].startswith("#") and cells[0].strip(PADDING).lower() not in CONSTANTS:
-            is_comment, is_text = cells[0].partition(" ")[0] == "#", keys[0] in options.text_keys
-            is_row = has_all_cells and (frame_index is None or _NUMBER.fullmatch(cells[frame_index].strip()))
-            # A comment has the shape of every row of one column, whose texts have no "# " unless they are declared.
-            if is_row and (is_text if is_comment and key_count == 1 else is_comment or not is_text):
-                ambiguous_line_number = ambiguous_line_number or line_number
-        if is_comment or not "".join(cells).strip():
-            empty_line_number = empty_line_number or (None if is_comment else line_number)
+    next_frame, empty_line_number = options.first_frame or 0, None
+    ambiguous_line_number = None  # This comment could be a row if the first column turns out to have texts.
+    for line_number, cells in _iter_records(lines, delimiter, header.line_number):
+        if cells == ["sep=", ""]:
             continue
-        if not has_all_cells:
-            raise InvalidRequestError(f"line {line_number} has {len(cells)} cells, expected {key_count}")
-        if cells[0].strip() in keys and sorted(row := [cell.strip() for cell in cells]) == sorted(keys):
-            if row != keys:
-                raise InvalidRequestError(f"line {line_number} has the keys in another order; add each file by itself")
+        cells = header.trim_cells(cells)
+        if not "".join(cells).strip():
+            empty_line_number = empty_line_number or line_number
+            continue
+        is_comment = _has_comment_mark(cells[0])
+        unmarked_cells = header.split_line(delimiter.join(cells).lstrip(PADDING)) if is_comment else cells
+        if header.is_repeated(line_number, unmarked_cells):
             if frame_index is not None or any(type(value) is not str for value in first_values.values()):
-                continue  # The row cannot hold values, so files were concatenated, each with its header.
+                continue  # The line cannot hold values, so files were concatenated, each with its header.
             raise InvalidRequestError(
                 f"line {line_number} equals the header, and may or may not stand for a frame; if it has values, "
                 f"add a column {FRAME_COLUMNS[1]!r} with the frame numbers, and otherwise remove it"
             )
+        if is_comment:
+            if cells[0].split()[0] != "#":  # It may be a value, such as "#1" or a spreadsheet's "#DIV/0!".
+                raise _create_comment_error(line_number)
+            # Without frame numbers, a row that is commented out still stands for a frame.
+            if frame_index is None and header.could_be_row(unmarked_cells) and not _is_text(unmarked_cells[0]):
+                raise _create_comment_error(line_number)
+            if header.could_be_row(cells):
+                ambiguous_line_number = ambiguous_line_number or line_number
+            continue
+        if len(cells) != len(keys):
+            raise InvalidRequestError(
+                f"line {line_number} has {len(cells)} cells, expected {len(keys)} as in the header in line "
+                f"{header.line_number}{'; write NaN for an unknown value' if len(cells) < len(keys) else ''}"
+            )
+        for index in header.unnamed_indexes:
+            if cells[index].strip(PADDING):
+                raise InvalidRequestError(
+                    f"line {line_number} has {cells[index]!r:.100} in a column without a key; give it one in line "
+                    f"{header.line_number}, and put one delimiter between two cells"
+                )
         values, index = {}, frame_index or 0
         try:
             if frame_index is not None:
@@ -234,19 +343,10 @@ def _iter_rows(lines: Iterator[str], options: CsvOptions) -> Iterator[tuple[int,
             ) from None
         yield line_number, next_frame, values
         next_frame += 1
-    if ambiguous_line_number and (keys[0] in options.text_keys or type(first_values.get(keys[0])) is str):
-        raise InvalidRequestError(
-            f"line {ambiguous_line_number} may be a comment or a row; remove a comment. For a value, put a column "
-            f"{FRAME_COLUMNS[1]!r} first, and pass --text {keys[0]}"
-        )
-    titles = [pair for pair in enumerate(first_lines[: header_number - 1], 1) if pair[1].strip()]
-    title_number, title = titles[-1] if titles and frame_index is None else (0, "")
-    has_only_texts = all(type(value) is str for value in first_values.values()) and not options.text_keys
-    if has_only_texts and title.startswith("#") and len(_split_line(title, delimiter)) == len(keys):
-        raise InvalidRequestError(
-            f"line {title_number} or line {header_number} may be the header; remove the # from the first if it "
-            "has the keys, and otherwise remove that line"
-        )
+    if ambiguous_line_number and type(first_values.get(keys[0], "")) is str:
+        raise _create_comment_error(ambiguous_line_number)
+    has_only_texts = all(type(value) is str for value in first_values.values())
+    header.validate_titles(first_lines[: header.line_number - 1], has_only_texts and not options.text_keys)
 
 
 def _convert_frame_number(cell: str, parse_cell: Callable[[str], Value | None], offset: int) -> int:

@@ -23,6 +23,10 @@ def read_file(tmp_path):
     [
         (CLEAN_FILE, {}),
         (CLEAN_FILE + '"# pause, refill",,\n', {}),
+        (CLEAN_FILE + "# 3,20,True\n# frame 3 was late, sorry, again\n", {}),
+        ("# frame,delay,on\n0,0.5,True\n# frame,delay,on\n1,,False\n#Frame,delay,on\n2,-10,True\n", {}),
+        ('frame  delay  on     \n0      0.5    True   \n1      ""     False  \n2      -10    True   \n', {}),
+        ("2027,,,\nframe,,delay,on\n0,,0.5,True\n1,,,False\n2,,-10,True\n", {}),
         ("frame,delay,on\n0,0.5,True # first\n1,,False,# a, b\n2,-10,True\t# last # one\n", {}),
         ("frame delay on\n0 0.5 True\n1 nan False # the shutter was late\n2 -10 True\n", {}),
         ("delay,on\n0.5,True\ndelay,on\n,False\n-10,True\n", {"first_frame": 0}),
@@ -40,6 +44,10 @@ def read_file(tmp_path):
 )
 def test_variants_equal_the_clean_file(read_file, content, options):
     assert format_csv(read_file(content, **options)).decode() == CLEAN_FILE
+
+
+def test_text_may_have_a_line_break_or_equal_its_key(read_file):
+    assert read_file('frame,light\n000,light\n001,"a\nb"\n').get_values("light", [0, 1]) == ["light", "a\nb"]
 
 
 def test_text_stays_text(read_file):
@@ -76,6 +84,14 @@ def test_text_stays_text(read_file):
         ("True\nFalse\n", {"first_frame": 0}, "expected a header"),
         ("frame,sample\n0,Müller\n".encode("cp1252"), {}, "--encoding"),
         (CLEAN_FILE, {"text_keys": ["absent"]}, "--text names 'absent'"),
+        ("frame  power  delay  \n0      1.5    50     \n1             50     \n", {}, "line 3 has 2 cells"),
+        ("frame\t\tpower\tdelay\n0\t1.5\t50\t\n", {}, "line 2 has '1.5' in a column without a key"),
+        ("# frame,on,delay\n0,1,50\n# frame,delay,on\n1,50,1\n", {}, "line 3 has the keys in another order"),
+        ("# frame on delay\n0 1 50\n# frame power gain\n1 2 3\n", {}, "line 3 .* or other keys"),
+        ("frame on delay\n0    50\nframe on delay\n1 1 50\n", {}, "line 1 is a header, but line 2"),
+        ("0,True\nframe,on\n1,False\n", {}, "line 1 may be a row, but is above the header"),
+        ('frame,on\n# a,"b\n0,True\n# c"\n1,False\n', {}, "lines 2 to 4 .* quotation mark"),
+        ("sample,frame\n# 1,007\nB,8\n", {}, "line 2 may be a comment or a row"),
     ],
 )
 def test_file_that_is_invalid_or_ambiguous_is_refused_with_the_cause(read_file, content, options, message):
@@ -105,6 +121,16 @@ def test_texts_that_equal_a_key_or_have_a_number_sign_are_stored_whole(read_file
         ("# state,well\n\nlight,A1\ndark,A2\n", {}, "line 1 or line 3 may be the header"),
         ("# state,delay\ndark,NA\nlight,5\n", {}, "line 2 has the value 'NA'"),
         ("# delay\nnan\n0.5\n", {}, "line 2 has the value 'nan'"),
+        ("state\nlight\n#pause\ndark\n", {"text_keys": ["state"]}, "line 3 may be a comment or a row"),
+        ('key,on\n"#1",True\n#2,False\n', {"text_keys": ["key"]}, "line 2 may be a comment or a row"),
+        ("sample\nA\n# 1\nB\n", {}, "line 3 may be a comment or a row"),
+        ("delay,on\n5,True\n# 6,True\n7,False\n", {}, "line 3 may be a comment or a row"),
+        ("delay,on\n5,True\n# 6,True,bad shot\n7,False\n", {}, "line 3 may be a comment or a row"),
+        ("delay,on\n5,True\n,,# pause\n7,False\n", {}, "line 3 is empty"),
+        ("delay,on\n5,1\n# on,delay\n1,7\n", {}, "line 3 has the keys in another order"),
+        ("state,well\nlight,A1\nState,Well\ndark,A2\n", {}, "line 3 equals the header"),
+        ("state,well\nlight,A1\nstate,sample\ndark,B\n", {}, "line 3 .* or other keys"),
+        ("# state,well\n# Run 5\nlight,A1\ndark,A2\n", {}, "line 1 or line 3 may be the header"),
     ],
 )
 def test_line_that_may_or_may_not_be_a_row_is_refused(read_file, content, options, message):
@@ -115,10 +141,10 @@ def test_line_that_may_or_may_not_be_a_row_is_refused(read_file, content, option
 @pytest.mark.parametrize(
     ("content", "options", "expected_values"),
     [
-        ('key,on\n"#1",True\n#2,False\n', {"text_keys": ["key"]}, ["#1", "#2"]),
+        ("key\n5\n# 2 minutes of pause\n7\n", {}, [5, 7]),
         ("key,on\nA,True\n# a note\n#N/A,False\nB,True\n", {}, ["A", None, "B"]),
-        ("key\nK\n# pause\nNa\nNA\n", {}, ["K", "Na", None]),
-        ("# key,on\nkey,on\n# ps,flag\n5,True\n# 6,True\n7,False\n", {}, [5, 7]),
+        ("key\nK\nNa\nNA\n", {}, ["K", "Na", None]),
+        ("# key,on\nkey,on\n# ps,flag\n5,True\n7,False\n", {}, [5, 7]),
         ("# Run 5\nkey\nlight\ndark\n", {"text_keys": ["key"]}, ["light", "dark"]),
         (2 * "\ufeffsep=;\nkey;on\nA;True\n", {}, ["A", "A"]),
     ],
