@@ -268,6 +268,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [release-drops-crashed-senders-repeat](bugs/archive/release-drops-crashed-senders-repeat.md): A release destroyed the repeats of a crashed sender
 - [release-drops-unreported-repeat](bugs/archive/release-drops-unreported-repeat.md): A release destroyed acknowledged repeats of discarded frames
 - [release-stops-ingest](bugs/archive/release-stops-ingest.md): Receivers filled although `archive --release` ran
+- [repacked-results-count-as-declared](bugs/archive/repacked-results-count-as-declared.md): `--keep hits` trusted results of 0.4.1 that 0.4.2 or 0.4.3 had packed
 - [repaired-manifest-counted-as-damaged](bugs/archive/repaired-manifest-counted-as-damaged.md): A manifest that the scrub had written again still counted as damaged
 - [repeats-of-released-frames-dropped](bugs/archive/repeats-of-released-frames-dropped.md): Acknowledged repeats of released or discarded frames were dropped
 - [replaced-moved-archive-lists-no-loss](bugs/archive/replaced-moved-archive-lists-no-loss.md): Replacing an archive that had once been moved listed no frame as lost
@@ -780,10 +781,13 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
 - [mutation-needs-hundreds-of-seeds](bugs/tests/mutation-needs-hundreds-of-seeds.md): Two mutations of the simulation took hundreds of seeds to show
 - [second-reading-of-changed-tests](bugs/tests/second-reading-of-changed-tests.md): A second reading of the changed tests and limits
+- [second-reading-of-later-changes](bugs/tests/second-reading-of-later-changes.md): A second reading of the last changed tests, the limits and three promises
+- [slow-merge-poll-yielded-twice](bugs/tests/slow-merge-poll-yielded-twice.md): Two merge tests took an interim report for the last of its poll
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [stale-commit-missed-its-successor](bugs/tests/stale-commit-missed-its-successor.md): The mutation without a token check survived one run of eleven
 - [stop-between-manifest-and-master](bugs/tests/stop-between-manifest-and-master.md): A test's deletion failed if its first archiver stopped within a job
 - [tests-that-a-pause-failed](bugs/tests/tests-that-a-pause-failed.md): Three tests failed after a pause of a few seconds
+- [thread-reused-the-pid-of-a-reader](bugs/tests/thread-reused-the-pid-of-a-reader.md): A test waited for a gateway's process whose id a thread had taken
 - [tooltip-vanished-before-its-measurement](bugs/tests/tooltip-vanished-before-its-measurement.md): The test of the narrow page found no tooltip
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
 

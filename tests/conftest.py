@@ -2,6 +2,7 @@
 
 import contextlib
 import faulthandler
+import math
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ from _pytest.faulthandler import fault_handler_stderr_fd_key
 
 from wedgeline import connect
 from wedgeline.cluster.local import LocalCluster
+from wedgeline.merging import following
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT, RegistryClient
 from wedgeline.sender.api import Sender
 
@@ -21,6 +23,8 @@ os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
 # A script's background job ignores SIGINT, and so would the programs that the tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+# The tests expect one report for each poll of a merge. A poll that the machine delays would yield several.
+following.BACKLOG_REPORT_INTERVAL = math.inf
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -219,7 +219,6 @@ def test_cluster_archive_and_followed_copy_give_the_same_answers(
     client, archive, start_archiver, tmp_path, monkeypatch, seed
 ):
     monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
     history, order, copy = History(client, random.Random(seed)), random.Random(seed), tmp_path / "copy"
     start_archiver()
     wait_until((archive / MARKER_NAME).exists)

@@ -1,5 +1,4 @@
 import json
-import math
 import uuid
 from unittest.mock import Mock
 
@@ -46,10 +45,7 @@ def commit_crystals(lease, seed):
     lease.commit(encode_stream(create_random_crystals(range(first_frame, first_frame + WEDGE_SIZE), seed)))
 
 
-def test_following_merge_grows_and_ends_with_the_figures_of_a_new_merge(
-    client, create_run, merge, tmp_path, monkeypatch
-):
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", math.inf)  # A slow poll yields twice.
+def test_following_merge_grows_and_ends_with_the_figures_of_a_new_merge(client, create_run, merge, tmp_path):
     (first_run, first_leases), (second_run, second_leases) = create_run(2), create_run(2)
     reports = follow_runs(client, [first_run.name, second_run.name], Merger("P43212"))
     assert next(reports).total.crystal_count == 0
@@ -198,6 +194,15 @@ def test_copy_with_one_frame_in_each_comparison_window_is_refused(client):
             lease.commit(encode_stream(create_random_crystals([lease.wedge_index], seed)))
     with pytest.raises(InvalidRequestError, match="have the same frames"):
         list(follow_runs(client, names, Merger("P43212"), follow=False))
+
+
+def test_slow_poll_reports_before_its_last_result(client, create_run, monkeypatch):
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", -1)
+    run, leases = create_run(2)
+    for seed, lease in enumerate(leases):
+        commit_crystals(lease, seed)
+    crystal_counts = [report.total.crystal_count for report in follow_runs(client, [run.name], Merger("P43212"))]
+    assert (crystal_counts[0], crystal_counts[-1]) == (WEDGE_SIZE, 2 * WEDGE_SIZE)
 
 
 def test_drained_runs_do_not_delay_an_outage_warning(client, create_run, monkeypatch):

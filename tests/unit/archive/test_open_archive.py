@@ -272,7 +272,6 @@ def test_growing_directory_is_marked_and_followed(tmp_path, monkeypatch):
 
 def test_following_merge_takes_a_batch_that_is_copied_after_a_later_one(directory, tmp_path, monkeypatch):
     monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
     write_manifest(directory, is_finished=False)
     find_batch(directory, 0).rename(tmp_path / "batch")
     reports = follow_runs(wedgeline.open_archive(directory.path), ["run"], Merger("P43212"))
@@ -359,7 +358,6 @@ def test_merge_selects_by_labels_and_follows_their_changes(tmp_path, monkeypatch
         return list(statistics.runs), statistics.total.crystal_count
 
     monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
     labels = {"sample": "lyso"}
     first, second = create_run(tmp_path / "a", "a", 1, labels), create_run(tmp_path / "b", "b", 2)
     archive = wedgeline.open_archive(tmp_path)
@@ -392,7 +390,6 @@ def test_merge_refuses_a_reprocessed_run_until_one_is_excluded(tmp_path):
 def test_following_merge_moves_crystals_whose_values_come_later(directory, monkeypatch, max_group_count):
     monkeypatch.setattr("wedgeline.merging.merger.MAX_GROUP_COUNT", max_group_count)
     monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
     write_manifest(directory, is_finished=False)
     archive, keys = wedgeline.open_archive(directory.path), ["laser.on", "delay"]
     reports = follow_runs(archive, ["run"], Merger("P43212"), group_by=keys)
@@ -486,7 +483,6 @@ def test_pending_frames_are_not_lost(tmp_path, is_finished):
 @pytest.mark.parametrize("fields", [{"frame_count": 6, "pending_frames": [(3, 5)]}, {"frame_count": 3}])
 def test_groups_of_a_result_wait_for_its_wedge_file(tmp_path, monkeypatch, fields):
     monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
     add_wedge(directory := create_empty_run(tmp_path / "run", group_by="laser.on"), 0)
     add_result(directory, 1)
     write_manifest(directory, is_finished=False, accepted_wedges=[(0, 0)], **fields)
