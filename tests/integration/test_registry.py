@@ -171,6 +171,22 @@ def test_head_is_read_through_the_log_without_changing_it(cluster):
     call_store(cluster, read_repeatedly)
 
 
+def test_head_that_is_corrupt_in_every_member_is_named_as_the_cause(cluster, registry):
+    async def damage_head(store):
+        request = rpc_pb2.TxnRequest()
+        request.success.add(request_put={"key": HEAD_KEY, "value": b"\x03"})
+        await store._call_members("Txn", request, TIMEOUT, TIMEOUT)
+
+    def is_cause_named():
+        try:
+            registry.call_any(control.GetRun("absent"), 2)
+        except (UnavailableError, RunNotFoundError) as error:
+            return "its database has a corrupt head" in str(error)
+
+    call_store(cluster, damage_head)
+    wait_until(is_cause_named)
+
+
 def test_history_is_compacted_and_a_successor_still_loads(cluster, registry):
     run_id = create_run(registry, 10)
     deleted_id = create_run(registry, 10, name="deleted")

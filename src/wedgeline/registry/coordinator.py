@@ -310,6 +310,7 @@ class Coordinator:
                 status.quota.record_measurement(max(report.used_bytes for report in reports), written_bytes)
             written_bytes = status.quota.written_bytes
             self._core.is_quota_exceeded = self._store.is_quota_exceeded
+            self._core.head_problem = self._store.head_problem
             if self._node.metrics_port is not None:
                 self._metrics = self._collect_metrics()
             await asyncio.sleep(STATUS_INTERVAL)

@@ -148,6 +148,7 @@ class CoordinatorCore:
         self.revision = 0  # This is the etcd revision of this coordinator's last confirmed transaction.
         self.confirmed_batch_count = 0
         self.is_quota_exceeded = False  # The driver sets this flag, which is only displayed.
+        self.head_problem: str | None = None  # The driver sets this text, which is only displayed.
         # This is the highest position that this coordinator has read as a standby or confirmed while active.
         self._seen_position = Position()
         self._detector = election.FailureDetector(node_name)
@@ -376,6 +377,8 @@ class CoordinatorCore:
             detail = f"etcd has exceeded its quota; if that lasts, {QUOTA_HINT}"
         elif self._is_suspended or not self._is_store_reachable:
             detail = "it cannot reach a quorum of etcd"
+            if self.head_problem:
+                detail = f"it gets no usable answer from etcd ({self.head_problem})"
         else:
             detail = self.halt_reason or (self.head.halt_reason if self.head else None) or self.phase.value
             detail += f"; {self._load_error}" if self._load_error else ""

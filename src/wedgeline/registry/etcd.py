@@ -123,6 +123,7 @@ class EtcdStore:
         names = [member.name for member in self._members]
         self._member_index = names.index(preferred_node_name) if preferred_node_name else 0
         self.is_quota_exceeded = False  # This flag says whether etcd refused the last transaction because of its quota.
+        self.head_problem: str | None = None  # This text says why a head was unusable, until a usable one is read.
         self._next_reclaim_time = 0.0
         # This is the highest known generation. A member whose head has a lower one counts as failed.
         self.generation = 0
@@ -269,8 +270,10 @@ class EtcdStore:
                             raise TransactionRefusedError(f"etcd refused a transaction: {error}") from None
                     else:
                         if method_name == "Txn" and (problem := self._describe_unusable_head(response)):
-                            error = f"{self._members[member_index].name}: {problem}"
+                            error = self.head_problem = f"{self._members[member_index].name}: {problem}"
                             continue
+                        if method_name == "Txn":
+                            self.head_problem = None
                         self._member_index = member_index
                         return response
                 self._member_index = (self._member_index + 1) % len(self._members)
