@@ -17,4 +17,4 @@ That is far fewer seeds than before, and a fault that shows once in 20,000 has p
   The oracle allowed for that only if a sender had reported the extent. It now also counts the frames in the stored logs.
 - **500300514, 500300728 (oracle, not changed).** Every copy of a result was corrupted while one holder was cut off or down. Status called the result unreachable. That holder then returned with an inventory that still listed
   its copy: in the first seed by a message from before the corruption, and in the second because it had not read the copy. Status showed the run as complete, with a warning of one copy. The oracle takes a result that was once
-  unreachable for a known loss. The registry trusts a listed copy until its receiver reports otherwise, as it does for any corruption that no read has met. Both seeds still fail.
+  unreachable for a known loss. The registry trusts a listed copy until its receiver reports otherwise, as it does for any corruption that no read has met. Both seeds failed until [the oracle was replaced](../bugs/tests/returned-corrupt-copy-failed-the-oracle.md).

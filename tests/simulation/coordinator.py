@@ -67,6 +67,8 @@ class Coordinator(Process):
             self._connection_ids[endpoint] = connection_id = next(self.scheduler.identifiers)
             self._connections[connection_id] = endpoint
         self.world.record_call(self, self._connection_ids[endpoint], call)
+        if type(request := control.request_decoder.decode(call.request)) is control.SyncReceiver:
+            self.history.finishing.record_inventory(request)
         self._deliver_event(self.core.receive_call, self._connection_ids[endpoint], Role.ADMIN, call)
 
     def close_connection(self, endpoint):

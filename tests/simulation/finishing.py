@@ -2,13 +2,15 @@
 
 1. A derived frame count covers every frame that a sender had accepted and reported before.
 2. While a connected sender holds a frame, that frame is no final gap, and its run is not drained.
-3. A complete run has a declared count, and no lost frame or result. A takeover does not make a known loss unknown.
+3. A complete run has a declared count, and no lost frame or result. A loss that status has listed stays known, also
+   after a takeover, unless a receiver has since listed a copy of it to a coordinator.
 4. A count is declared only if it was given or expected, or if no sender has stopped without a word or a successor.
 5. Only a declared count refuses a frame. It never changes, except that a request can withdraw expected frames.
 6. A grant takes every frame that was saved before its claim, unless a request, a result or a discard excludes it.
 7. In the end, each saved frame is in a result, is excluded for one of those reasons, or is listed as late.
 """
 
+import math
 import re
 from collections import defaultdict
 
@@ -21,6 +23,11 @@ OPERATOR_SEEDS = range(700_000_000, 800_000_000)  # These have a disorderly oper
 CONNECTION_FAULT = re.compile("fault: .*(coordinator|partition|cut|connection|store|power|transaction)")
 
 
+def _list_objects(record_sets):
+    object_sets = (records for records in record_sets if not records.series.holds_frames)
+    return {(*records.series, number) for records in object_sets for number in records.decode_numbers()}
+
+
 class FinishLedger:
     def __init__(self, scheduler, history):
         self._scheduler, self._history = scheduler, history
@@ -30,7 +37,18 @@ class FinishLedger:
         self._saved_extents = defaultdict(int)  # The extents of the durable frames are keyed by frame set id.
         self._requests = defaultdict(list)  # Each `FinishRun` that may have taken effect, by frame set id.
         self._silent_senders = {}  # By frame set id: the senders that had died without a close before any request.
-        self._lost_results = defaultdict(set)  # Contents without a copy that status has listed, by run id.
+        # By run id: each content without a copy, with the send time of the latest status call that has listed it.
+        self._lost_results = defaultdict(dict)
+        self._inventories = {}  # The latest delivered sequence and the listed objects, by stream key.
+        self._listing_times = {}  # By address: the latest delivery of a message whose stream lists that object.
+
+    def record_inventory(self, sync):
+        """Call when a coordinator receives `sync`. No coordinator can know that a copy which it lists is corrupt."""
+        sequence, addresses = self._inventories.get(sync.stream_key, (-1, set()))
+        if sync.sequence > sequence:
+            addresses = addresses - _list_objects(sync.removed) | _list_objects(sync.added)
+            self._inventories[sync.stream_key] = sync.sequence, addresses
+        self._listing_times.update(dict.fromkeys(addresses, self._scheduler.now))
 
     def record_report(self, sender, frame_extent, frame_count):
         """`frame_count` is that of the session, which is None if it was opened before the finish."""
@@ -94,7 +112,8 @@ class FinishLedger:
             for sender, extent in self._sender_extents.items()
             if sender.is_alive and sender.run.frame_set_id == run.frame_set_id
         }
-        return buffered, frozenset(self._lost_results[run.run_id]), self._accepted_extents[run.frame_set_id]
+        lost_results = dict(self._lost_results[run.run_id])
+        return buffered, lost_results, self._accepted_extents[run.frame_set_id], self._scheduler.now
 
     def check_status(self, run, known, status):
         self._check_buffered_frames(run, known, status)
@@ -107,13 +126,18 @@ class FinishLedger:
             assert status.is_frame_count_uncertain, f"finish: the provisional count of {run.name} is shown as certain"
             self._scheduler.coverage["check: provisional count"] += 1
         lost_contents = self._history.copies.list_lost_contents(run.run_id)
-        lost_results = {
-            content
-            for index, pointer in self._history.runs[run.run_id].results.items()
-            if (content := (*pointer.series, pointer.row)) in lost_contents and self._history.is_needed(content)
-            if index in status.lost_result_wedges or content in known.lost_results
-        }
-        self._lost_results[run.run_id] |= lost_results
+        lost_results = set()
+        for index, pointer in self._history.runs[run.run_id].results.items():
+            if (content := (*pointer.series, pointer.row)) not in lost_contents or not self._history.is_needed(content):
+                continue
+            listing_time = self._listing_times.get((*pointer.series, pointer.row[0]), -math.inf)
+            if index in status.lost_result_wedges:
+                lost_results.add(content)
+                self._lost_results[run.run_id][content] = known.send_time
+            elif content in known.lost_results and listing_time < known.lost_results[content]:
+                lost_results.add(content)
+            elif content in known.lost_results:
+                self._scheduler.coverage["check: corrupt copy of a lost result listed"] += 1
         if status.is_complete:
             assert not status.is_frame_count_uncertain, f"complete: the count of {run.name} is uncertain"
             lost_frames = list(get_gap_frames(status.lost_frames) - get_gap_frames(status.excluded_frames))

@@ -75,8 +75,9 @@ class KnownState(NamedTuple):
     excluded: frozenset
     frame_count: int | None
     buffered: dict  # The frames that senders have announced and still hold, by sender.
-    lost_results: frozenset
+    lost_results: dict
     accepted_extent: int
+    send_time: float
 
 
 def collect_numbers(gaps):

@@ -130,6 +130,12 @@ def test_inline_parts_keep_the_promises():
     assert coverage["registry: packed"] and coverage["check: reload"]
 
 
+@pytest.mark.parametrize("seed", [500300514, 500300728])
+def test_loss_is_listed_again_after_a_receiver_has_returned_with_a_corrupt_copy(seed):
+    """The audit at the end of the seed requires that status counts the lost result."""
+    World(seed).run()
+
+
 def test_runs_end_only_on_evidence():
     coverage = Counter()
     for seed in FINISH_SEEDS[:60]:
