@@ -10,9 +10,11 @@ Rules:
   interrupted connection has delivered again. So are the ids between the gateway's predecessor and its first message.
 - Once every connection has passed a hole, its series are lost if it is suspect. Otherwise they were not streamed.
   A suspect hole waits for a lagging connection only for `LAGGING_START_TIMEOUT`. Any other hole waits without a limit.
-- A start message below the position of its connection shows that the detector counts anew.
+- A start message below the position of its connection shows that the detector counts anew. Each other connection can
+  still deliver series of the earlier count, until its id falls too, or the new count has reached its id.
 """
 
+import copy
 import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
@@ -21,6 +23,7 @@ from wedgeline.gateway.tracker import LAGGING_START_TIMEOUT
 
 IdRanges = list[tuple[int, int]]  # Each range has its first and its last id.
 MAX_HOLE_COUNT = 4096  # A hung connection holds fewer series than this. An idle one must not keep every skip.
+PAST_EVERY_ID = 1 << 64  # This is the position of a connection that has gone on to a later count.
 PREDECESSOR = -1  # This stands for the connections of the previous gateway.
 
 
@@ -55,10 +58,12 @@ class MissingSeries:
         # Each of these connections is interrupted until its next message, or until any message after the given time.
         self._interruptions: dict[int, float] = {}
         self._now = 0.0
+        self._earlier_count: MissingSeries | None = None  # This has the ids from before the detector counted anew.
 
     def list_holes(self) -> IdRanges:
         """Return the series that are lost if the gateway ends now, unless they were not streamed."""
-        return [(hole.first_id, hole.last_id) for hole in self._holes]
+        earlier_holes = self._earlier_count.list_holes() if self._earlier_count else []
+        return [*earlier_holes, *((hole.first_id, hole.last_id) for hole in self._holes)]
 
     def select_new_ids(self, series_ids: Iterable[int]) -> set[int]:
         """Return those of `series_ids` that have filled a hole, and forget all other such ids."""
@@ -70,12 +75,16 @@ class MissingSeries:
 
     def close_connection(self, connection: int) -> None:
         """A lagging connection can still show the holes that an interrupted reader has left."""
+        if earlier_count := self._find_earlier_count(connection):
+            earlier_count.close_connection(connection)
         del self._positions[connection]
         if connection in self._interruptions:
             self._interruptions[connection] = self._now + LAGGING_START_TIMEOUT
         self._settle_holes()
 
     def record_interruption(self, connection: int) -> None:
+        if earlier_count := self._find_earlier_count(connection):
+            earlier_count.record_interruption(connection)
         self._interruptions[connection], deadline = math.inf, self._now + LAGGING_START_TIMEOUT
         self._holes = [
             hole._replace(deadline=min(hole.deadline, deadline))
@@ -86,11 +95,15 @@ class MissingSeries:
 
     def record_message(self, connection: int, series_id: int, is_start: bool = False, is_end: bool = False) -> None:
         """Call for each message before the tracker gets it, so that the run of its series can list earlier losses."""
+        if earlier_count := self._find_earlier_count(connection):
+            if series_id >= earlier_count._positions[connection] and series_id > (self.next_id or 0):
+                earlier_count.record_message(connection, series_id, is_start, is_end)
+                return
+            earlier_count._leave_count(connection)
         if series_id < (position := self._positions[connection]):
             if not is_start:
                 return
-            self._on_lost([(hole.first_id, hole.last_id) for hole in self._holes if hole.deadline < math.inf])
-            self._holes, self.next_id, self._positions = [], None, dict.fromkeys(self._positions, 0)
+            self._start_new_count(connection)
         self._has_start |= is_start
         if self.next_id is None:
             self.next_id = self._first_id = series_id + is_end
@@ -108,8 +121,11 @@ class MissingSeries:
         if series_id + is_end != position:
             self._settle_holes()
 
-    def record_arrival(self, series_id: int) -> None:
+    def record_arrival(self, connection: int, series_id: int) -> None:
         """Call when the tracker has accepted a start message or an image."""
+        if earlier_count := self._find_earlier_count(connection):
+            earlier_count.record_arrival(connection, series_id)
+            return
         if series_id < self._first_id and len(self._early_ids) < MAX_HOLE_COUNT:
             self._early_ids.add(series_id)
         for index, (first_id, last_id, deadline) in enumerate(self._holes):
@@ -137,8 +153,29 @@ class MissingSeries:
 
     def expire_timers(self, now: float) -> None:
         self._now = now
+        if self._earlier_count:
+            self._earlier_count.expire_timers(now)
         if any(hole.deadline <= now for hole in self._holes):
             self._settle_holes()
+
+    def _find_earlier_count(self, connection: int) -> "MissingSeries | None":
+        """Return the earlier count if `connection` is still in it."""
+        count = self._earlier_count
+        return count if count and count._positions.get(connection, PAST_EVERY_ID) != PAST_EVERY_ID else None
+
+    def _start_new_count(self, connection: int) -> None:
+        """Only one earlier count is kept, so the suspect holes of the one before that are lost now."""
+        if oldest_count := self._earlier_count:
+            self._on_lost([(hole.first_id, hole.last_id) for hole in oldest_count._holes if hole.deadline < math.inf])
+        self._earlier_count = copy.copy(self)
+        self._earlier_count._earlier_count = None
+        self._holes, self.next_id, self._positions = [], None, dict.fromkeys(self._positions, 0)
+        self._interruptions, self._early_ids = dict(self._interruptions), set()
+        self._earlier_count._leave_count(connection)
+
+    def _leave_count(self, connection: int) -> None:
+        self._positions[connection] = PAST_EVERY_ID
+        self._settle_holes()
 
     def _settle_holes(self) -> None:
         holes, self._holes, lost_ids = self._holes, [], []

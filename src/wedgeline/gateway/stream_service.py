@@ -53,9 +53,11 @@ class Gateway(GatewayService[SeriesTracker]):
             return connection
 
     def remove_source(self, connection: int) -> None:
+        """Even a drained reader loses what was in transit to it. At a stop, the next gateway accounts for that."""
         with self._lock:
-            if not self._remote_sources.pop(connection).is_drained:
-                self._record_interruption(connection, self._advance_clock(), "a reader ended")
+            if self._remote_sources.pop(connection).is_drained and self._is_stopping:
+                return
+            self._record_interruption(connection, self._advance_clock(), "a reader ended")
             self._tracker.close_connection(connection, self._advance_clock())
             self._missing_series.close_connection(connection)
 
@@ -137,20 +139,20 @@ class Gateway(GatewayService[SeriesTracker]):
         for series_id in select_series_ids([key.series_id]):
             self._missing_series.record_message(connection, series_id, is_start, is_end)
 
-    def _record_arrival(self, key: SeriesKey) -> None:
+    def _record_arrival(self, connection: int, key: SeriesKey) -> None:
         for series_id in select_series_ids([key.series_id]):
-            self._missing_series.record_arrival(series_id)
+            self._missing_series.record_arrival(connection, series_id)
 
     def _handle_event(self, connection: int, event: Event, now: float) -> None:
         match event:
             case ImagesReceived():
                 self._record_message(connection, event.key)
                 self._tracker.add_images(connection, event.key, event.batch, now, event.series_date)
-                self._record_arrival(event.key)
+                self._record_arrival(connection, event.key)
             case SeriesStart():
                 self._record_message(connection, event.message.series, is_start=True)
                 self._tracker.add_start(connection, event, now)
-                self._record_arrival(event.message.series)
+                self._record_arrival(connection, event.message.series)
             case EndMessage():
                 self._record_message(connection, event.series, is_end=True)
                 self._tracker.add_end(connection, event.series, now)

@@ -32,7 +32,8 @@ class Scenario:
     has_repeated_ids: bool = False
     date_kind: str = "series"  # What `series_date` is the time of: "series", "image" or "none".
     store_only_labels: str = ""
-    joined_endpoints: str = ""  # Other hosts read them. Their connections are the last ones in `endpoints`.
+    # Other hosts read them. Their connections are the last ones in `endpoints`. Host "A" shares the endpoint "a".
+    joined_endpoints: str = ""
 
     def encode_message(self, label, kind):
         fields = {"series_id": 1, "series_unique_id": "same" if self.has_repeated_ids else label}
@@ -153,15 +154,14 @@ class Simulation:
     def _join_host(self, name):
         for index, other_name in enumerate(self._scenario.endpoints):
             if other_name == name and index not in self._connections:
-                self._connections[index] = self._gateway._tracker.open_connection(f"tcp://{name}:1")
+                self._connections[index] = self._gateway._tracker.open_connection(f"tcp://{name.lower()}:1")
                 self._gateway._missing_series.open_connection(self._connections[index])
 
     def _end_host(self, name, is_killed):
         for index in [index for index in self._connections if self._scenario.endpoints[index] == name]:
-            if is_killed:
-                self._gateway._tracker.record_interruption(self._connections[index])
-            self._gateway._missing_series.close_connection(self._connections[index])
-            self._gateway._tracker.close_connection(self._connections.pop(index), self._now)
+            connection = self._connections.pop(index)
+            self._gateway._remote_sources[connection] = SimpleNamespace(is_drained=not is_killed)
+            self._gateway.remove_source(connection)
 
     def _finish_abandoned_runs(self):
         for run in self._gateway._finisher._list_open_runs():
@@ -188,6 +188,8 @@ class Simulation:
         elif step == "stop":
             self._stop_gateway()
             self._restart_gateway()
+        elif step == "sigterm":  # The readers are drained and end before the `stop` that follows.
+            gateway.stop()
         elif step == "kill":
             outcome.killed |= outcome.delivered - list_stored_messages(outcome.runs)
             self._restart_gateway()

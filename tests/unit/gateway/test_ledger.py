@@ -38,7 +38,7 @@ def apply_events(ledger, events):
         else:
             missing_series.record_message(int(connection), number, kind == "s", kind == "e")
             if kind != "e":
-                missing_series.record_arrival(number)
+                missing_series.record_arrival(int(connection), number)
     return ledger.take_lost_ids()
 
 
@@ -81,6 +81,22 @@ def test_only_a_skip_across_an_interruption_or_a_restart_is_lost(events, expecte
     ],
 )
 def test_series_is_lost_once_no_connection_can_hold_it(events, expected_ids):
+    assert apply_events(create_ledger(2), events) == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("events", "expected_ids"),
+    [
+        ("0:s49 1:i49 0:s50 0:! 0:s1 0:! 1:i50 1:! 1:i1 t", []),
+        ("0:s49 1:i49 0:! 0:s52 0:s1 1:s50 1:s51 1:i1", []),
+        ("0:s49 1:i49 0:! 0:s52 0:s1 1:s50 1:i1", [(51, 51)]),
+        ("0:s49 1:i49 0:! 0:s52 0:s1 t", [(50, 51)]),
+        ("0:s49 1:i49 0:s52 0:s1 1:s50 1:! 1:x", [(51, 51)]),
+        ("0:s49 1:i49 0:s1 1:i50 0:! 0:s4 1:s2 1:i4", [(3, 3)]),
+        ("0:s9 0:s1 1:i1 0:! 1:s2 0:s4 1:i4", [(3, 3)]),
+    ],
+)
+def test_lagging_connection_stays_in_the_earlier_count_when_the_detector_counts_anew(events, expected_ids):
     assert apply_events(create_ledger(2), events) == expected_ids
 
 

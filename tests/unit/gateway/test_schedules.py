@@ -106,6 +106,12 @@ def test_series_that_repeats_a_unique_id_after_its_lost_start_joins_no_unflagged
     assert "As A0 B1 of 2" not in describe_runs(schedule, 2, has_repeated_ids=True, date_kind="none")
 
 
+@pytest.mark.parametrize(("ending", "count"), [("leave=A", 4), ("crash=A", 4), ("sigterm leave=A stop", "?")])
+def test_last_images_in_transit_to_a_reader_that_ends_are_not_declared_absent(ending, count):
+    schedule = f"0:As 1:A0 0:A1 1:?A2 1:?A3 0:Ae wait=3 {ending}"
+    assert describe_runs(schedule, 4, "aA", joined_endpoints="A") == [f"As A0 A1 of {count}"]
+
+
 MISSED_START = "0:?Bs 0:?B0 0:?B1 0:?B2 0:B3 0:B4 0:B5 0:Be"
 
 
