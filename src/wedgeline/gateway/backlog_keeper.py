@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.errors import RegistryResetError, WedgelineError
-from wedgeline.gateway.earlier_runs import RunIndex
+from wedgeline.gateway.earlier_runs import RunIndex, get_original_run_id
 from wedgeline.gateway.hand_over import StatusRecord
 from wedgeline.gateway.ledger import merge_ranges, select_series_ids
 from wedgeline.gateway.runs import is_declared
@@ -71,12 +71,14 @@ class BacklogKeeper(threading.Thread):
             return self._changed.wait_for(is_recorded, timeout)
 
     def has_connected_peer(self, timeout: float) -> bool:
-        """Return whether another gateway of these endpoints is connected. After `timeout`, the last answer counts."""
+        """Return whether the registry confirms within `timeout` that another gateway of these endpoints is connected.
+
+        An earlier answer does not count, because that gateway may have ended since.
+        """
         with self._changed:
             self._is_refresh_requested = True
             self._changed.notify_all()
-            self._changed.wait_for(lambda: not self._is_refresh_requested, timeout)
-        return self._awaits_predecessor
+            return self._changed.wait_for(lambda: not self._is_refresh_requested, timeout) and self._awaits_predecessor
 
     def start(self) -> None:
         self._index.is_backlog_loaded.clear()
@@ -140,7 +142,7 @@ class BacklogKeeper(threading.Thread):
             self._index.is_backlog_loaded.set()
 
     def _load_predecessor(self, backlogs: list[control.GatewayBacklog], runs: list[Run]) -> None:
-        self._earlier_run_id = max((run.info.run_id for run in runs), default=0)
+        self._earlier_run_id = max(map(get_original_run_id, runs), default=0)
         name = next((backlog.next_run_name for backlog in reversed(backlogs) if backlog.next_run_name), None)
         if name and all(run.metadata.get(REQUESTED_NAME_KEY) != name for run in runs):
             self._earlier_settings.status = NextRunStatus(name)
@@ -148,10 +150,10 @@ class BacklogKeeper(threading.Thread):
 
     def _adopt_backlog(self, entry: control.EarlierBacklog, runs: list[Run]) -> int | None:
         """Return the number that follows the latest series of that predecessor."""
-        later_runs = [run for run in runs if run.info.run_id > entry.backlog.earlier_run_id]
+        later_runs = [run for run in runs if get_original_run_id(run) > entry.backlog.earlier_run_id]
         saved_ids = _list_series_ids(later_runs)
         # The record can be late. This gateway's own runs are no evidence of where its predecessor has ended.
-        later_runs = [run for run in later_runs if run.info.run_id < self._ledger.lowest_run_id]
+        later_runs = [run for run in later_runs if get_original_run_id(run) < self._ledger.lowest_run_id]
         if self._settings.protocol == "sls":
             sls_runs = [run for run in later_runs if run.metadata["source"] == "sls"][-2:]
             numbers = [_find_next_frame_number(run) for run in sls_runs if UNCONVERTED_PART_KEY not in run.metadata]

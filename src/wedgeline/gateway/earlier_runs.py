@@ -45,7 +45,15 @@ def list_gateway_runs(client: Client) -> list[Run]:
     for run in client.list_runs(NO_TIMEOUT):
         if run.metadata.get("source") in GATEWAY_SOURCES and IMPORTED_KEY not in run.metadata:
             originals.setdefault(str(run.metadata.get("origin_id", run.info.frame_set_id)), run)
-    return list(originals.values())
+    return sorted(originals.values(), key=get_original_run_id)
+
+
+def get_original_run_id(run: Run) -> int:
+    """Return the id by which the series of `run` is ordered among the runs of gateways.
+
+    A run that stands for a deleted original is newer than its series. The id of its frame set follows the original's.
+    """
+    return min(run.info.run_id, run.info.frame_set_id)
 
 
 def wait_for_earlier_runs(client: Client) -> None:

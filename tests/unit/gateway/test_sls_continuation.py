@@ -20,7 +20,7 @@ def create_run(run_id, first_frame_number, is_finished=False, **metadata):
     counts = {"saved_frame_count": 10, "missing_frame_count": 0, "gaps": []}
     status = SimpleNamespace(is_finished=is_finished, is_frame_count_provisional=False, pause_reason=None, **counts)
     metadata |= {"source": "sls", "endpoints": ENDPOINTS, "series_id": first_frame_number}
-    info = SimpleNamespace(run_id=run_id, expected_frame_count=None)
+    info = SimpleNamespace(run_id=run_id, frame_set_id=run_id + 1, expected_frame_count=None)
     return SimpleNamespace(info=info, metadata=metadata, get_status=lambda *_: status, read_frame=lambda *_: None)
 
 

@@ -32,6 +32,7 @@ from wedgeline.formats.continuation import SIDE_SOURCE
 from wedgeline.gateway.earlier_runs import (
     EarlierRun,
     describe_earlier_run,
+    get_original_run_id,
     get_saved_ids,
     list_gateway_runs,
     read_frame_metadata,
@@ -182,7 +183,7 @@ class EarlierRunLookup(threading.Thread):
         for run in runs:
             status, metadata, is_late = run.get_status(None, NO_TIMEOUT), run.metadata, self.is_late
             if run is runs[0] and not is_late:
-                self.earlier_run_id = run.info.run_id
+                self.earlier_run_id = get_original_run_id(run)
             if is_declared(status):
                 if FIRST_RECEIVED_ID_KEY in metadata:  # The gateway that has its first frames may still be running.
                     continue
