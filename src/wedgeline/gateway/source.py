@@ -10,6 +10,9 @@ has restarted answers one with a reset, and the gateway then reconnects. See jou
 A *probe* shows that the detector has nothing queued for a connection. A PONG follows all that is in the TCP buffers,
 and the detector's socket holds further messages only while those are full. So a PONG is proof if no message has arrived
 since its PING. A refused connection is proof too, because there is then no socket that could hold a message.
+
+A peer that knows no PING can give no proof. Its probe ends after a silence in which an outage of the link would have
+shown, and after the retransmission that TCP may still owe from an earlier outage.
 """
 
 import contextlib
@@ -39,6 +42,7 @@ GREETING_TIMEOUT = 30.0
 KEEPALIVE_INTERVAL = 1
 MAX_USER_TIMEOUT_MS = 2**31 - 1  # This is 24 days. The timeout overrides `TCP_KEEPCNT`, whose maximum is 127 probes.
 LINK_DOWN_SECONDS = 3 * KEEPALIVE_INTERVAL
+MAX_RETRANSMISSION_DELAY = 120.0  # TCP doubles its delay during an outage, and Linux limits it to this.
 CATCH_UP_FACTOR = 10  # A cluster at 90% load needs 9 times the duration of an outage to save its backlog.
 SPACE_POLL_INTERVAL = 0.002
 DRAIN_TIMEOUT = 1.0  # `drain_sources` reads messages that keep arriving for at most this many seconds.
@@ -87,6 +91,9 @@ class Source(threading.Thread):
         self._ping: tuple[socket.socket, int] | None = None  # This connection owes a PONG for this probe.
         self._is_quiet = False  # No message has arrived since the latest PING.
         self._supports_ping = False
+        self._retransmission_deadline = 0.0
+        # A peer without PING has been silent since this time, for this probe number and this `read_count`.
+        self._silence_time, self._silence_key = 0.0, (0, 0)
         self._address = parse_endpoint(endpoint)
         self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
         self._on_disconnect, self._pattern = on_disconnect, pattern
@@ -126,6 +133,7 @@ class Source(threading.Thread):
         was_link_down, self.is_link_down = self.is_link_down, idle_seconds > LINK_DOWN_SECONDS
         if self.is_link_down:
             self._catch_up_deadline = max(self._catch_up_deadline, time.monotonic() + CATCH_UP_FACTOR * idle_seconds)
+            self._retransmission_deadline = time.monotonic() + min(idle_seconds, MAX_RETRANSMISSION_DELAY)
         if self.is_link_down and not was_link_down:
             message = "the detector does not answer; the connection stays open for the images that it has queued"
             self._log_event(logging.WARNING, "link_down", message)
@@ -133,12 +141,16 @@ class Source(threading.Thread):
             self._log_event(logging.INFO, "link_up", "the detector answers again")
 
     def probe_queue(self, number: int) -> None:
-        """Repeat the call until `confirmed_probe_number` is `number`. A peer that knows no PING is trusted."""
+        """Repeat the call until `confirmed_probe_number` is `number`."""
         self._probe_number, connection, ping = number, self._socket, self._ping
         if number <= self.confirmed_probe_number or not self.is_connected or connection is None:
             return
         if not self._supports_ping:
-            self.confirmed_probe_number = number
+            now, key = time.monotonic(), (number, self.read_count)
+            if key != self._silence_key or not self.is_idle or now < self._retransmission_deadline:
+                self._silence_time, self._silence_key = now, key
+            elif now - self._silence_time > LINK_DOWN_SECONDS + KEEPALIVE_INTERVAL:
+                self.confirmed_probe_number = number
         elif self.is_idle and (ping is None or ping[0] is not connection):
             self._is_quiet, self._ping = True, (connection, number)
             _send_without_waiting(connection, zmtp.PING)

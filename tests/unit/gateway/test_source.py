@@ -4,6 +4,8 @@ import contextlib
 import random
 import socket
 import struct
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import zmq
@@ -144,13 +146,50 @@ def test_libzmq_accepts_the_replies_to_its_heartbeats():
         assert wait_until(lambda: messages) == [b"image"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ZMTP 3.0 has no PING, so its queue is taken for empty")
-def test_queue_of_a_peer_without_ping_is_not_taken_for_empty():
-    with bind_scripted_peer() as (server, reader, *_), server.accept()[0] as connection:
-        connection.sendall(PUSH_HANDSHAKE.replace(b"\x03\x01NULL", b"\x03\x00NULL"))
-        wait_until(lambda: reader.is_connected)
-        reader.probe_queue(1)
-        assert reader.confirmed_probe_number == 0
+class PeerWithoutPing:
+    """A connected source that has no thread, on a virtual clock."""
+
+    def __init__(self, monkeypatch):
+        self.now, self.source = 1000.0, source.Source("tcp://127.0.0.1:1", FramePool(), None, None, None)
+        monkeypatch.setattr(source, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.source.is_connected, self.source._socket = True, Mock()
+        self._answer_time = self.now
+
+    def probe_queue(self, seconds, is_link_up=True):
+        """Return whether the probe is confirmed after `seconds`."""
+        for _ in range(2 * seconds):
+            self.now += 0.5
+            self._answer_time = self.now if is_link_up else self._answer_time
+            idle_ms = round(1000 * (self.now - self._answer_time))
+            self.source._socket.getsockopt.return_value = struct.pack("52xII", idle_ms, idle_ms)
+            self.source.check_link()
+            self.source.probe_queue(1)
+        return self.source.confirmed_probe_number == 1
+
+
+def test_probe_of_a_peer_without_ping_outlasts_an_outage_and_its_retransmission(monkeypatch):
+    peer = PeerWithoutPing(monkeypatch)
+    assert not peer.probe_queue(20, is_link_up=False)
+    assert not peer.probe_queue(20)
+    assert peer.probe_queue(5)
+    peer.source._socket.send.assert_not_called()
+
+
+def test_probe_of_a_peer_without_ping_lasts_while_its_messages_arrive(monkeypatch):
+    peer = PeerWithoutPing(monkeypatch)
+    for _ in range(10):
+        peer.source.read_count += 1
+        assert not peer.probe_queue(3)
+    peer.source.is_idle = False
+    assert not peer.probe_queue(10)
+    peer.source.is_idle = True
+    assert peer.probe_queue(5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ZMTP 3.0 has no PING, so a silent peer is trusted")
+def test_queue_of_a_peer_without_ping_is_not_taken_for_empty(monkeypatch):
+    """A proxy that holds the series answers the keepalive probes too."""
+    assert not PeerWithoutPing(monkeypatch).probe_queue(10)
 
 
 def test_ping_is_answered_with_its_context():
