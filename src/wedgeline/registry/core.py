@@ -563,7 +563,8 @@ class CoordinatorCore:
         self._digest.apply_writes(page.values)
         try:
             if load.error is None:
-                machine.restore_page(load.record_types[0], page.values, is_retry=self._load_error is not None)
+                is_retry = self._load_error is not None
+                machine.restore_page(load.record_types[0], page.values, is_retry, is_last_page=next_request is None)
         except Exception as error:
             load.error = error
         if next_request:

@@ -272,13 +272,15 @@ class StateMachine:
 
     # Loading
 
-    def restore_page(self, record_type: type[schema.Record], values: dict[bytes, bytes], is_retry: bool) -> None:
+    def restore_page(
+        self, record_type: type[schema.Record], values: dict[bytes, bytes], is_retry: bool, is_last_page: bool = True
+    ) -> None:
         """Pages arrive in `registry_state.LOAD_ORDER`, and in key order within a type. `iter_restore_steps` follows.
 
         With `is_retry`, each record is completed by itself. That is slower, but shows which one an exception is due to.
         """
         damaged_records = self.state.damaged_records
-        for key, value in self.mirrors.repair_page(record_type, values).items():
+        for key, value in self.mirrors.repair_page(record_type, values, is_last_page).items():
             if damaged_records.errors and damaged_records.is_skipped(key, record_type):
                 continue
             try:
@@ -372,8 +374,11 @@ class StateMachine:
 
     def _rewrite_mirrored_records(self) -> None:
         state = self.state
-        for key in self.mirrors.intact_values:
-            logger.warning("a damaged record is restored from its other copy", extra={"key": key.decode()})
+        for key, value in self.mirrors.intact_values.items():
+            fields = {"key": key.decode(errors="replace")}
+            logger.warning("a damaged record is restored from its other copy", extra=fields)
+            if value is None:
+                state.batches.delete_key(key)
         state.put_membership_record()
         for archive in state.copies.archives.values():
             state.batches.put_record(archive)

@@ -385,6 +385,20 @@ def test_rest_of_an_acquisition_is_compared_with_each_run_that_has_its_numbers(h
     assert list_pause_reasons(harness)["rest"] == DUPLICATE_REASON.format("first")
 
 
+@pytest.mark.parametrize("names", [("first", "rest"), ("rest", "first")])
+def test_rest_that_has_its_first_part_pauses_no_later_point_after_a_takeover(harness, names):
+    next_metadata = ACQUISITION_METADATA | {"first_piece_checksums": ["b0", "b1"]}
+    parts = {"first": (range(7), ACQUISITION_METADATA), "rest": ([7, 8], REST_METADATA)}
+    for name in names:
+        gateway = ModelGateway(harness)
+        gateway.client.call(gateway.store_series(name, parts[name][0], metadata=parts[name][1]))
+    harness.restart_coordinator()
+    gateway = ModelGateway(harness)
+    gateway.client.call(gateway.store_series("next", range(9), metadata=next_metadata))
+    gateway.client.report_frames(gateway.grant.session_id, range(9))
+    assert list_pause_reasons(harness) == {}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that the first run was over by then")
 def test_rest_of_another_point_is_no_duplicate_after_a_late_lookup(harness):
     for name, numbers, metadata in (

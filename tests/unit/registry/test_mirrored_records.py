@@ -64,6 +64,20 @@ def test_damaged_copy_is_restored_from_the_other(harness, record_type, damage, i
     assert harness.error_count == 0
 
 
+@pytest.mark.parametrize("record_type", RECORD_TYPES)
+@pytest.mark.parametrize("byte_index", [0, -2, -1], ids=["outside every prefix", "kind or id", "last byte"])
+def test_copy_with_a_damaged_key_is_restored_from_the_other(harness, record_type, byte_index):
+    expected_state, key = get_shared_state(get_state(harness)), find_key(harness, record_type)
+    damaged_key = bytearray(key)
+    damaged_key[byte_index] ^= 0x80
+    harness.store.values[bytes(damaged_key)] = harness.store.values.pop(key)
+    reload_registry(harness)
+    assert get_shared_state(get_state(harness)) == expected_state
+    assert find_key(harness, record_type) == key
+    assert describe_corruption(harness.store.values) is None
+    assert harness.error_count == 0
+
+
 def test_digest_stays_right_while_another_record_is_damaged(harness):
     values, run_key = harness.store.values, find_key(harness, schema.RunRecord)
     intact_value, values[run_key] = values[run_key], b"\x03"

@@ -56,10 +56,11 @@ class _Entry:
     first_frame: int
     parameters_hash: int
     first_checksums: tuple[str | None, ...]
+    earlier_run_id: int
     has_first_part: bool = False  # Another run has been found to have the frames before `first_frame`.
 
     def may_share_acquisition(self, new: "_Entry") -> bool:
-        if self.gateway_id == new.gateway_id:
+        if self.gateway_id == new.gateway_id or self.run_id <= new.earlier_run_id:
             return False
         if self.first_frame or new.first_frame:
             return bool(new.first_frame) or not self.has_first_part
@@ -81,18 +82,13 @@ class RecentAcquisitions:
         if (metadata := _decode_metadata(run)) is None:
             return None
         if not self._is_loaded:
-            self._is_loaded = True
-            for run_id in sorted(heapq.nlargest(MAX_ENTRY_COUNT, runs.keys() - {run.run_id})):
-                if other_metadata := _decode_metadata(runs[run_id]):
-                    self._add_entry(run_id, other_metadata)
+            self._load_entries(runs.keys() - {run.run_id})
         new, keys = self._add_entry(run.run_id, metadata)
-        # A higher id than the run's own can be from before a reset of the registry.
-        earlier_run_id = metadata.earlier_run_id if metadata.earlier_run_id < run.run_id else 0
         entries = {
             entry.run_id: entry
             for key in keys
             for entry in itertools.islice(reversed(self._entries[key]), 1, MAX_REPEAT_COUNT + 1)
-            if entry.run_id > earlier_run_id and entry.run_id in runs and entry.may_share_acquisition(new)
+            if entry.run_id in runs and entry.may_share_acquisition(new)
         }
         pairs = {run_id: sorted((each, new), key=lambda entry: entry.first_frame) for run_id, each in entries.items()}
         for first, second in pairs.values():
@@ -103,6 +99,21 @@ class RecentAcquisitions:
         for run_id in heapq.nlargest(MAX_CONTINUED_RUN_COUNT, pairs):
             self._record_continuation(*pairs[run_id])
         return None
+
+    def _load_entries(self, run_ids: set[int]) -> None:
+        """Repeat only the comparisons that set `has_first_part`, because the pauses and continuations are stored."""
+        self._is_loaded = True
+        for run_id in sorted(heapq.nlargest(MAX_ENTRY_COUNT, run_ids)):
+            if metadata := _decode_metadata(self._state.runs[run_id]):
+                self._add_entry(run_id, metadata)
+        for entries in map(list, self._entries.values()):
+            for index, rest in enumerate(entries):
+                if rest.first_frame and not rest.has_first_part:
+                    earlier = entries[max(index - MAX_REPEAT_COUNT, 0) : index]
+                    later = entries[index + 1 : index + 1 + MAX_REPEAT_COUNT]
+                    rest.has_first_part = any(
+                        not other.first_frame and other.may_share_acquisition(rest) for other in earlier
+                    ) or any(not other.first_frame and rest.may_share_acquisition(other) for other in later)
 
     def _have_common_frame(self, first: _Entry, second: _Entry) -> bool:
         saved = self._state.runs[first.run_id].frame_set.saved
@@ -120,7 +131,10 @@ class RecentAcquisitions:
     def _add_entry(self, run_id: int, metadata: _Metadata) -> tuple[_Entry, list[Hashable]]:
         """Return the new entry and its keys."""
         parameters_hash, checksums = hash(bytes(metadata.user_data)), metadata.first_piece_checksums
-        entry = _Entry(run_id, metadata.gateway_id, metadata.first_received_image_id, parameters_hash, checksums)
+        # A higher id than the run's own can be from before a reset of the registry.
+        earlier_run_id = metadata.earlier_run_id if metadata.earlier_run_id < run_id else 0
+        first_frame = metadata.first_received_image_id
+        entry = _Entry(run_id, metadata.gateway_id, first_frame, parameters_hash, checksums, earlier_run_id)
         keys: list[Hashable] = [(metadata.endpoints, metadata.series_id, each) for each in (None, parameters_hash)]
         for key in keys:
             self._entries.setdefault(key, deque()).append(entry)
