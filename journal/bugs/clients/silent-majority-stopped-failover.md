@@ -7,9 +7,10 @@
 **Fix.** The answer to a batch that started later shows that the silence is not general. A pause that has not ended therefore counts for at most the time since the latest start of an answered copy, or 0.29 s if that is more.
 The timeout is then 0.875 s. In 40 further trials the longest wait was 1.2 s, and the resends of the model did not change. Using the time of the last answer instead was rejected by reading: in a general overload, the first answer would time all other receivers out.
 
-**What remains.** The failover needs a batch that reaches a healthy receiver, so a sender without new frames waits for TCP's timeout of 10 s.
-
 **Test.** `test_silent_majority_is_given_up_once_a_later_batch_is_answered`.
 
-**Open.** A further independent tester (a model) sent a burst of six frames and no later one. With four of six receivers silent, it waited for the whole fault of 8 s in 12 of 16 trials.
-No fix has been tried. `test_silent_majority_is_given_up_without_a_later_batch` is expected to fail.
+**Without a later batch.** A further independent tester (a model) sent a burst of six frames and no later one. With four of six receivers silent, it waited for the whole fault of 8 s in 12 of 16 trials.
+If nothing has started or been answered for 2.6 s, and two failure domains are idle, the oldest route now times out as if the silence were not general, and its batches go to the idle receivers. Their answers are the later batch that the rule above needs.
+A stream never meets that condition while any receiver answers. A general pause of over 2.6 s resends one receiver's batches each 2.6 s, while receivers are idle.
+The first version waited only 0.875 s, which broke the test of a slow first batch, and kept the preference list, so that it resent to other silent receivers.
+`test_silent_majority_is_given_up_without_a_later_batch` and `test_general_silence_resends_only_the_batches_of_one_receiver_to_idle_ones` show it.

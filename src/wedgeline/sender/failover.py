@@ -24,6 +24,8 @@ Rules:
   disk, so it waits apart for `OVERSIZE_RETRY_DELAY`, and smaller batches are sent meanwhile.
 - Every timeout is relative to the other receivers, so general overload ends in backpressure. The answer to a batch
   that started later shows that a silence is not general, even if most receivers share it.
+- If nothing has started or been answered for 2.6 s, and two failure domains are idle, the oldest route times out as if
+  the silence were not general. Its batches go to the idle receivers, whose answers then limit the other timeouts.
 
 See journal/decisions/sender-flow-control.md and journal/decisions/spurious-failovers.md.
 """
@@ -195,6 +197,7 @@ class FailoverPolicy:
         self._tick_time: float | None = None
         self._median_latency = 0.0
         self._answered_start_time = 0.0  # The latest start of an attempt that has succeeded.
+        self._activity_time = 0.0  # An attempt has last started, or a receiver has last answered, at this time.
         self.resent_bytes_by_cause: Counter[ResendCause] = Counter()
 
     @property
@@ -308,10 +311,9 @@ class FailoverPolicy:
         pauses: dict[_Peer, float] = {}
         latencies: dict[_Peer, float] = {}
         # A pause that has not ended counts at most as this. The first value gives the longest timeout of a hang.
-        pause_limit = max(
-            self._settings.minimum_stall_timeout * MAX_MINIMUM_TIMEOUT_FACTOR / self._settings.pause_factor,
-            now - self._answered_start_time,
-        )
+        hang_timeout = self._settings.minimum_stall_timeout * MAX_MINIMUM_TIMEOUT_FACTOR
+        hang_pause = hang_timeout / self._settings.pause_factor
+        pause_limit = max(hang_pause, now - self._answered_start_time)
         for peer in self._peers.values():
             peer.longest_pause *= decay
             # Only direct attempts count: a late forwarded copy may be the fault of its primary.
@@ -324,7 +326,13 @@ class FailoverPolicy:
         self._median_latency = median_latency.get_value()
         # There is a route for each pair of receivers, so only those that hold state are kept.
         self._routes = {key: route for key, route in self._routes.items() if route.attempts or not route.is_usable(now)}
-        self._stall_late_routes(median_pause, median_latency, free_buffer_bytes, now)
+        timers = {
+            route: self._find_expired_timer(route, median_pause, median_latency, now) for route in self._routes.values()
+        }
+        if now - self._activity_time > MAX_COMMON_TIMEOUT_FACTOR * hang_timeout:
+            limited_pauses = {peer: max(peer.longest_pause, min(pause, hang_pause)) for peer, pause in pauses.items()}
+            timers |= self._try_idle_receivers(_Median(limited_pauses), median_latency, now)
+        self._stall_late_routes(timers, free_buffer_bytes, now)
 
     def retry_batches(self, now: float) -> None:
         while self._delayed and self._delayed[batch := next(iter(self._delayed))] <= now:
@@ -375,16 +383,28 @@ class FailoverPolicy:
         peer, stall = route.target, route.stall
         peer.longest_pause = max(peer.longest_pause, peer.get_pause(now), stall.pause if stall else 0.0)
         peer.progress_time, peer.has_answered_since_stall = now, True
+        self._activity_time = now
         if stall and now < stall.spurious_deadline:
             stall.is_spurious = True
             self._charge_budget(stall)
 
-    def _stall_late_routes(
-        self, median_pause: _Median, median_latency: _Median, free_buffer_bytes: float, now: float
-    ) -> None:
+    def _try_idle_receivers(self, median_pause: _Median, median_latency: _Median, now: float) -> dict[_Route, _Timer]:
+        """Return the expired timer of the oldest direct route, and make its receiver's batches prefer idle ones."""
+        routes = {route.via: route for route in self._routes.values() if route.via is route.target and route.attempts}
+        idle = [peer.info for peer in self._peers.values() if peer not in routes and not self._get_problem(peer, now)]
+        if not routes or len({info.failure_domain for info in idle}) < COPY_COUNT:
+            return {}
+        route = max(routes.values(), key=lambda route: route.get_age(now))
+        if (timer := self._find_expired_timer(route, median_pause, median_latency, now)) is None:
+            return {}
+        for batch in self._batches.values():
+            if any(attempt.route.target is route.target for attempt in batch.attempts):
+                batch.preference_list = [info for info in batch.preference_list if info in idle] + idle
+        return {route: timer}
+
+    def _stall_late_routes(self, all_timers: dict[_Route, _Timer | None], free_buffer_bytes: float, now: float) -> None:
         timers: dict[_Route, _Timer] = {}
-        for route in self._routes.values():
-            timer = self._find_expired_timer(route, median_pause, median_latency, now)
+        for route, timer in all_timers.items():
             route.is_overdue = timer is not None
             if timer:
                 timers[route] = timer
@@ -525,7 +545,7 @@ class FailoverPolicy:
         route.attempts[batch.batch_id] = attempt = _Attempt(batch, route, start_time)
         route.target.outstanding_cost += batch.cost
         if start_time is not None:
-            route.target.start_times[attempt] = start_time
+            route.target.start_times[attempt] = self._activity_time = start_time
             self._link.add_bytes(batch.cost, start_time)
         batch.attempts.append(attempt)
         batch.tried_names.add(route.target.info.name)

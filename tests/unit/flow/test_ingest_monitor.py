@@ -101,3 +101,9 @@ def test_repair_stops_yielding_to_the_rising_delay_of_a_backlog():
         monitor.end_interval(index * INTERVAL)
         open_count += monitor.repair_pressure <= 1
     assert open_count > 500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A receiver takes its own delay for that of the sender")
+def test_receiver_on_a_slow_link_serves_reads_while_the_buffer_of_the_sender_is_nearly_empty():
+    """The sender keeps that link full. Each suspension lets the receiver take more frames than it can serve."""
+    assert not any(Sender().report_delays([0.5, 0.9] * 50, occupancy=0.15))

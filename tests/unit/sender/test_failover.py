@@ -573,9 +573,24 @@ def test_silent_majority_is_given_up_once_a_later_batch_is_answered():
     assert copies == {(batch_id, name) for batch_id in range(4) for name in "ef"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No batch shows that the idle receivers would answer")
-def test_silent_majority_is_given_up_without_a_later_batch():
+def submit_to_silent_majority():
     driver = Driver("abcdef")
     for batch_id, names in enumerate(("ab", "bc", "cd", "da")):
         driver.submit_batch(batch_id, names)
-    assert {name for send in driver.advance_time(5) for name in send[1:]} & set("ef")
+    assert driver.advance_time(2.6) == []
+    return driver
+
+
+def test_silent_majority_is_given_up_without_a_later_batch():
+    driver, acknowledged_ids = submit_to_silent_majority(), []
+    for _ in range(round(0.3 / TICK_INTERVAL)):
+        for batch_id, via, forward_to in driver.advance_time(TICK_INTERVAL):
+            for name in filter({"e", "f"}.__contains__, (via, forward_to) if via in "ef" else ()):
+                acknowledged_ids += [action.batch_id for action in driver.report_copy(batch_id, name, via=via)]
+    assert sorted(acknowledged_ids) == [0, 1, 2, 3]
+
+
+def test_general_silence_resends_only_the_batches_of_one_receiver_to_idle_ones():
+    driver = submit_to_silent_majority()
+    assert {send.batch_id for send in driver.advance_time(0.1)} == {0, 3}  # These have a copy on receiver a.
+    assert driver.advance_time(2.5) == []
