@@ -47,3 +47,9 @@ A limit needs a fact that cannot be known, and an outcome that is refused or mar
 | A repeated `series_unique_id` whose start message is lost | **A known issue**, because the run is silently mixed. A pause would cover only the runs without a constant date that continue after an interruption, not every healthy run. It was not added, because it would stop the processing of each such run of a detector that keeps the protocol |
 | That the only connection lost a message, before a kill during an outage | No row of its own. It changes an outcome only after the previous case. Without a unique id, the gateway pauses the run before it sends a further image |
 | A series in transit, without PING or inside the detector | **A known issue**, because the next point's `wait` succeeds. To distrust such a peer would discard the next settings, whose own series is then in doubt, and so on for the whole scan. To send it a PING regardless risks a closed connection, which loses images |
+
+## A warning after every lost connection
+
+A second reader objected that a wholly lost series is marked only in part: if no series follows, or none with a known id came before, only the log shows the lost connection. A warning in status until the next series was considered, and not built.
+A detector that is switched off after a healthy series ends its connection in the same way as one that drops a queued series, and so does every simulator, so the warning would follow the last run of each healthy shift.
+Settings that await their series do show the loss, because `wait` fails. One silent case of this kind was a bug, [a reader's orderly stop](../bugs/gateway/stopped-reader-lost-messages-silently.md).

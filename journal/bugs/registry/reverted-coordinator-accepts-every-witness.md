@@ -10,6 +10,10 @@ nonce halts it. [An earlier decision](../../decisions/logs-of-two-histories.md) 
 **Still open.** A takeover forgets the nonces, and a restarted receiver has no proof. Storing them would add a record to every transaction. Skipping positions every second would survive a takeover,
 but would push the receivers' skips out of the 1,000 that are kept, and would still miss a second. `test_witness_halts_the_successor_of_a_reverted_coordinator` is expected to fail.
 
+**Tried later: a skip each second**, with a length from the clock, as a prototype in the unit tests' harness. After a takeover 30 s later, a witness then halted the registry if 0.5, 2 or 10 s were lost, which it does not today.
+It still did not for the write of that test, which directly follows the snapshot, nor after 1,100 s. By then the periodic skips had replaced all 1,000 records, and with them the receivers' skips, which today protect for good. So it was not kept.
+A fix needs a new kind of stored record with the nonces, and a mistake in it is a false halt, which only a reset ends. That was not built.
+
 **Cost.** 8 bytes in each call and answer, and at most 8 MB of memory.
 
 **Tests.** `tests/unit/registry/test_position_proofs.py`.
