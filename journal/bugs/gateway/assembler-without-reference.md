@@ -7,8 +7,7 @@
 **Fix.** Each piece carries its port's timestamps of the previous 256 frames, so an assembler compares from the first frame that the ports have in common.
 
 The same tester then killed the only assembler after 2,200 frames. Its successor compared with the start, where the drift could hide a period, and missed a trigger of that moment. It now also compares with the frame 256 before its first one.
-If the killed assembler had over 256 unchecked frames, a miss among the earlier of them still shows only as the `exposure_check` `none` of the next frame. That is a known issue, with a test that is expected to fail.
-Its fix would be for the leader to keep the latest checked timestamps, and to give them to each new assembler.
+If the killed assembler had over 256 unchecked frames, a miss among the earlier of them still shows only as the `exposure_check` `none` of the next frame. [A later fix](killed-assembler-loses-its-reference.md) closed that.
 
 | Option | Verdict |
 |---|---|

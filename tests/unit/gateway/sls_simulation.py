@@ -281,7 +281,8 @@ class Simulation:
         self._routes[port] = self.tracker.list_routes()
 
     def _start_assembler(self):
-        self._collectors[f"assembler-{next(self._order)}"] = FrameCollector(TIMEOUT, self._assembler_piece_limit)
+        collector = FrameCollector(TIMEOUT, self._assembler_piece_limit, self.tracker.describe_clocks())
+        self._collectors[f"assembler-{next(self._order)}"] = collector
         self._update_assemblers()
 
     def _update_assemblers(self):
@@ -375,6 +376,7 @@ class Simulation:
             collector.set_acquisitions(self.tracker.describe_acquisitions(self.now), self.now)
             floors = collector.expire_frames(self.now)
             frames, side_pieces = collector.take_output()
+            self.tracker.record_clocks(name, collector.describe_clocks(frames))
             for frame in frames:
                 self.assembler_names[frame.image_id] = name
                 run = self.runs[frame.acquisition.number]

@@ -424,7 +424,6 @@ def test_trigger_that_a_module_misses_while_the_only_assembler_restarts_pauses_t
     assert run.mixed_ids and run.mixed_ids <= run.shifted_ids - run.unpaused_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new assembler compares only the last 256 frames")
 def test_trigger_that_is_missed_long_before_a_restarted_assembler_has_every_port_pauses_the_run():
     """The killed assembler holds 400 pieces of port 0, which await those of port 1."""
     simulation = Simulation(2, assembler_count=1)
@@ -432,7 +431,47 @@ def test_trigger_that_is_missed_long_before_a_restarted_assembler_has_every_port
     simulation.add_acquisitions([TrueAcquisition(101, 2700, period=0.001, missed_triggers={1: 2200})])
     simulation.schedule(2.65, simulation.kill_assembler)
     (run,) = simulation.run()
-    assert not run.mixed_ids & run.unpaused_ids
+    assert run.mixed_ids and run.mixed_ids <= run.shifted_ids - run.unpaused_ids
+
+
+@pytest.mark.parametrize("missed_triggers", [{}, {1: 2200}])
+@pytest.mark.parametrize(("assembler_count", "lag", "stall"), [(1, 0, (0.5, 1.42)), (2, 0.9, (0, 0))])
+def test_drift_of_thousands_of_unchecked_frames_is_told_from_a_missed_trigger(
+    assembler_count, lag, stall, missed_triggers
+):
+    """Every assembler is killed while the frames from about 2,000 to 6,500 await one port."""
+    simulation = Simulation(2, assembler_count)
+    simulation.clocks, simulation.lags, simulation.stall = UNSYNCHRONIZED_CLOCKS[1:], [0, lag], stall
+    simulation.add_acquisitions([TrueAcquisition(101, 7000, period=0.0002, missed_triggers=missed_triggers)])
+    for _ in range(assembler_count):
+        simulation.schedule(1.41, simulation.kill_assembler)
+    (run,) = simulation.run()
+    assert run.is_paused == bool(run.mixed_ids) == bool(missed_triggers)
+    assert run.mixed_ids <= run.shifted_ids - run.unpaused_ids
+
+
+def test_assembler_that_joins_long_after_a_missed_trigger_names_the_port():
+    simulation = Simulation(2)
+    simulation.add_acquisitions([TrueAcquisition(101, 4000, period=0.0005, missed_triggers={1: 50})])
+    simulation.schedule(0.5, simulation.kill_assembler)
+    (run,) = simulation.run()
+    assert len({simulation.assembler_names[image_id] for image_id in range(3900, 3990)}) == 2
+    assert run.mixed_ids == run.shifted_ids
+
+
+def test_assembler_that_joins_before_a_long_pause_of_the_triggers_pauses_no_run():
+    """During the pause of 100 s, one clock becomes ten periods faster than its measured drift explains."""
+    acquisition = TrueAcquisition(101, 4000, period=0.0005)
+    acquisition.header_changes = {
+        (port, index): {"timestamp": 10**9 + 5000 * (index + 10 * port)}
+        for port, index in itertools.product(range(2), range(2800, 4000))
+    }
+    simulation = Simulation(2)
+    simulation.add_acquisitions([acquisition])
+    simulation.schedule(0.5, simulation.kill_assembler)
+    (run,) = simulation.run()
+    assert len({simulation.assembler_names[image_id] for image_id in range(3900, 3990)}) == 2
+    assert not run.is_paused and not simulation.side_pieces
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a port that has lost its last frames")

@@ -117,7 +117,8 @@ class Assembler:
                 with self._lock:
                     self._collector.set_acquisitions(message, self._now)
             case messages.Start():
-                self._start, self._collector = message, FrameCollector(message.timeout, message.transit_limit)
+                self._start = message
+                self._collector = FrameCollector(message.timeout, message.transit_limit, message.clocks)
                 threading.Thread(target=self._build_images, name="wedgeline-builder", daemon=True).start()
                 self._is_started.set()
             case link.StopReading():
@@ -173,13 +174,13 @@ class Assembler:
                 if self._now >= expiry_time:
                     expiry_time, floors = self._now + EXPIRY_INTERVAL, collector.expire_frames(self._now)
                 frames, side_pieces = collector.take_output()
-                frames, self._is_building = split_frames(frames), True
+                frames, clocks, self._is_building = split_frames(frames), collector.describe_clocks(frames), True
                 self._has_space.notify_all()
             while frames or floors != reported_floors:
                 stripe = [self._build_image(frames.popleft()) for _ in range(min(len(frames), messages.STRIPE_SIZE))]
                 reported_floors = reported_floors if frames else floors  # The floors cover all of `frames`.
                 self._answers.get()
-                self._leader.send_message(messages.FramesAssembled(stripe, reported_floors))
+                self._leader.send_message(messages.FramesAssembled(stripe, reported_floors, clocks))
             self._build_side_images(side_pieces)
 
     def _build_image(self, frame: Frame) -> messages.AssembledFrame:

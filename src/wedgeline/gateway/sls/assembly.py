@@ -11,7 +11,7 @@ Rules:
 """
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -23,6 +23,7 @@ from wedgeline.gateway.sls.messages import (
     LATE_REASON,
     STRIPE_SIZE,
     AcquisitionInfo,
+    CheckedClocks,
     ExposureReport,
     Piece,
     SetAcquisitions,
@@ -62,8 +63,9 @@ class _Acquisition:
 
 
 class FrameCollector:
-    def __init__(self, timeout: float, size_limit: int) -> None:
-        self._timeout, self._size_limit = timeout, size_limit
+    def __init__(self, timeout: float, size_limit: int, clocks: Mapping[int, CheckedClocks] | None = None) -> None:
+        """`clocks` has what other assemblers have checked, by acquisition number."""
+        self._timeout, self._size_limit, self._initial_clocks = timeout, size_limit, dict(clocks or {})
         self._acquisitions: dict[int, _Acquisition] = {}
         self._stop_number = 0
         self._waiting_bytes = 0
@@ -83,6 +85,11 @@ class FrameCollector:
         output = self.emitted_frames, self.side_pieces
         self.emitted_frames, self.side_pieces, self.emitted_bytes, self.has_whole_stripe = deque(), [], 0, False
         return output
+
+    def describe_clocks(self, frames: Iterable[Frame]) -> dict[int, CheckedClocks]:
+        """Return by number the clocks of the acquisitions of `frames` that are still open."""
+        numbers = {frame.acquisition.number for frame in frames} & self._acquisitions.keys()
+        return {number: self._acquisitions[number].checker.describe_clocks() for number in numbers}
 
     def add_piece(self, piece: Piece, blocks: Payload, now: float) -> None:
         acquisition, image_id = None if piece.side_reason else self._record_activity(piece, now), piece.image_id
@@ -156,8 +163,8 @@ class FrameCollector:
         return acquisition
 
     def _open_acquisition(self, info: AcquisitionInfo, now: float) -> _Acquisition:
-        port_count = info.layout.port_count
-        self._acquisitions[info.number] = _Acquisition([0] * port_count, [now] * port_count, ExposureChecker(info))
+        port_count, checker = info.layout.port_count, ExposureChecker(info, self._initial_clocks.pop(info.number, None))
+        self._acquisitions[info.number] = _Acquisition([0] * port_count, [now] * port_count, checker)
         return self._acquisitions[info.number]
 
     def _add_side_piece(self, piece: Piece, blocks: Payload, reason: str) -> None:

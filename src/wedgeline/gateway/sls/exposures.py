@@ -21,6 +21,7 @@ Rules:
   timestamps that are almost equal to those of the others, *verify* the first. An almost equal timestamp of its own
   first frame and of theirs *refutes* it.
 - A zero timestamp contradicts nothing, and verifies nothing.
+- An assembler that joins during an acquisition begins with the references and the shifted ports of the others.
 - A gateway that continues an acquisition begins with the reference and the shifted ports of `continuation.py`.
 - Each frame with several pieces records which check it has passed. That is none if a shift by one interval could have
   passed, or if the modules' origins differ and no bunch id proves that they count alike.
@@ -37,7 +38,15 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from wedgeline.gateway.sls.header import Header
-from wedgeline.gateway.sls.messages import AcquisitionInfo, ClockState, EarlierClocks, ExposureReport, Piece
+from wedgeline.gateway.sls.messages import (
+    AcquisitionInfo,
+    CheckedClocks,
+    ClockState,
+    EarlierClocks,
+    ExposureReport,
+    Piece,
+    ReferenceFrame,
+)
 
 Pieces = Mapping[int, Piece]  # The keys are port indexes.
 
@@ -125,7 +134,7 @@ class Verdict(NamedTuple):
 class ExposureChecker:
     """Checks the frames that one assembler emits for one acquisition, in any order."""
 
-    def __init__(self, info: AcquisitionInfo) -> None:
+    def __init__(self, info: AcquisitionInfo, checked_clocks: CheckedClocks | None) -> None:
         self._info = info
         # The oldest reference is first, and each has a port that every later one lacks.
         self._references: list[_Reference] = []
@@ -133,8 +142,20 @@ class ExposureChecker:
         self._removals: dict[int, _Reference] = {}  # The latest piece of each of these ports disagreed in that frame.
         self._shift_ids: dict[int, int] = {}  # Each of these ports is shifted from this image id on.
         if clocks := info.earlier_clocks:
-            self._references.append(_create_reference(info, clocks))
+            self._references.append(_create_reference(info, _describe_earlier_frame(clocks)))
             self._shift_ids = dict.fromkeys(clocks.shifted_ports, 0)
+        if checked_clocks:
+            self._references = [_create_reference(info, frame) for frame in checked_clocks.references]
+            self._shift_ids = dict(checked_clocks.shift_ids)
+            if self._references and not checked_clocks.is_interrupted:
+                self._latest_reference = self._references[-1]
+
+    def describe_clocks(self) -> CheckedClocks:
+        references = [
+            ReferenceFrame(each.image_id, {i: (piece.timestamp, piece.clock) for i, piece in each.pieces.items()})
+            for each in self._references
+        ]
+        return CheckedClocks(references, dict(self._shift_ids))
 
     def check_frame(self, image_id: int, pieces: Pieces) -> Verdict:
         side_reasons = dict.fromkeys(_find_other_pulses(pieces), BUNCH_REASON)
@@ -261,13 +282,21 @@ class ExposureChecker:
         return verified_ports, unverified_ports, refuted_ports
 
 
-def _create_reference(info: AcquisitionInfo, clocks: EarlierClocks) -> _Reference:
-    start_timestamps, pieces = dict(enumerate(clocks.start_timestamps)), {}
+def _create_reference(info: AcquisitionInfo, frame: ReferenceFrame) -> _Reference:
+    pieces = {
+        index: Piece(info, index, frame.image_id, 0, 0, 0, 0, timestamp, 0, clock=clock)
+        for index, (timestamp, clock) in frame.clocks.items()
+    }
+    return _Reference(frame.image_id, pieces)
+
+
+def _describe_earlier_frame(clocks: EarlierClocks) -> ReferenceFrame:
+    start_timestamps, port_clocks = dict(enumerate(clocks.start_timestamps)), {}
     for index, timestamp in enumerate(clocks.timestamps):
         if timestamp and index not in clocks.shifted_ports:
             start = (clocks.start_id, each) if (each := start_timestamps.get(index)) else (clocks.image_id, timestamp)
-            pieces[index] = Piece(info, index, clocks.image_id, 0, 0, 0, 0, timestamp, 0, clock=ClockState(*start))
-    return _Reference(clocks.image_id, pieces)
+            port_clocks[index] = timestamp, ClockState(*start)
+    return ReferenceFrame(clocks.image_id, port_clocks)
 
 
 def _measure_durations(pieces: Pieces, start_id: int) -> dict[int, int]:

@@ -134,6 +134,34 @@ class ExposureReport(msgspec.Struct, frozen=True, array_like=True):
     refuted_ports: list[int]
 
 
+class ClockState(msgspec.Struct, frozen=True, array_like=True):
+    """What the earlier images of one port in one acquisition say about its latest one."""
+
+    start_id: int = 0  # This is the port's first image of the latest start of the detector.
+    start_timestamp: int = 0
+    unbroken_id: int = 0  # From this image id on, the port has delivered every image.
+    fall_ids: tuple[int, int] | None = None  # The timestamps last fell at one of these two images, or between them.
+    min_interval: int = 0  # This is the smallest time between two frames, in ticks. It is 0 if unknown.
+    has_new_bunch_id: bool = False  # The previous image had another bunch id.
+
+
+class ReferenceFrame(msgspec.Struct, frozen=True, array_like=True):
+    image_id: int
+    clocks: dict[int, tuple[int, ClockState]]  # These are the timestamps and the states, by port index.
+
+
+class CheckedClocks(msgspec.Struct, frozen=True, array_like=True):
+    """The state of an `ExposureChecker`. The leader keeps the latest one for the assemblers that join later."""
+
+    references: list[ReferenceFrame] = []
+    shift_ids: dict[int, int] = {}  # Each of these ports is shifted from this image id on.
+    is_interrupted: bool = False  # No assembler is checking the frames that follow `references`.
+
+    @property
+    def image_id(self) -> int:
+        return max((reference.image_id for reference in self.references), default=-1)
+
+
 class AssembledFrame(msgspec.Struct, frozen=True, array_like=True):
     acquisition_number: int
     image_id: int
@@ -149,6 +177,7 @@ class FramesAssembled(Message, frozen=True):
     frames: list[AssembledFrame]
     # This maps each acquisition number to an image id, below which the assembler awaits no piece.
     floors: dict[int, int]
+    clocks: dict[int, CheckedClocks]  # The keys are the acquisition numbers of `frames`.
 
 
 class SideFormat(msgspec.Struct, frozen=True, array_like=True):
@@ -191,6 +220,7 @@ class Start(Message, frozen=True):
     timeout: float  # A port that is silent for this many seconds is not awaited.
     transit_limit: int  # Each queue of pieces has at most this many bytes.
     shedding_period_size: int
+    clocks: dict[int, CheckedClocks] = {}  # An assembler gets these, by the numbers of the open acquisitions.
 
 
 class SetCalibration(Message, frozen=True):
@@ -257,17 +287,6 @@ LinkMessage = (
     | Failure
 )
 LINK_DECODER: "msgspec.msgpack.Decoder[LinkMessage]" = msgspec.msgpack.Decoder(LinkMessage)
-
-
-class ClockState(msgspec.Struct, frozen=True, array_like=True):
-    """What the earlier images of one port in one acquisition say about its latest one."""
-
-    start_id: int = 0  # This is the port's first image of the latest start of the detector.
-    start_timestamp: int = 0
-    unbroken_id: int = 0  # From this image id on, the port has delivered every image.
-    fall_ids: tuple[int, int] | None = None  # The timestamps last fell at one of these two images, or between them.
-    min_interval: int = 0  # This is the smallest time between two frames, in ticks. It is 0 if unknown.
-    has_new_bunch_id: bool = False  # The previous image had another bunch id.
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True):

@@ -176,6 +176,7 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
             now, is_new = self._advance_clock(), not (process.endpoint or process.address)
             match message:
                 case messages.FramesAssembled() if process.address:
+                    self._tracker.record_clocks(process.address.name, message.clocks)
                     self._add_frames(process, message)
                     self._tracker.set_floors(process.address.name, message.floors)
                     process.send_message(link.OfferAnswered(True))
@@ -277,7 +278,8 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
         transit_limit = min(max(int(self._settings.buffer_bytes * TRANSIT_SHARE), lowest), highest)
         process.is_started = True
         period_size = compute_period_size(self._settings.wedge_size)
-        process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit, period_size))
+        clocks = self._tracker.describe_clocks() if process.address else {}
+        process.send_message(messages.Start(self._settings.reorder_timeout, transit_limit, period_size, clocks))
 
     def _add_frames(self, process: LinkedProcess, message: messages.FramesAssembled) -> None:
         frames: dict[int, list[tuple[int, ImagePayload, int]]] = defaultdict(list)

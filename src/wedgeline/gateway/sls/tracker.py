@@ -32,6 +32,7 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from wedgeline.formats.stream_v2 import SeriesKey
@@ -97,6 +98,8 @@ class TrackedAcquisition:
     unconverted_skip_limit: int = 0
     incomplete_ids: BitMap = field(default_factory=BitMap)
     missing_row_count: int = 0
+    clocks: messages.CheckedClocks = field(default_factory=messages.CheckedClocks)
+    checking_assemblers: set[str] = field(default_factory=set)  # These have reported clocks.
 
     @property
     def extent(self) -> int:
@@ -214,6 +217,21 @@ class AcquisitionTracker:
         """Call before the frame of `report` is added."""
         if tracked := self.open_acquisitions.get(number):
             tracked.acquisition.doubts.record_report(report)
+
+    def record_clocks(self, assembler: str, clocks: dict[int, messages.CheckedClocks]) -> None:
+        for number, reported in clocks.items():
+            if tracked := self.open_acquisitions.get(number):
+                latest = max(reported, tracked.clocks, key=lambda each: each.image_id)
+                tracked.clocks = replace(latest, shift_ids=reported.shift_ids | tracked.clocks.shift_ids)
+                tracked.checking_assemblers.add(assembler)
+
+    def describe_clocks(self) -> dict[int, messages.CheckedClocks]:
+        """Return by acquisition number the clocks with which a new assembler begins."""
+        return {
+            number: replace(each.clocks, is_interrupted=not any(map(self._assemblers.get, each.checking_assemblers)))
+            for number, each in self.open_acquisitions.items()
+            if each.checking_assemblers
+        }
 
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
         """Each frame has its image id, its image, and the number of its missing rows."""
