@@ -39,6 +39,8 @@ The frames of a run whose count is declared, or that is deleted, are not read af
 | Its counter is k higher, and it has lost its last k frames | It has started k T later, and has lost its first k frames |
 | Its counter is k higher, it has started k T earlier, and the acquisition has not reached its armed count | Synchronized modules, of which this one has lost its first k frames |
 
+The first two streams are not healthy, because a module lacks its last frames. [The end of the acquisition now marks them](../bugs/gateway/module-with-a-counter-behind.md).
+
 **The 2%.** In the last case, the gateway takes timestamps that differ by less than 2% of a period for synchronized modules. No threshold removes the case, because the two streams are equal at a difference of 0.
 The threshold only sets how often it occurs: a module with a wrong counter passes if its start happens to be within 2% of a period of k T, so for at most 4% of evenly spread start times that span a period or more.
 Without the rule, every lost first frame of a synchronized module would stop the processing until the run ends. With a much lower threshold, the drift would: 2% of a period is the drift of 80 periods at 250 ppm, and the first whole frames are checked within that.

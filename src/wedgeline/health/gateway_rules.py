@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from wedgeline.health.findings import StorageStatus, format_reprocess_command
 from wedgeline.protocol.records import format_ranges
-from wedgeline.protocol.status import Finding, Health, RunStatus
+from wedgeline.protocol.status import UNVERIFIED_EXPOSURE_REASON, Finding, Health, RunStatus
 from wedgeline.units import format_count
 
 
@@ -39,6 +39,13 @@ def check_series(run: RunStatus, _: StorageStatus) -> Iterator[Finding]:
             f"`{format_reprocess_command(run)} --processor NAME`"
         )
         yield Finding(Health.WARNING, "Images not processed", detail)
+    if UNVERIFIED_EXPOSURE_REASON in (run.finish_reason or ""):
+        detail = (
+            "a module lacks the last frames, and its timestamps do not show whether it has lost those or has missed "
+            "earlier triggers; in the second case, frames have pieces of two exposures, so check that the spots of "
+            "the last whole frames fit one lattice; the finish reason names the ports"
+        )
+        yield Finding(Health.WARNING, "Exposures not verified", detail)
     if run.lost_series_ids:
         yield describe_lost_series(run.lost_series_ids)
     if run.is_short_of_armed_count:

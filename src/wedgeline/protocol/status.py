@@ -13,6 +13,8 @@ UNREPORTED_REASON = "no sender saved it"
 # A JUNGFRAU's gateway has stored the frames of these gaps in another run.
 UNCONVERTED_GAP_REASON = "the calibration does not fit the frame, so it is stored raw in the run with -unconverted"
 CONVERTED_GAP_REASON = "the frame has no unconverted piece; see the run without -unconverted"
+# The finish reason of a JUNGFRAU's run can contain this text, which the indexes of the ports follow.
+UNVERIFIED_EXPOSURE_REASON = "the last frames were either lost or shifted to lower numbers on the ports"
 
 
 class Health(enum.StrEnum):

@@ -474,7 +474,6 @@ def test_assembler_that_joins_before_a_long_pause_of_the_triggers_pauses_no_run(
     assert not run.is_paused and not simulation.side_pieces
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a port that has lost its last frames")
 @pytest.mark.parametrize("has_missed_acquisition", [False, True])
 def test_module_whose_counter_is_behind_mixes_no_frame_of_an_unpaused_run(has_missed_acquisition):
     if has_missed_acquisition:

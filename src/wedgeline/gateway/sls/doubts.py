@@ -30,6 +30,16 @@ COUNTER_REASON = (
     "the ports {} have started at another frameNumber than the others, and their timestamps or last numbers show that "
     "they count differently, so each frame has pieces of two exposures"
 )
+BEHIND_REASON = (
+    "the ports {} lack the last frames, and their timestamps are later than the others' by as many frame periods, so "
+    "they have probably missed the first exposures, and each frame has pieces of two; if their modules were started "
+    "that much earlier, resume this run"
+)
+TRAILING_REASON = (
+    "the ports {} have delivered these frame numbers when the others delivered a later acquisition, and lack the last "
+    "acquisition, so their modules have probably missed a whole one, and each frame has pieces of two; if these ports "
+    "were only slow, resume this run"
+)
 OTHER_PARAMETERS_REASON = (
     "the gateway started during this acquisition, whose numbers continue an earlier run with other rx_jsonpara values; "
     "if that is another acquisition, resume this run, and otherwise compare timestamp_offsets across the restart"
@@ -49,6 +59,8 @@ class Doubts:
         self._offset_ports: set[int] = set()
         self._verified_ports: set[int] = set()
         self._refuted_ports: set[int] = set()  # These are known to count differently.
+        self._behind_ports: set[int] = set()  # `counters.py` defines the terms of these two sets.
+        self._trailing_ports: set[int] = set()
 
     def record_repeat(self, has_unequal_counts: bool) -> None:
         self.is_repeated, self._has_unequal_counts = True, has_unequal_counts
@@ -72,6 +84,14 @@ class Doubts:
         self._refuted_ports |= offset_ports
         self._update_pause()
 
+    def record_behind_ports(self, port_indexes: set[int]) -> None:
+        self._behind_ports |= port_indexes
+        self._update_pause()
+
+    def record_trailing_port(self, port_index: int) -> None:
+        self._trailing_ports.add(port_index)
+        self._update_pause()
+
     def _update_pause(self) -> None:
         reason = None
         if self._has_unequal_counts:
@@ -82,6 +102,10 @@ class Doubts:
             reason = SHIFT_REASON.format(format_numbers(sorted(self._shifted_ports)))
         elif self._refuted_ports:
             reason = COUNTER_REASON.format(format_numbers(sorted(self._refuted_ports)))
+        elif self._behind_ports:
+            reason = BEHIND_REASON.format(format_numbers(sorted(self._behind_ports)))
+        elif self._trailing_ports:
+            reason = TRAILING_REASON.format(format_numbers(sorted(self._trailing_ports)))
         elif ports := self._offset_ports - self._verified_ports:
             reason = OFFSET_REASON.format(format_numbers(sorted(ports)))
         elif self.is_repeated:

@@ -23,6 +23,7 @@ from collections.abc import Callable, Iterable
 
 from wedgeline.gateway.attachments import AttachmentReads
 from wedgeline.gateway.messages import ConnectionEnded
+from wedgeline.gateway.sls.counters import check_absent_port, record_next_sequence
 from wedgeline.gateway.sls.detector_files import DetectorFiles
 from wedgeline.gateway.sls.lag import TICKS_PER_SECOND
 from wedgeline.gateway.sls.messages import LATE_REASON, PortEnded, PortEvent, SegmentAdvanced, SegmentStarted
@@ -99,6 +100,9 @@ class SequenceMatcher:
         acquisition.is_closed = True
         self._open_acquisitions.remove(acquisition)
         self._history.record_close(acquisition)
+        for port in self._ports.values():
+            if port not in acquisition.members:
+                check_absent_port(port, acquisition)
 
     def list_awaited_ports(self, acquisition: Acquisition) -> list[int]:
         """Return the index of each port with a pending sequence that may yet join `acquisition`."""
@@ -445,9 +449,10 @@ class SequenceMatcher:
     def _settle_sequence(self, sequence: Sequence, acquisition: Acquisition) -> None:
         if predecessor := sequence.predecessor:
             predecessor.next_origin, sequence.predecessor = sequence.start.origin, None
-            predecessor.attachment_reads = {}
+            predecessor.attachment_reads, predecessor.next_arrival_time = {}, sequence.arrival_time
         sequence.files = DetectorFiles()  # The history would otherwise keep hundreds of calibrations in memory.
         sequence.port.pending.remove(sequence)
+        record_next_sequence(sequence.port)
         previous_acquisition, sequence.port.acquisition = sequence.port.acquisition, acquisition
         if not sequence.side_reason:
             sequence.acquisition, acquisition.members[sequence.port] = acquisition, sequence

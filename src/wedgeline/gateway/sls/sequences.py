@@ -23,6 +23,7 @@ from wedgeline.gateway.sls.messages import SegmentStarted
 
 # This many consecutive headers are no accident. A reader's queue has space for at least twice as many images.
 LEAD_FRAME_COUNT = 64
+MAX_TRAILED_COUNT = 4096
 DEFAULT_FIRST_FRAME_NUMBER = 1  # A detector starts at this number, and users usually set it back to it.
 
 
@@ -49,6 +50,8 @@ class Port:
     sequence_count: int = 0
     restart_time: float = -math.inf  # The numbering last restarted at this time.
     is_connected: bool = True
+    # The port has trailed in these consecutive acquisitions, which directly precede `acquisition`. See `counters.py`.
+    trailed_doubts: deque[Doubts] = field(default_factory=lambda: deque(maxlen=MAX_TRAILED_COUNT))
 
 
 @dataclass(slots=True, eq=False)
@@ -60,9 +63,10 @@ class Sequence:
     files: DetectorFiles
     attachment_reads: AttachmentReads
     unexplained_break: Break | None = None
-    # The next six fields follow from the previous sequence of the port. Only a pending one refers to that.
+    # The next seven fields follow from the previous sequence of the port. Only a pending one refers to that.
     predecessor: "Sequence | None" = None
     previous_frame_number: int | None = None
+    interval: float = 0.0  # The previous sequence has arrived this many seconds earlier.
     follows_end: bool = False
     has_restarted: bool = False  # The previous sequence has reached this origin.
     has_same_position: bool = False
@@ -82,6 +86,7 @@ class Sequence:
     is_interrupted: bool = False
     precedes_restart: bool = False  # The next sequence of the port has restarted the numbering.
     next_origin: int | None = None  # The next sequence of the port has this origin, and is of another acquisition.
+    next_arrival_time: float = math.inf  # That sequence has arrived at this time.
 
     @property
     def is_over(self) -> bool:
@@ -95,6 +100,12 @@ class Sequence:
     def span(self) -> int:
         """The number of frames from the origin to the latest image."""
         return self.last_frame_number + 1 - self.start.origin
+
+    @property
+    def has_armed_frames(self) -> bool:
+        """Whether the port has reached its armed count, or a multiple of it, or that count is unknown."""
+        counts = self.start.armed_counts
+        return counts is None or self.span % counts[0] == 0 or counts[0] <= self.span <= counts[1]
 
     @property
     def is_numbering_continued(self) -> bool:
@@ -116,6 +127,7 @@ class Sequence:
     def set_predecessor(self, predecessor: "Sequence") -> None:
         self.predecessor, self.previous_frame_number = predecessor, predecessor.last_frame_number
         self.follows_end, self.has_same_position = predecessor.has_ended, self.has_position_of(predecessor)
+        self.interval = self.arrival_time - predecessor.arrival_time
         self.has_restarted = self.start.origin <= predecessor.last_frame_number
         self.changed_keys = _find_differing_keys(self.start.parameters, predecessor.start.parameters)
 
@@ -186,8 +198,7 @@ class Acquisition:
         members = self.members.values()
         base = min(members, key=lambda each: (abs(each.start.origin - self.first_frame_number), -each.span))
         counts = base.start.armed_counts
-        is_complete = counts is None or base.span % counts[0] == 0 or counts[0] <= base.span <= counts[1]
-        others = [member for member in members if is_complete and member.start.origin != base.start.origin]
+        others = [member for member in members if base.has_armed_frames and member.start.origin != base.start.origin]
         aligned_ports = {each.start.port_index for each in others if each.last_frame_number == base.last_frame_number}
         offset_ports = {each.start.port_index for each in others if counts and each.span == base.span}
         return aligned_ports, offset_ports

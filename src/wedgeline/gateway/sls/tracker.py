@@ -42,6 +42,7 @@ from wedgeline.gateway.run_creation import FALLBACK_OCCUPANCY
 from wedgeline.gateway.series import SILENCE_REASON_PREFIX, DetectorSeries, Finish, FrameCount, SeriesStart
 from wedgeline.gateway.settings import GatewaySettings
 from wedgeline.gateway.sls import messages
+from wedgeline.gateway.sls.counters import compare_last_frames
 from wedgeline.gateway.sls.detector_files import LoadedCalibration
 from wedgeline.gateway.sls.matching import SequenceMatcher
 from wedgeline.gateway.sls.outliers import OutlierFilter
@@ -56,7 +57,7 @@ from wedgeline.gateway.tracker import (
 )
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
 from wedgeline.protocol.records import format_numbers
-from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON
+from wedgeline.protocol.status import CONVERTED_GAP_REASON, UNCONVERTED_GAP_REASON, UNVERIFIED_EXPOSURE_REASON
 from wedgeline.units import format_duration
 
 STRIPES_PER_ASSEMBLER = 8  # A route names each assembler this often, so that several others can share its stripes.
@@ -526,6 +527,11 @@ class AcquisitionTracker:
             self._record_gaps(tracked, tracked.series.armed_count or 0)
         if finish and finish.frame_count is not FrameCount.UNDECLARED:
             tracked.acquisition.doubts.record_end(*tracked.acquisition.compare_counters())
+            behind_ports, unverified_ports = compare_last_frames(tracked.acquisition, tracked.clocks)
+            tracked.acquisition.doubts.record_behind_ports(behind_ports)
+            if unverified_ports:
+                suffix = f"; {UNVERIFIED_EXPOSURE_REASON} {format_numbers(sorted(unverified_ports))}"
+                finish = Finish(finish.frame_count, finish.reason + suffix)
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
         tracked.series.incomplete_ids = tracked.kept_incomplete_ids

@@ -1,0 +1,27 @@
+# A module whose counter was behind mixed every frame of a run that nothing marked
+
+**Found by** a second reader (a model) of [the limits](../../decisions/jungfrau-limits.md), who rejected two of them: their "healthy" twins lack the last frames of a module, so a mark would cover no healthy run.
+
+**Symptom.** Without bunch ids, a module whose counter is k lower, and which loses its first k frames, has the same first number as the others. A module that misses every trigger of an acquisition gives the next one its numbers.
+In both cases every frame had two exposures and the check `timestamp`, and no run was paused.
+
+**Cause.** Only the first numbers and the intervals were compared. The one trace of the fault, that the module lacks the last numbers, counted as an ordinary loss.
+
+**Fix.** `sls/counters.py` judges each module that lacks the last frames, or the last acquisition, when the acquisition closes.
+
+| Option | Verdict |
+|---|---|
+| Pause every run in which a module lacks the last frames, unless its timestamps equal the others' | Not built. With `sync 0`, or with timestamps of 0, each lost last frame and each overload would stop the processing |
+| Pause only if the timestamps differ by just as many periods | Chosen for the pause. By itself it leaves unsynchronized modules unmarked |
+| Warn in the other cases | Chosen. It also marks the missed triggers that no comparison can show: the first one, one after a long pause, and any with timestamps of 0 |
+| Pause after an early stop too | Not built. The module that gets the start command first also gets the stop command first, so a healthy one would often lack a frame and lead by a period. Status only warns |
+| Pause a run as soon as a port lags by an acquisition | Not built. It pauses healthy fast scans. The rule waits until the port lacks the acquisition that began with its latest one |
+| Give every frame after one with `none` the check `none` | Not built. It would still not cover the first trigger, and would void the check for burst modes. The manual now says what `timestamp` does not prove |
+
+**Cost.** A run is paused in error if a module has lost exactly its last k frames and has started k periods earlier, to within half of one. The runs of a scan are paused in error if a port lags by k acquisitions and loses the last k.
+The mark comes at the end, so the run can have results by then.
+
+**What remains unknown.** If the module has also started k periods later, its headers equal those of a synchronized module that has lost its last frames. After an early stop, healthy modules lack last frames too.
+If the counters are set equal, or the gateway ends, before the detector is idle, no acquisition closes without the port.
+
+**Tests.** `test_module_whose_counter_is_behind_mixes_no_frame_of_an_unpaused_run`, and `tests/unit/gateway/test_sls_counters.py`.

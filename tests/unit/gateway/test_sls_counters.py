@@ -1,0 +1,100 @@
+"""What the gateway of a JUNGFRAU concludes from a module that lacks the last frames, or the last acquisitions."""
+
+import random
+
+import pytest
+
+from tests.unit.gateway.sls_simulation import Simulation, TrueAcquisition
+from tests.unit.gateway.test_sls_evidence import omit_port
+from tests.unit.gateway.test_sls_property import create_simulation
+from wedgeline.gateway.sls.doubts import BEHIND_REASON, TRAILING_REASON
+from wedgeline.protocol.status import UNVERIFIED_EXPOSURE_REASON
+
+PERIOD_TICKS = 20_000
+BEHIND_FIELDS = {"number_offsets": {1: -3}, "omitted": {(1, 0), (1, 1), (1, 2)}}
+LOST_FIELDS = {"omitted": {(1, 27), (1, 28), (1, 29)}}
+
+
+def is_unverified(run):
+    return UNVERIFIED_EXPOSURE_REASON in run.series.finish.reason
+
+
+@pytest.mark.parametrize(
+    ("fields", "start_offset", "expected_outcome"),
+    [
+        (BEHIND_FIELDS, 0, "paused"),
+        (BEHIND_FIELDS, 0.3, "paused"),
+        ({"missed_triggers": {1: 0}}, 0, "paused"),
+        (BEHIND_FIELDS, 5, "unverified"),
+        (BEHIND_FIELDS | {"has_timestamps": False}, 0, "unverified"),
+        (BEHIND_FIELDS | {"armed_count": 40}, 0, "unverified"),
+        ({"missed_triggers": {1: 10}, "has_timestamps": False}, 0, "unverified"),
+        (LOST_FIELDS, 5, "unverified"),
+        (LOST_FIELDS, 0, None),
+        (LOST_FIELDS | {"first_bunch_id": 70}, 3, None),
+        (LOST_FIELDS | {"armed_count": 40}, 5, None),
+        ({}, 3, None),
+    ],
+)
+def test_module_that_lacks_the_last_frames_is_judged_by_its_timestamps(fields, start_offset, expected_outcome):
+    """Module 1 has started `start_offset` periods earlier. With 40 armed frames, the detector is stopped early."""
+    simulation = Simulation(3)
+    simulation.clocks = [(1000, 1.0), (1000 + round(start_offset * PERIOD_TICKS), 1.0), (1000, 1.0)]
+    simulation.add_acquisitions([TrueAcquisition(1000, 30, **{"armed_count": 30} | fields)])
+    (run,) = simulation.run()
+    assert run.series.pause.reason == (BEHIND_REASON.format(1) if expected_outcome == "paused" else None)
+    assert is_unverified(run) == (expected_outcome == "unverified")
+
+
+def test_trigger_that_is_missed_after_a_long_pause_leaves_the_run_unverified():
+    acquisition = TrueAcquisition(1000, 30, armed_count=30, missed_triggers={1: 20})
+    acquisition.header_changes = {
+        (port, index): {"timestamp": 10**9 + PERIOD_TICKS * index} for port in range(2) for index in range(20, 30)
+    }
+    simulation = Simulation(2)
+    simulation.add_acquisitions([acquisition])
+    (run,) = simulation.run()
+    assert is_unverified(run) and run.metadata[20]["exposure_check"] == "none"
+
+
+@pytest.mark.parametrize("pause", [0.05, 0.6, 3])
+@pytest.mark.parametrize("missed_count", [1, 2])
+@pytest.mark.parametrize("frame_count", [1, 4])
+def test_module_that_has_missed_whole_acquisitions_pauses_exactly_the_mixed_runs(frame_count, missed_count, pause):
+    acquisitions = [TrueAcquisition(501 + frame_count * index, frame_count, pause) for index in range(9)]
+    for acquisition in acquisitions[2 : 2 + missed_count]:
+        omit_port(acquisition, 1)
+    for acquisition in acquisitions[2 + missed_count :]:
+        acquisition.number_offsets = {1: -frame_count * missed_count}
+    simulation = Simulation(3, max_lag=0.01)
+    simulation.add_acquisitions(acquisitions)
+    runs = simulation.run()
+    assert sum(bool(run.mixed_ids) for run in runs) == (7 - missed_count if pause < 1 else 0)
+    expected_reasons = [TRAILING_REASON.format(1) if run.mixed_ids else None for run in runs]
+    assert [run.series.pause.reason for run in runs] == expected_reasons
+
+
+@pytest.mark.parametrize(("lag", "lost_indexes"), [(0, [8]), (0, [4]), (0.3, []), (0.3, [4]), (0.9, [8])])
+def test_port_that_lags_or_loses_an_acquisition_pauses_no_run(lag, lost_indexes):
+    """An acquisition begins every 0.3 s."""
+    acquisitions = [TrueAcquisition(501 + 4 * index, 4, 0.292) for index in range(9)]
+    for index in lost_indexes:
+        omit_port(acquisitions[index], 1)
+    simulation = Simulation(3)
+    simulation.lags[1] = lag
+    simulation.add_acquisitions(acquisitions)
+    assert [(run.is_paused, is_unverified(run)) for run in simulation.run()] == [(False, False)] * 9
+
+
+def test_run_with_mixed_frames_is_paused_or_unverified_unless_the_start_offset_hides_the_shift():
+    for seed in range(100):
+        print("seed", seed)
+        simulation, port_count = create_simulation(generator := random.Random(seed), seed)
+        port, count, period = generator.randrange(port_count), generator.randint(1, 3), generator.choice([0.001, 0.01])
+        acquisition = TrueAcquisition(1000, 25, period=period, armed_count=25, has_timestamps=generator.random() < 0.8)
+        acquisition.number_offsets, acquisition.omitted = {port: -count}, {(port, index) for index in range(count)}
+        simulation.add_acquisitions([acquisition])
+        (run,) = simulation.run()
+        offsets = [(simulation.clocks[port][0] - offset) / 1e7 / period for offset, _ in simulation.clocks]
+        is_hidden = any(abs(offset + count) < 0.51 for offset in offsets)
+        assert run.mixed_ids and (run.is_paused or is_unverified(run) or is_hidden)
