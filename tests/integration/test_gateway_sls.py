@@ -70,6 +70,13 @@ from wedgeline.gateway import runs
 runs.SeriesRuns.record_incomplete_frames = lambda *_: None
 main()
 """
+SINGLE_REPORT_PROGRAM = """
+from wedgeline.__main__ import main
+from wedgeline.gateway.sls import service
+
+service.REPORT_INTERVAL = service.LOOKUP_TIMEOUT = float("inf")
+main()
+"""
 LARGE_CALIBRATION_PROGRAM = """
 from wedgeline.__main__ import main
 from wedgeline.gateway.sls import calibration_store
@@ -378,10 +385,33 @@ def test_restart_resumes_a_run_only_if_its_numbering_identifies_it(start_gateway
     assert np.array_equal(read_images(runs[-1])[7][0], create_image(ports, first_number + 7))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A successor has only the count that was reported")
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_status_counts_the_incomplete_frames_of_a_gateway_and_its_successor(
+    start_gateway, client, monkeypatch, is_killed
+):
+    """The count does not depend on a periodic report, and each gateway saves one incomplete frame."""
+    monkeypatch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", SINGLE_REPORT_PROGRAM])
+    with ScriptedPorts((1, 2), 256) as ports:
+        gateway = start_gateway(ports, *LONG_TIMEOUT)
+        ports.send_frames([500], origin=500)
+        (run,) = wait_until(lambda: gateway.list_runs(client))
+        wait_until(lambda: run.get_status().saved_frame_count == 1)
+        successor = start_gateway(ports, *LONG_TIMEOUT, prefix=gateway.prefix)
+        ports.send_frames(range(501, 505), omitted={(1, 502)}, origin=500)
+        wait_until(lambda: run.get_status().saved_frame_count == 5)
+        wait_until(lambda: run.get_status().incomplete_frame_count == 1)
+        gateway.kill() if is_killed else gateway.stop()
+        ports.send_frames(range(505, 508), omitted={(1, 505)}, origin=500)
+        ports.send_ends()
+        successor.wait_for_events("run_finished")
+    assert [metadata["missing_row_count"] for _, metadata in read_images(run).values()] == [0, 0, 256, 0, 0, 256, 0, 0]
+    assert run.get_status().incomplete_frame_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the registry can store the count")
 def test_status_counts_an_incomplete_frame_that_a_killed_gateway_had_not_reported(start_gateway, client, monkeypatch):
     with ScriptedPorts((1, 2), 256) as ports:
-        with monkeypatch.context() as patch:  # The kill always precedes this gateway's report.
+        with monkeypatch.context() as patch:  # No report arrives, as in an outage of the registry.
             patch.setattr("tests.support.gateway.WEDGELINE_COMMAND", [sys.executable, "-c", UNREPORTED_COUNT_PROGRAM])
             gateway = start_gateway(ports, *LONG_TIMEOUT)
         ports.send_frames(range(500, 504), omitted={(1, 501)}, origin=500)

@@ -23,3 +23,4 @@ If the assembler is paused, waiting makes it whole. So after a pause of over 150
 for a pause of three quarters of the silence timeout: with a lag of five frames between two ports, five frames lack a piece.
 
 **Later.** The fix above [was undone](../../decisions/jungfrau-matching.md), so `test_frames_of_a_paused_assembler_stay_whole` passes, and the pieces for a lost host again wait for up to five minutes.
+That is a known issue, and `test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout` is expected to fail.

@@ -98,6 +98,8 @@ class _Destination:
     recorded_dates: list[str] = field(default_factory=list)  # This writer has last sent these to the registry.
     stored_incomplete_count: int = 0  # Earlier gateways have stored this many incomplete frames in the run.
     recorded_incomplete_count: int = 0  # This writer has reported this many more.
+    incomplete_ids: BitMap = field(default_factory=BitMap)  # This writer has sent these incomplete frames.
+    incomplete_call: "Future[control.Reply] | None" = None  # This is the latest report of their count.
     overload_call: "Future[control.Reply] | None" = None  # This is the latest report of overloaded readers.
     is_resumed: bool = False
     finish_object: FinishObject | None = None  # A resumed run has one once it has had a sender.
@@ -271,12 +273,15 @@ class SeriesRuns:
         if self._main is None or self.get_duplicate_ids() is None:
             return False
         previous_ids = self._series.stored_ids
-        self._series.stored_ids = get_saved_ids(status := self._main.run.get_status(None, NO_TIMEOUT))
-        earlier_count = status.incomplete_frame_count - self._main.recorded_incomplete_count
-        self._main.stored_incomplete_count = max(self._main.stored_incomplete_count, earlier_count)
+        self._read_stored_frames(self._main)
         if self._series.stored_ids == previous_ids:  # The receivers have yet to report that frame.
             time.sleep(MARK_TIMEOUT)
         return True
+
+    def _read_stored_frames(self, main: _Destination) -> None:
+        self._series.stored_ids = get_saved_ids(status := main.run.get_status(None, NO_TIMEOUT))
+        earlier_count = status.incomplete_frame_count - main.recorded_incomplete_count
+        main.stored_incomplete_count = max(main.stored_incomplete_count, earlier_count)
 
     def check_ambiguity(self) -> None:
         """Flag the run if what the tracker has learned makes it ambiguous. Call it before each batch is sent."""
@@ -310,13 +315,25 @@ class SeriesRuns:
             main.recorded_dates = values
             self.client.registry.start_call(control.RecordSeriesFacts(main.run.info.run_id, series_dates=values))
 
-    def record_incomplete_frames(self, count: int) -> None:
-        """Request the record without waiting, once the registry knows the run. `count` covers only this writer."""
-        main = self._main
-        if main and count > main.recorded_incomplete_count and not self.get_binding_run():
+    def record_incomplete_frames(self, image_ids: list[int]) -> None:
+        """Report the incomplete ones of `image_ids` without waiting. Call before they go to the open sender.
+
+        The report precedes the frames, so that a kill leaves none of them saved and uncounted. It replaces the previous
+        one, so that none accumulate in an outage of the registry.
+        """
+        main, series = self._main, self._series
+        if main is None or not series.incomplete_ids:
+            return
+        main.incomplete_ids.update(
+            each for each in image_ids if each in series.incomplete_ids and each < main.stop_image_id
+        )
+        count = main.incomplete_ids.difference_cardinality(series.queue.missing_frames)
+        if count > main.recorded_incomplete_count:
             main.recorded_incomplete_count, total_count = count, main.stored_incomplete_count + count
             request = control.RecordSeriesFacts(main.run.info.run_id, incomplete_frame_count=total_count)
-            self.client.registry.start_call(request)
+            previous_call, main.incomplete_call = main.incomplete_call, self.client.registry.start_call(request)
+            if previous_call:
+                previous_call.cancel()
 
     def report_overload(self, reader_count: int) -> None:
         """The report replaces the previous one, so that none accumulate in an outage of the registry. Thread-safe."""
@@ -373,6 +390,8 @@ class SeriesRuns:
             destination.sender = destination.run.open_sender(self._settings.buffer_bytes, "refuse", timeout=NO_TIMEOUT)
             destination.sender.attach_buffer(self._buffer.get_occupancy, self._forward_outcome)
             self._series.queue.wedge_size = destination.run.wedge_size
+            if destination is self._main and self.get_duplicate_ids() is not None:
+                self._read_stored_frames(destination)  # The earlier gateway could add to it until now.
         return destination.sender, image_ids
 
     def _reserve_finish_object(self, destination: _Destination) -> None:
@@ -415,7 +434,7 @@ class SeriesRuns:
         for destination in self._list_destinations():
             self._finish_destination(destination, finish)
 
-    def store_finish(self, finish: Finish, saved_ids: AbstractBitMap, incomplete_count: int, timeout: float) -> None:
+    def store_finish(self, finish: Finish, saved_ids: AbstractBitMap, timeout: float) -> None:
         """Store on the receivers what `finish_runs` would send for the main run, whose images all have an outcome."""
         series, main = self._series, self._main
         if main is None or main.finish_object is None or main.finish_object.is_stored:
@@ -427,7 +446,7 @@ class SeriesRuns:
             replace(
                 description,
                 has_unordered_frames=self._is_unordered(),
-                incomplete_frame_count=main.stored_incomplete_count + incomplete_count,
+                incomplete_frame_count=main.stored_incomplete_count + main.recorded_incomplete_count,
             ),
             timeout,
         )

@@ -147,7 +147,7 @@ class DetectorSeries:
     dates: SeriesDates = field(default_factory=SeriesDates)
     checksums: PrefixChecksums = field(default_factory=PrefixChecksums)
     received_bytes: int = 0
-    incomplete_ids: BitMap = field(default_factory=BitMap)  # These images lack rows. The tracker adds at intervals.
+    incomplete_ids: BitMap = field(default_factory=BitMap)  # These images lack rows. Each is added before it is queued.
     # This maps each connection to the time of its first message of this series.
     connections: dict[int, float] = field(default_factory=dict)
     joined_endpoints: frozenset[str] = frozenset()  # Only other hosts read these endpoints. The run records them.

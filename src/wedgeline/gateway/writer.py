@@ -67,7 +67,6 @@ class SeriesWriter:
         # The receivers have all of the closed series in this run, which needs no thread until the registry answers.
         self._stored_run: GrantedRun | None = None
         self.saved_ids = BitMap()
-        self._released_ids = BitMap()  # Another gateway has saved these of `saved_ids`.
         self._index, self._settings, self._buffer = index, settings, buffer
         self._predecessors, self._endpoints = list(predecessors), endpoints
         self._runs = SeriesRuns(index, settings, buffer, series, attachments, self._record_outcome)
@@ -220,7 +219,6 @@ class SeriesWriter:
         self._close_senders()
         self._raise_failure()
         runs.mark_unordered_run()
-        runs.record_incomplete_frames(self._count_incomplete_frames())
         if is_newly_declared and series.queue.missing_frames:  # Gaps past its frame count were not recorded.
             self._reported_drops.clear()
             return
@@ -254,7 +252,7 @@ class SeriesWriter:
             sender.wait_for_outcomes()
         self._raise_failure()
         if self.series.finish is not None:
-            self._runs.store_finish(self.series.finish, self.saved_ids, self._count_incomplete_frames(), timeout)
+            self._runs.store_finish(self.series.finish, self.saved_ids, timeout)
 
     def _save_without_registry(self, run: GrantedRun) -> None:
         """Leave nothing of the closed series only in this process, except the reasons of its gaps."""
@@ -305,7 +303,6 @@ class SeriesWriter:
         self._raise_failure()
         self._runs.store_late_start()
         self._runs.check_ambiguity()
-        self._runs.record_incomplete_frames(self._count_incomplete_frames())
         self._report_drops()
         self._report_skips()
 
@@ -315,15 +312,8 @@ class SeriesWriter:
             return batch
         parts = batch.split_images([number in duplicate_ids for number in batch.numbers])
         if duplicates := parts.get(True):
-            self._released_ids.update(duplicates.numbers)
             self._record_outcome(duplicates, None)
         return parts.get(False, ImageBatch([], []))
-
-    def _count_incomplete_frames(self) -> int:
-        """In a resumed run, an image counts only once it is saved, because it may yet prove to be a duplicate."""
-        if self._runs.get_duplicate_ids() is None:
-            return len(self.series.incomplete_ids)
-        return len((self.series.incomplete_ids & self.saved_ids) - self._released_ids)
 
     def _send_batch(self, batch: ImageBatch) -> None:
         image_ids, payloads = batch
@@ -331,6 +321,10 @@ class SeriesWriter:
         try:
             self._runs.check_ambiguity()
             sender, accepted_ids = self._runs.open_sender(image_ids[0])
+            image_ids, payloads = self._release_duplicates(batch)  # A new sender may have found further ones.
+            if not image_ids:
+                return
+            self._runs.record_incomplete_frames(image_ids)
             is_consecutive = image_ids == list(range(image_ids[0], image_ids[0] + len(image_ids)))
             if is_consecutive and image_ids[-1] in accepted_ids and HeldImage not in map(type, payloads):
                 sender.send_frames(image_ids[0], cast(list[Payload], payloads), copy=False)

@@ -498,6 +498,15 @@ def test_pieces_queued_for_a_lost_host_are_stored_before_the_run_is_finished(lin
     assert list_finishes(simulation) == [FrameCount.RECEIVED]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the end of its link shows that a host is lost")
+def test_pieces_queued_for_a_lost_host_are_stored_within_the_silence_timeout():
+    simulation = Simulation(2)
+    simulation.add_acquisitions([TrueAcquisition(1, 100, period=0.02, armed_count=100)])
+    simulation.schedule(1.5, simulation.lose_assembler_host, 3 * SILENCE_TIMEOUT)
+    (run,) = simulation.run(duration=SILENCE_TIMEOUT)
+    assert [image_id for image_id in range(80, 100) if image_id not in run.frames] == []
+
+
 @pytest.mark.parametrize("duration", [SILENCE_TIMEOUT / 4, SILENCE_TIMEOUT * 0.75, SILENCE_TIMEOUT * 1.2])
 def test_frames_of_a_paused_assembler_stay_whole(duration):
     """The second port lags, so the assembler has only the first port's pieces of some frames when it is paused."""

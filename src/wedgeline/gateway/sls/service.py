@@ -375,7 +375,6 @@ class SlsGateway(GatewayService[AcquisitionTracker]):
 
     def _report_losses(self) -> None:
         for tracked, image_ids in self._tracker.unreported_ids.items():
-            tracked.series.incomplete_ids = tracked.kept_incomplete_ids
             frames = format_ranges(iter_ranges(image_ids), MAX_LOGGED_RANGE_COUNT)
             fields = {"event": "incomplete_frames", "frame_count": len(image_ids), "frames": frames}
             logger.warning("frames lack rows, which are masked", extra=fields | tracked.series.key._asdict())

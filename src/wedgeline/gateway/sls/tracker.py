@@ -97,7 +97,6 @@ class TrackedAcquisition:
     order_metadata: dict[str, object] | None = None  # It is None until the series is announced.
     skip_limit: int = 0
     unconverted_skip_limit: int = 0
-    incomplete_ids: BitMap = field(default_factory=BitMap)
     missing_row_count: int = 0
     clocks: messages.CheckedClocks = field(default_factory=messages.CheckedClocks)
     checking_assemblers: set[str] = field(default_factory=set)  # These have reported clocks.
@@ -118,7 +117,7 @@ class TrackedAcquisition:
     @property
     def kept_incomplete_ids(self) -> BitMap:
         """A full buffer can drop a frame after it has taken it."""
-        return self.incomplete_ids - self.series.queue.missing_frames
+        return self.series.incomplete_ids - self.series.queue.missing_frames
 
     def find_port_cuts(self) -> dict[int, int]:
         """Return the next image id of each port that is not past the acquisition, and that no frame has given up."""
@@ -237,11 +236,13 @@ class AcquisitionTracker:
     def add_frames(self, number: int, frames: list[tuple[int, ImagePayload, int]]) -> None:
         """Each frame has its image id, its image, and the number of its missing rows."""
         tracked, batch = self.open_acquisitions.get(number), ImageBatch([], [])
-        for image_id, image, _ in sorted(frames, key=lambda frame: frame[0]):
+        for image_id, image, missing_row_count in sorted(frames, key=lambda frame: frame[0]):
             if tracked is None or image_id in tracked.series.received_ids:
                 self.discarded_piece_count += 1  # The frame has at least one piece.
                 continue
             tracked.series.received_ids.add(image_id)
+            if missing_row_count:
+                tracked.series.incomplete_ids.add(image_id)
             batch.numbers.append(image_id)
             batch.payloads.append(image)
         if tracked and batch.numbers:
@@ -252,7 +253,6 @@ class AcquisitionTracker:
             kept_ids = batch.number_set - tracked.series.queue.missing_frames
             for image_id, row_count in {image_id: count for image_id, _, count in frames if count}.items():
                 if image_id in kept_ids:
-                    tracked.incomplete_ids.add(image_id)
                     self.unreported_ids.setdefault(tracked, BitMap()).add(image_id)
                     tracked.missing_row_count += row_count
                     self.incomplete_frame_count += 1
@@ -534,7 +534,6 @@ class AcquisitionTracker:
                 finish = Finish(finish.frame_count, finish.reason + suffix)
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
-        tracked.series.incomplete_ids = tracked.kept_incomplete_ids
         tracked.set_finish(finish)
         for series in tracked.list_series():
             series.is_closed = True
