@@ -14,6 +14,7 @@ from tests.faults.test_archive_files import (
     wait_until_archived,
 )
 from tests.support import run_cli, wait_until
+from wedgeline.audit.verification import verify_run
 from wedgeline.errors import PreconditionError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.link_stamp import read_stamp
@@ -135,3 +136,34 @@ def test_no_other_copy_is_a_substitute_for_a_record_file(cluster, client, archiv
             run.delete()
         moved_path.rename(path)
     run.delete()
+
+
+def test_deletion_needs_the_mount_of_the_present_archive(cluster, client, archive, start_archiver, tmp_path):
+    archiver, run = start_archiver(), client.create_run("run", None, 5)
+    test_archive.send_frames(run, range(5))
+    run.finish()
+    wait_until_archived(run)
+    stop_archiver(client, archiver)
+    run.set_labels({"sample": "corrected"})  # The archive lacks this for good after a deletion.
+    run_cli("export", "frames", "run", tmp_path / "export", "--jobs", 1, cluster=cluster)
+    archive.rename(tmp_path / "unmounted")
+    with pytest.raises(PreconditionError, match=f"cannot check {archive}/run on this host"):
+        run.delete()
+    run_cli("archive", archive, "--forget", cluster=cluster)
+    run.delete()
+
+
+def test_verify_fails_while_only_the_directory_of_another_run_has_a_file(cluster, client, archive, start_archiver):
+    archiver, original = start_archiver("--release"), commit_wedges(client, create_image_run(client, "original"))
+    again = commit_wedges(client, original.reprocess("again"))
+    release_run(client, original)
+    for run in (original, again):
+        wait_until_archived(run)
+    stop_archiver(client, archiver)
+    (path := archive / "original/original_data_000001.h5").unlink()
+    report = verify_run(client, original)
+    assert (report.is_valid, report.under_replicated_frames, report.lost_frames) == (False, [(5, 9)], [])
+    assert report.archive_problems == f"{path} does not exist"
+    assert verify_run(client, again).is_valid
+    start_archiver("--release")
+    wait_until(lambda: verify_run(client, original).is_valid)

@@ -368,6 +368,9 @@ def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
         arguments = "export", "cluster", archive, "--dump", dump_path, "--jobs", 1
         return run_cli(*arguments, cluster=cluster, expected_status=expected_status).stderr
 
+    def export_without_dump(path, expected_status):
+        return run_cli("export", "cluster", path, "--jobs", 1, cluster=cluster, expected_status=expected_status).stderr
+
     archive, dump_path = tmp_path / "archive", tmp_path / "old.dump"
     with run_releasing_archiver(cluster, archive):
         with wedgeline.connect(cluster.config_path) as client:
@@ -383,7 +386,13 @@ def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
         assert "lacks the file .wedgeline-archive" in wait_until(lambda: (each := get_archive_status()) and each.error)
         assert [path.name for path in archive.iterdir()] == ["NOT_MOUNTED"]
         assert "lacks .wedgeline-archive, but the dump has it as the archive" in export_with_dump(1)
+        assert "lacks .wedgeline-archive, but the running registry has it" in export_without_dump(archive, 1)
     start_empty_registry(cluster)
     with run_releasing_archiver(cluster, archive):  # This archiver knows no marker, so it begins a new archive.
         wait_until(lambda: (each := get_archive_status()) and each.unconfirmed_mount)
         assert "has a new archive on a local disk" in export_with_dump(1)
+        assert "has a new archive on a local disk" in export_without_dump(archive, 1)
+        assert not (archive / "run").exists()
+        (archive / ".wedgeline-unconfirmed").unlink()
+        assert "local file system" not in export_without_dump(archive, 0)
+    assert f"{tmp_path}/other is no archive, and is on the local" in export_without_dump(tmp_path / "other", 0)

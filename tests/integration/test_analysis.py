@@ -334,6 +334,30 @@ def test_late_frames_and_a_pause_are_reported_by_every_reader(client, tmp_path):
             assert warnings[-1] == "run paused-late is paused: it may hold two series"
 
 
+@pytest.mark.parametrize("source_name", ["stream-v2", "script"])
+def test_lost_settings_and_a_short_series_are_reported_by_every_reader(client, tmp_path, source_name):
+    def list_doubts(warnings):
+        return sorted(text for each in warnings for text in re.findall("fewer frames than were armed|withdrawn", each))
+
+    name, metadata = f"doubts-{source_name}", {"source": source_name, "settings_error": "they were withdrawn"}
+    stages = [wedgeline.Stage("index", f"{name}-index")]
+    run = client.create_run(name, name, 4, metadata, expected_frame_count=8, stages=stages)
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 4)
+    run.finish(stopped_early=True, until_next_sender=True)
+    stream = encode_stream(create_random_crystals(range(4)))
+    for each in (run, *run.list_stages()):
+        client.claim_wedge(each.processor, timeout=60).commit(stream, hit_frames=range(4))
+        export_frames(client, each, tmp_path / each.name)
+        ResultExporter(client, each, tmp_path / each.name / "results.stream", "raw").replace_file(False)
+    expected = ["fewer frames than were armed", "withdrawn"] if source_name == "stream-v2" else []
+    for source, run_name in itertools.product((client, wedgeline.open_archive(tmp_path)), (name, f"{name}.index")):
+        (statistics,) = follow_runs(source, [run_name], Merger("P43212"), follow=False)
+        assert list_doubts(statistics.warnings) == expected
+        assert list_doubts(source.get_run(run_name).get_frame_table().warnings) == expected
+    assert "withdrawn" not in list_doubts(run.reprocess(f"{name}-again").get_frame_table().warnings)
+
+
 def test_merge_of_a_cluster_and_of_an_export_names_differing_code(client, tmp_path):
     def create_commit(digest, request, *arguments):  # Only a worker reports digests.
         return Commit(replace(request, observed_digests={"program indexamajig": digest}), *arguments)

@@ -16,6 +16,7 @@ from wedgeline.formats.result_file import format_checksum
 from wedgeline.formats.run_descriptor import AttachmentEntry, RunDescriptor
 from wedgeline.formats.wedge_file import FileOrigin, write_wedge_file
 from wedgeline.protocol.added_metadata import MetadataChunk, encode_chunk
+from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.messages import Position
 from wedgeline.protocol.status import DISCARDED_REASON, Gap
 
@@ -295,6 +296,46 @@ def test_added_metadata_that_only_the_directory_of_a_stage_has_is_imported(clien
     stage.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"delay": [0.5, 1.5]}))})
     stage.write_manifest(msgspec.structs.replace(stage.read_manifest(), frame_count=10, metadata_chunk_count=1))
     run = import_run(client, tmp_path / "run", name)
+    assert run.get_frame_table()["delay"][:2].tolist() == [0.5, 1.5]
+
+
+@pytest.mark.parametrize(("damaged_name", "stage_chunk_count"), [("run", 1), ("run.index", 2)])
+def test_added_metadata_comes_from_the_fullest_intact_directory(
+    client, tmp_path, name, damaged_name, stage_chunk_count
+):
+    (stage := RunDirectory(tmp_path / "run.index", create_parent_directory(tmp_path / "run"))).claim()
+    for directory, count in ((RunDirectory.open(tmp_path / "run", "run"), 1), (stage, stage_chunk_count)):
+        if directory.path.name != damaged_name:
+            directory.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"delay": [0.5, 1.5]}))})
+        manifest = msgspec.structs.replace(directory.read_manifest(), frame_count=10, metadata_chunk_count=count)
+        directory.write_manifest(manifest)
+    if stage_chunk_count == 1:
+        import_run(client, tmp_path / "run", name)
+    else:
+        assert (
+            "run.index_frame_metadata has 0 intact chunks" in import_incomplete_run(client, tmp_path / "run", name)[0]
+        )
+    assert client.get_run(name).get_frame_table()["delay"][:2].tolist() == [0.5, 1.5]
+
+
+@pytest.mark.parametrize("relation", ["parent_run_id", "source_run_id"])
+def test_import_of_a_deleted_run_has_the_later_labels_and_added_metadata_of_its_source(
+    client, tmp_path, name, relation
+):
+    def describe_labels(version, sample, *own_records):
+        records = [*own_records, LabelRecord(3, version, None, {"sample": sample})]
+        labels = {key: value for record in records for key, value in record.changes.items()}
+        return {"labels": labels, "label_version": version, "label_records": records}
+
+    source = create_directory(tmp_path / "run", **describe_labels(7, "corrected"))
+    source.add_metadata_chunks({1: encode_chunk(MetadataChunk(0, {"delay": [0.5, 1.5]}))})
+    source.write_manifest(msgspec.structs.replace(source.read_manifest(), metadata_chunk_count=1))
+    own_record = LabelRecord(len("again"), 5, 3, {"cell": "small"})
+    deleted = create_directory(tmp_path / "again", "again", **describe_labels(5, "wrong", own_record))
+    descriptor = msgspec.structs.replace(deleted.descriptor, **{relation: 3})
+    deleted.write_manifest(msgspec.structs.replace(deleted.read_manifest(), descriptor=descriptor))
+    run = import_run(client, tmp_path / "again", name)
+    assert run.get_labels() == {"cell": "small", "sample": "corrected"}
     assert run.get_frame_table()["delay"][:2].tolist() == [0.5, 1.5]
 
 

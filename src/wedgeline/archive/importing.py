@@ -17,6 +17,7 @@ from wedgeline.archive.run_directory import RunDirectory
 from wedgeline.archive.run_files import get_frame_extent
 from wedgeline.archive.shared_calibration import read_shared_calibration
 from wedgeline.client.added_metadata import ChunkStore
+from wedgeline.client.archive import list_adjacent_sources
 from wedgeline.client.client import Client
 from wedgeline.client.run import Run
 from wedgeline.client.stage import Stage
@@ -25,6 +26,7 @@ from wedgeline.formats.added_metadata_files import read_added_metadata
 from wedgeline.formats.continuation import mark_imported
 from wedgeline.formats.export_layout import ExportLayout, list_run_names
 from wedgeline.formats.file_version import require_present_format
+from wedgeline.formats.label_knowledge import inherit_labels
 from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest, find_damaged_manifest, read_manifest, select_manifest
 from wedgeline.formats.run_knowledge import get_lost_chunks
@@ -66,11 +68,9 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         attachments, manifest = _read_run_files(directory, omissions)
         stage_sources = list(_iter_stages(directory, omissions))
     stages = [(stage, stage_manifest) for stage, _, stage_manifest in stage_sources]
-    # A run and its stages share their added metadata. A stage's directory has more if the run was deleted first.
-    metadata_source = max(
-        [(directory.layout, manifest), *(source[1:] for source in stage_sources)],
-        key=lambda source: source[1].metadata_chunk_count + len(get_lost_chunks(source[1])),
-    )
+    # The directory of a deleted run gets no later change, so that is only in those of other runs over its frames.
+    ancestors = list_adjacent_sources(path, manifest)
+    metadata_sources = [(directory.layout, manifest), *(source[1:] for source in stage_sources), *ancestors]
     descriptor = directory.descriptor
     expected_frame_count = 0 if manifest.is_finished else descriptor.expected_frame_count or 0
     run = client.create_run(
@@ -83,11 +83,11 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         on_gap=descriptor.on_gap,
         group_by=descriptor.group_by,
         stages=[stage for stage, _ in stages],
-        labels=manifest.get_labels(),
+        labels=inherit_labels(manifest, (ancestor for _, ancestor in ancestors)),
         _import_origin=descriptor.to_run_info().format_origin(descriptor.registry_id),
     )
     try:
-        omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages, metadata_source)
+        omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages, metadata_sources)
     except BaseException:
         names = [run.name, *(control.format_stage_run_name(run.name, stage.name) for stage, _ in stages)]
         commands = " and ".join(f"`wedgeline run delete {each} --force`" for each in names)
@@ -134,7 +134,7 @@ def _fill_run(
     manifest: Manifest,
     wedge_paths: dict[int, list[Path]],
     stages: list[tuple[Stage, Manifest]],
-    metadata_source: tuple[ExportLayout, Manifest],
+    metadata_sources: list[tuple[ExportLayout, Manifest]],
 ) -> list[str]:
     """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read.
 
@@ -162,7 +162,7 @@ def _fill_run(
     set_pause_reason(INCOMPLETE_REASON)
     _set_stage_labels(client, run, manifest, stages)
     exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
-    omissions += _add_frame_metadata(client, run, *metadata_source)
+    omissions += _add_frame_metadata(client, run, metadata_sources)
     conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
     sent_frames, incomplete_frame_count = _send_frames(run, directory, wedge_paths, conflicting_frames, omissions)
     if incomplete_frame_count:
@@ -191,18 +191,28 @@ def _set_stage_labels(client: Client, run: Run, manifest: Manifest, stages: list
             client.get_run(control.format_stage_run_name(run.name, stage.name)).set_labels(changes)
 
 
-def _add_frame_metadata(client: Client, run: Run, layout: ExportLayout, manifest: Manifest) -> list[str]:
-    """Return a description of what could not be read."""
-    try:
-        with name_path_in_errors("read", layout.added_metadata_directory):
-            metadata = read_added_metadata(layout, manifest)
-    except StorageError as error:
-        return [f"its added frame metadata ({error})"]
-    store, chunks = ChunkStore(client.registry, client.records, run.info), metadata.list_chunks()
-    for start in range(0, len(chunks), MAX_CALL_CHUNK_COUNT):
-        store.add_chunks(chunks[start : start + MAX_CALL_CHUNK_COUNT])
-    lost_frames = metadata.lost_frames
-    return [f"added metadata of frames {format_numbers(lost_frames)}, which was lost"] if lost_frames else []
+def _add_frame_metadata(client: Client, run: Run, sources: list[tuple[ExportLayout, Manifest]]) -> list[str]:
+    """Add the values of the intact directory that knows most chunks. Return a description of what it lacks."""
+
+    def count_chunks(source: tuple[ExportLayout, Manifest]) -> int:
+        return source[1].metadata_chunk_count + len(get_lost_chunks(source[1]))
+
+    failures: list[tuple[int, str]] = []  # Each has the chunk count of a damaged directory, and its description.
+    for source in sorted(sources, key=count_chunks, reverse=True):
+        try:
+            with name_path_in_errors("read", source[0].added_metadata_directory):
+                metadata = read_added_metadata(*source)
+        except StorageError as error:
+            failures.append((count_chunks(source), f"some or all of its added frame metadata ({error})"))
+            continue
+        store, chunks = ChunkStore(client.registry, client.records, run.info), metadata.list_chunks()
+        for start in range(0, len(chunks), MAX_CALL_CHUNK_COUNT):
+            store.add_chunks(chunks[start : start + MAX_CALL_CHUNK_COUNT])
+        omissions = [text for count, text in failures[:1] if count > count_chunks(source)]
+        if metadata.lost_frames:
+            omissions.append(f"added metadata of frames {format_numbers(metadata.lost_frames)}, which was lost")
+        return omissions
+    return [failures[0][1]]
 
 
 def _find_run_name(path: Path, name: str | None) -> str:

@@ -290,12 +290,19 @@ class ExportAudit:
     def _require_intact_directory(self, exports: control.ExportList) -> None:
         """Raise if the run's directory in the present archive has lost a file, since no job repairs it afterwards.
 
-        This holds even if the deletion removes no frame, or if another directory has them all.
+        This holds even if the deletion removes no frame, or if another directory has them all. A directory that this
+        host cannot read is not known to be intact.
         """
         locations = [each for each in exports.frame_locations if each.marker_id == exports.present_marker_id]
-        own_locations = (each for each in locations if each.run_id == self._run.run_id and is_mounted(each))
-        if not exports.own_generation or (location := next(own_locations, None)) is None:
+        own_locations = [each for each in locations if each.run_id == self._run.run_id]
+        if not (exports.own_generation and own_locations):
             return
+        if (location := next(filter(is_mounted, own_locations), None)) is None:
+            directory = get_layout(own_locations[0]).path
+            raise PreconditionError(
+                f"run {self._run.name} is not deleted without --force: cannot check {directory} on this host; mount "
+                f"the archive, or, if it is gone for good, run `wedgeline archive {directory.parent} --forget`"
+            )
         damaged_paths = (
             [] if location in self._verified_locations else self._list_damaged_frame_files(location, exports)
         )

@@ -55,9 +55,17 @@ class _ReceiverScan:
     error: str | None = None
 
 
-def _omit_exports(archived: control.ArchivedObjects, exports: control.ExportList) -> control.ArchivedObjects:
+def _list_sibling_locations(exports: control.ExportList, run_id: int) -> list[control.FrameLocation]:
+    """Return the directories of other runs in the present archive, once that of `run_id` is complete without them."""
+    locations = omit_former_copies(exports).frame_locations if exports.own_generation else []
+    return [each for each in locations if each.marker_id == exports.present_marker_id and each.run_id != run_id]
+
+
+def _omit_exports(
+    archived: control.ArchivedObjects, exports: control.ExportList, siblings: list[control.FrameLocation]
+) -> control.ArchivedObjects:
     locations = omit_former_copies(exports).frame_locations
-    locations = [each for each in locations if each.directory_id not in exports.export_ids]
+    locations = [each for each in locations if each.directory_id not in exports.export_ids and each not in siblings]
     paths = {location.directory.path for location in locations}
     files = [file for file in archived.result_files if os.path.dirname(file.path) in paths]
     return replace(archived, locations=locations, result_files=files)
@@ -125,7 +133,8 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
             lost_frames |= numbers - once
     released_frames = decode_bitmap(exports.released_frames) - decode_bitmap(exports.discarded_frames)
     audit, read_position = ExportAudit(run, DEFAULT_TIMEOUT, map), client.registry.seen_position
-    archive_files, stub_frames = _omit_exports(archived, exports), decode_bitmap(exports.stub_frames)
+    siblings = _list_sibling_locations(exports, run.info.run_id)
+    archive_files, stub_frames = _omit_exports(archived, exports, siblings), decode_bitmap(exports.stub_frames)
     absent_frames = released_frames - audit.verify_frames(released_frames, archive_files.locations)
     absent_stubs = stub_frames - audit.verify_stubs(stub_frames, archive_files.locations)
     absent_object_count = audit.count_lost_objects(archive_files, released_objects)
@@ -134,8 +143,9 @@ def verify_run(client: Client, run: Run, on_progress: Callable[[int], None] = la
         report = control.ReportFiles(run.info.run_id, own_ids[0], control.EMPTY_BITMAP, control.EMPTY_BITMAP)
         report = replace(report, verified_objects=archived.objects, verified_stubs=exports.stub_frames)
         send_reports(client.registry, [replace(report, read_position=read_position)])
-    # A released record that only an export holds is not lost, but under-replicated: the user may remove the export.
-    export_locations = [each for each in exports.frame_locations if each.directory_id in exports.export_ids]
+    # A released record that only another run's directory or an export holds is not lost, but under-replicated: the user
+    # may remove that directory, or copy only the run's own.
+    export_locations = siblings + [each for each in exports.frame_locations if each.directory_id in exports.export_ids]
     # So is one at a former path of the archive. Without a marker id, the registry gets no report of what is there.
     export_locations += [replace(each, marker_id="") for each in list_former_copies(exports)]
     export_audit = ExportAudit(run, DEFAULT_TIMEOUT, map)

@@ -31,6 +31,18 @@ def open_archive(directory: str | os.PathLike[str]) -> "Archive":
     return Archive(Path(directory).expanduser().absolute())
 
 
+def list_adjacent_sources(path: Path, manifest: Manifest) -> list[tuple[ExportLayout, Manifest]]:
+    """Return the runs in or beside the run directory `path` from which the run of `manifest` inherits."""
+    if not (manifest.descriptor.parent_run_id or manifest.descriptor.source_run_id):
+        return []
+    try:
+        sources = Archive(path.resolve().parent, logs_warnings=False)._list_sources(manifest)
+    except (StorageError, InvalidRequestError) as error:
+        logger.warning("%s can lack later labels and added metadata of its source: %s", path, error)
+        return []
+    return [(run._layout, source_manifest) for run, source_manifest in sources]
+
+
 def _format_unique_name(name: str, descriptor: RunDescriptor) -> str:
     return f"{name}@{descriptor.run_id}-{descriptor.creation_time:.0f}"
 
@@ -38,8 +50,9 @@ def _format_unique_name(name: str, descriptor: RunDescriptor) -> str:
 class Archive:
     """The reading half of `Client`, over a directory. It holds no resource, and writes nothing. Thread-safe."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, logs_warnings: bool = True) -> None:
         self.path = path
+        self._logs_warnings = logs_warnings
         if not path.is_dir():
             problem = "is not a directory" if path.exists() else "does not exist"
             raise InvalidRequestError(f"{path} {problem}; name an archive, an export or the directory of one run")
@@ -69,7 +82,7 @@ class Archive:
 
     def _scan_directories(self) -> dict[str, list[ExportLayout]]:
         layouts, warnings = scan_directories(self.path)
-        for text in (text for text in warnings if text not in self.warnings):
+        for text in (text for text in warnings if self._logs_warnings and text not in self.warnings):
             logger.warning("%s", text)
         self.warnings = warnings
         return layouts

@@ -10,6 +10,7 @@ from wedgeline.client.archived_results import ArchivedResults
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_file import find_expected_wedges
 from wedgeline.formats.run_knowledge import assign_reasons, group_gaps
+from wedgeline.protocol.acquisition_facts import decode_acquisition_facts
 from wedgeline.protocol.gaps import LATE_REASON, get_gap_frames, list_intervals
 from wedgeline.protocol.records import find_wedges
 from wedgeline.protocol.status import Gap
@@ -34,6 +35,7 @@ class ArchivedRunStatus:
         excluded_frames = get_gap_frames(manifest.excluded_frames)
         self._find_lost_frames = find_lost_frames
         self._read_labels = read_labels
+        self._descriptor = descriptor
         self._excluded_frames = excluded_frames
         self.name = name
         self.processor = descriptor.processor
@@ -78,6 +80,13 @@ class ArchivedRunStatus:
     @functools.cached_property
     def labels(self) -> dict[str, str]:
         return self._read_labels()
+
+    @functools.cached_property
+    def is_short_of_armed_count(self) -> bool:
+        """A directory does not record that an operator has confirmed the count, so that does not clear this."""
+        if self.frame_count is None or self.frame_count >= (self._descriptor.expected_frame_count or 0):
+            return False
+        return bool(decode_acquisition_facts(self._descriptor.to_run_info().metadata_json).source)
 
     @functools.cached_property
     def lost_frames(self) -> list[Gap]:

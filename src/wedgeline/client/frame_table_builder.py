@@ -22,6 +22,7 @@ from wedgeline.client.readable_run import ReadableRun
 from wedgeline.client.result_groups import get_wedge_frames
 from wedgeline.errors import StorageError, UnavailableError
 from wedgeline.formats.frame_results import InvalidFrameResultsError, parse_frame_results
+from wedgeline.protocol.acquisition_facts import get_settings_error
 from wedgeline.protocol.added_metadata import AddedMetadata
 from wedgeline.protocol.control import AcceptedResult, format_stage_run_name
 from wedgeline.protocol.gaps import get_gap_frames
@@ -45,6 +46,10 @@ def build_frame_table(run: ReadableRun, selection: BitMap, allow_incomplete: boo
     if not status.is_finished or status.is_frame_count_uncertain:
         state = "has an uncertain frame count" if status.is_finished else "is not finished"
         builder.warnings.append(f"run {run.name} {state}, so it may have further frames")
+    elif status.is_short_of_armed_count:
+        builder.warnings.append(f"run {run.name} has fewer frames than were armed, and may lack the rest")
+    if problem := get_settings_error(run.info):
+        builder.warnings.append(f"run {run.name} may have the wrong labels, geometry or processor: {problem}")
     if missing_frames := numbers - saved_frames:
         builder.warnings.append(f"frames {format_numbers(missing_frames)} are missing")
     if metadata.pending_frames:

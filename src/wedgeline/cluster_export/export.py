@@ -4,7 +4,9 @@ Every step reads what the directory has and adds the rest through write-once fil
 interrupted at any point. The manifest comes last, and `purge.py` frees no frame that a manifest does not account for.
 """
 
+import contextlib
 import itertools
+import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager
@@ -21,6 +23,7 @@ from wedgeline.archive.pool import resolve_process_count
 from wedgeline.archive.run_directory import RunDirectory, choose_run_directory, sync_ancestors
 from wedgeline.archive.shared_calibration import update_shared_calibration
 from wedgeline.archive.wedge_store import LinkHistory
+from wedgeline.client.client import Client
 from wedgeline.cluster import probes
 from wedgeline.cluster_export.added_metadata import ExportedChunks, export_chunks
 from wedgeline.cluster_export.catalog import Catalog, FrameSetEntry, is_unnamed, read_catalog
@@ -39,7 +42,7 @@ from wedgeline.cluster_export.report import ClusterExport, RunExport
 from wedgeline.cluster_export.source import RecordSource
 from wedgeline.cluster_export.survey import Survey, survey_receivers
 from wedgeline.config import ClusterConfig
-from wedgeline.errors import InvalidRequestError, PreconditionError
+from wedgeline.errors import InvalidRequestError, PreconditionError, UnavailableError
 from wedgeline.formats.export_layout import MARKER_NAME, read_marker
 from wedgeline.formats.manifest import Manifest, find_damaged_manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
@@ -54,13 +57,14 @@ from wedgeline.formats.run_knowledge import (
     unite_frames,
 )
 from wedgeline.jungfrau.attachments import list_calibration_parts
+from wedgeline.protocol.acquisition_facts import decode_acquisition_facts
 from wedgeline.protocol.gaps import get_interval_numbers, list_intervals
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_NAME_LENGTH
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT, find_wedges
 from wedgeline.protocol.tables import RecordArray, get_numbers
 from wedgeline.registry.frame_sets.pauses import MARKER_REASON
-from wedgeline.registry.model.acquisition_facts import decode_acquisition_facts
 from wedgeline.storage.fenced_file import name_path_in_errors
+from wedgeline.storage.mounts import find_local_parent_mount
 
 NO_VERSION_REASON = "it has no further version"
 RUNNING_REGISTRY_TEXT = "registry {} is running, so only `wedgeline archive` may archive its runs"
@@ -94,6 +98,8 @@ def export_cluster(
             f"{dump_path} is a dump of registry {dump.registry_id}, expected one of registry "
             f"{' or '.join(registry_ids)}; pass a dump from before the reset, or none"
         )
+    if not any(map(directories.get, registry_ids)):
+        _validate_new_root(config, root, is_archive)
     with name_path_in_errors("create", root):
         root.mkdir(parents=True, exist_ok=True)
         sync_ancestors(root)
@@ -111,6 +117,11 @@ def export_cluster(
         problems |= source.problems
         if warning := _describe_unconfirmed_disks(survey, each_id, report.runs, own_dump):
             report.warnings.append(warning)
+    if report.runs and not is_archive and (mount_point := find_local_parent_mount(root)):
+        report.warnings.append(
+            f"{root} is no archive, and is on the local file system {mount_point} of {os.uname().nodename}. If a mount "
+            "is missing, mount it and repeat the command before the purge, which leaves the only copy here"
+        )
     report.problems = list(problems)
     return report
 
@@ -127,6 +138,27 @@ def _validate_archive_mount(root: Path, expected_marker_id: str) -> None:
             problem = "has a new archive on a local disk" if marker_id else f"lacks {MARKER_NAME}"
             raise PreconditionError(
                 f"{root} {problem}, but the dump has it as the archive; mount it, or if it is lost, name another path"
+            )
+
+
+def _validate_new_root(config: ClusterConfig, root: Path, is_archive: bool) -> None:
+    """Refuse a `root` without a run of the exported registries if an archiver shows that it may be unmounted.
+
+    This needs no dump. An archiver from before the reset has told the new registry of the marker that it awaits, and
+    one that has started since then has begun an unconfirmed archive.
+    """
+    if os.path.exists(root / UNCONFIRMED_NAME):
+        raise PreconditionError(
+            f"{root} has a new archive on a local disk, without a run of the earlier registry; mount the archive, or "
+            f"if this is the right disk, remove {root / UNCONFIRMED_NAME}"
+        )
+    if is_archive or not _find_running_registries(config):
+        return
+    with contextlib.suppress(UnavailableError), Client(config) as client:
+        if (archive := client.get_status().archive) and archive.directory == bytes(root).decode(errors="replace"):
+            raise PreconditionError(
+                f"{root} lacks {MARKER_NAME}, but the running registry has it as the archive; mount it, or if it is "
+                "lost, name another path"
             )
 
 

@@ -225,6 +225,7 @@ def create_manifest(
     late_frames = (uncovered_frames - unsaved_frames).union(*(each.late_frames for each in own)) - rejected_frames
     exclusions = [each.exclusions for each in own]
     exclusions += [select_reasons(each.gap_exclusions, unsaved_frames | late_frames) for each in own]
+    exclusions.append({UNREPORTED_REASON: uncovered_frames - unite_frames(exclusions)})
     gaps = assign_reasons(absent_frames - saved_frames, [*gap_reasons, {ABSENT_REASON: absent_frames}])
     pause_source = _select_pause_source(own)
     labels = merge_labels(descriptor.run_id, _list_labels(own), _list_labels(shared))
@@ -239,7 +240,7 @@ def create_manifest(
             saved_frames - get_gap_frames(earlier_frames), [*loss_reasons, {LOST_REASON: saved_frames}]
         ),
         earlier_frames=earlier_frames,
-        excluded_frames=assign_reasons(possible_frames, [*exclusions, {UNREPORTED_REASON: uncovered_frames}]),
+        excluded_frames=assign_reasons(possible_frames, exclusions),
         rejected_gaps=list_intervals(rejected_frames & get_gap_frames(gaps)) or UNSET,
         late_frames=list_intervals(late_frames),
         discarded_frames=list_intervals(discarded_frames),

@@ -19,6 +19,7 @@ from wedgeline.merging.duplicates import DuplicateDetector
 from wedgeline.merging.merger import Merger
 from wedgeline.merging.selection import RunSelection
 from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
+from wedgeline.protocol.acquisition_facts import get_settings_error
 from wedgeline.protocol.control import AcceptedResult
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.groups import MISSING_GROUP, normalize_group_by, split_joint_name
@@ -66,6 +67,8 @@ class _RunCursor:
         self._late_frame_count = 0
         self._pause_reason: str | None = None
         self._code_difference: str | None = None
+        self._settings_error = get_settings_error(run.info)
+        self._is_short_of_armed_count = False
         self._status: RunStatus | ArchivedRunStatus | None = None  # This is the status of the last `poll_run`.
 
     def get_progress(self) -> RunProgress:
@@ -79,6 +82,8 @@ class _RunCursor:
             self._late_frame_count,
             self._pause_reason,
             self._code_difference,
+            self._settings_error,
+            self._is_short_of_armed_count,
         )
 
     def poll_run(self) -> None:
@@ -109,7 +114,7 @@ class _RunCursor:
         """
         self._is_frame_count_uncertain = status.is_frame_count_uncertain
         self._late_frame_count, self._pause_reason = status.late_frame_count, status.pause_reason
-        self._code_difference = status.code_difference
+        self._code_difference, self._is_short_of_armed_count = status.code_difference, status.is_short_of_armed_count
         has_same_count = status.blocking_frame_count == self._blocking_frame_count
         if not status.blocking_frame_count or status.processor is None:
             self._blocked_wedges, self._blocking_frame_count = BitMap(), 0
@@ -374,6 +379,8 @@ def _iter_run_warnings(name: str, progress: RunProgress) -> Iterator[str]:
             f"run {name} has {format_count(progress.late_frame_count, 'late frame')}, which no result covers; "
             "`wedgeline run reprocess` processes them"
         )
+    if progress.settings_error:
+        yield f"run {name} may have the wrong labels, geometry or processor: {progress.settings_error}"
     if progress.pause_reason:
         yield f"run {name} is paused: {progress.pause_reason}"
     if progress.code_difference:
@@ -404,5 +411,8 @@ class _Reporter:
         if history and history[-1] != current_point:
             history.append(current_point)
         run_warnings = [warning for name, progress in runs.items() for warning in _iter_run_warnings(name, progress)]
+        # Users often arm generously, so one warning names all such runs.
+        if short_names := ", ".join(name for name, progress in runs.items() if progress.is_short_of_armed_count):
+            run_warnings.append(f"these runs have fewer frames than were armed, and may lack the rest: {short_names}")
         warnings = self._statistics.warnings + run_warnings + warnings
         return msgspec.structs.replace(self._statistics, runs=runs, history=history, warnings=warnings)

@@ -56,6 +56,8 @@ class RunProgress(msgspec.Struct, frozen=True):
     late_frame_count: int = 0  # These frames were saved after their wedge was processed, so no result has them.
     pause_reason: str | None = None  # The reason says why an operator must check the run.
     code_difference: str | None = None  # This names the packages and programs in which the run's results differ.
+    settings_error: str | None = None  # This says why the run may have the wrong labels, geometry and processor.
+    is_short_of_armed_count: bool = False  # The detector was stopped early, or has dropped the last frames.
 
 
 class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):

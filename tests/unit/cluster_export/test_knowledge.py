@@ -8,7 +8,7 @@ from wedgeline.formats import run_knowledge as knowledge
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.formats.run_knowledge import FoundFrames, RunKnowledge, create_manifest
-from wedgeline.protocol.control import RunInfo
+from wedgeline.protocol.control import NON_HIT_REASON, RunInfo
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.labels import LabelRecord
 from wedgeline.protocol.messages import Position
@@ -204,3 +204,13 @@ def test_label_correction_in_one_directory_reaches_the_parent_and_its_stage(newe
         known[run_id].append(knowledge.infer_knowledge(descriptor, known))
     manifests = [create_manifest(descriptors[key], known[key], known[1] + known[3], FoundFrames()) for key in known]
     assert [manifest.labels for manifest in manifests] == [{"sample": "new"}, {"sample": "new", "program": "own"}]
+
+
+def test_non_hits_of_a_completed_wedge_keep_their_reason():
+    exclusions = [Gap(0, 1, NON_HIT_REASON), Gap(2, 2, "ice"), Gap(4, 7, NON_HIT_REASON)]
+    archived = Manifest(
+        descriptor=DESCRIPTOR, frame_count=8, is_finished=True, excluded_frames=exclusions, accepted_wedges=[(0, 0)]
+    )
+    manifest = create_stable_manifest([RunKnowledge.from_manifest(archived)], FoundFrames(BitMap(range(8))))
+    assert (manifest.excluded_frames, manifest.late_frames) == (exclusions, [])
+    assert knowledge.merge_manifests([manifest, archived]).excluded_frames == exclusions

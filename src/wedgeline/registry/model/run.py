@@ -18,6 +18,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from wedgeline.errors import UnavailableError
 from wedgeline.migration.registry import may_have_false_declaration
+from wedgeline.protocol.acquisition_facts import AcquisitionFacts, decode_acquisition_facts
 from wedgeline.protocol.control import NON_HIT_REASON
 from wedgeline.protocol.groups import GroupStatus, add_group_counts
 from wedgeline.protocol.limits import MAX_FRAME_COUNT
@@ -26,7 +27,6 @@ from wedgeline.protocol.status import DISCARDED_REASON, UNREPORTED_REASON
 from wedgeline.registry import bitmaps
 from wedgeline.registry.batches import BatchQueue
 from wedgeline.registry.clock import RateMeter
-from wedgeline.registry.model.acquisition_facts import AcquisitionFacts, decode_acquisition_facts
 from wedgeline.registry.model.activity import WorkerActivity
 from wedgeline.registry.model.exclusions import ExclusionTable
 from wedgeline.registry.model.frame_set import FRAMES_PER_COST_UNIT, FrameSet, GapClass

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from wedgeline.protocol.control import RunInfo
+
 
 class AcquisitionFacts(msgspec.Struct, frozen=True):
     source: str = ""
@@ -34,3 +36,10 @@ def decode_acquisition_facts(metadata_json: bytes) -> AcquisitionFacts:
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return AcquisitionFacts()
     return facts if facts.source in ("stream-v2", "sls") else AcquisitionFacts()
+
+
+def get_settings_error(info: RunInfo) -> str | None:
+    """Return why a gateway's run, or a stage of it, may have the wrong settings. A reprocessed run has been checked."""
+    parent_name = info.name.rpartition(".")[0] if info.parent_run_id else None
+    is_reprocessed = info.original_run is not None and info.original_run[0] != parent_name
+    return None if is_reprocessed else decode_acquisition_facts(info.metadata_json).settings_error
