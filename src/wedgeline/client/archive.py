@@ -36,7 +36,7 @@ def list_adjacent_sources(path: Path, manifest: Manifest) -> list[tuple[ExportLa
     if not (manifest.descriptor.parent_run_id or manifest.descriptor.source_run_id):
         return []
     try:
-        sources = Archive(path.resolve().parent, logs_warnings=False)._list_sources(manifest)
+        sources = Archive(path.resolve().parent, lists_omissions=False)._list_sources(manifest)
     except (StorageError, InvalidRequestError) as error:
         logger.warning("%s can lack later labels and added metadata of its source: %s", path, error)
         return []
@@ -50,9 +50,9 @@ def _format_unique_name(name: str, descriptor: RunDescriptor) -> str:
 class Archive:
     """The reading half of `Client`, over a directory. It holds no resource, and writes nothing. Thread-safe."""
 
-    def __init__(self, path: Path, *, logs_warnings: bool = True) -> None:
+    def __init__(self, path: Path, *, lists_omissions: bool = True) -> None:
         self.path = path
-        self._logs_warnings = logs_warnings
+        self._lists_omissions = lists_omissions
         if not path.is_dir():
             problem = "is not a directory" if path.exists() else "does not exist"
             raise InvalidRequestError(f"{path} {problem}; name an archive, an export or the directory of one run")
@@ -81,8 +81,8 @@ class Archive:
         """Do nothing. A program can thus treat an archive like a `Client`."""
 
     def _scan_directories(self) -> dict[str, list[ExportLayout]]:
-        layouts, warnings = scan_directories(self.path)
-        for text in (text for text in warnings if self._logs_warnings and text not in self.warnings):
+        layouts, warnings = scan_directories(self.path, self._lists_omissions)
+        for text in (text for text in warnings if text not in self.warnings):
             logger.warning("%s", text)
         self.warnings = warnings
         return layouts

@@ -37,11 +37,11 @@ def _has_manifests(layout: ExportLayout) -> bool:
     return bool(layout.list_manifest_paths()) and not ExportLayout(path, path.name).manifest_directory.exists()
 
 
-def _describe_omission(path: Path, run_names: set[str]) -> str | None:
-    """`path` has no run itself. Links to the wedge files of one of `run_names` are no copy of that run."""
-    if any(path.glob("*/*_manifests")):
+def _describe_omission(path: Path, has_run: bool, run_names: set[str]) -> str | None:
+    """Links to the wedge files of one of `run_names` are no copy of that run. The search's depth bounds its cost."""
+    if any(path.glob("*/*_manifests")) or (not has_run and any(path.glob("*/*/*_manifests"))):
         return f"the runs below {path} are omitted; to include them, move their directories to {path.parent}"
-    wedge_path = min(path.glob(f"*_data_*{WEDGE_SUFFIX}"), default=None)
+    wedge_path = None if has_run else min(path.glob(f"*_data_*{WEDGE_SUFFIX}"), default=None)
     if wedge_path is None or (name := wedge_path.name.rpartition("_data_")[0]) in run_names:
         return None
     if is_present_format(wedge_path) and read_contents(wedge_path):  # A detector's files have such names too.
@@ -49,18 +49,22 @@ def _describe_omission(path: Path, run_names: set[str]) -> str | None:
     return None
 
 
-def scan_directories(root: Path) -> DirectoryScan:
+def scan_directories(root: Path, lists_omissions: bool = True) -> DirectoryScan:
     """Find the runs in `root`, in its subdirectories, and in those of them that are copies of a whole archive."""
     layouts: defaultdict[str, list[ExportLayout]] = defaultdict(list)
     with name_path_in_errors("read", root):
         own_names = _list_run_names(root)
         own_subdirectories = {name + suffix for name in own_names for suffix in _OWN_SUBDIRECTORY_SUFFIXES}
         skipped_names = {*own_subdirectories, *([DATA_DIRECTORY_NAME] if own_names else [])}
-        entries = (each for each in os.scandir(root) if each.name not in skipped_names and each.is_dir())
-        paths = sorted(root / entry.name for entry in entries if not entry.name.startswith("."))
+        entries = [each for each in os.scandir(root) if each.name not in skipped_names and each.name[0] != "."]
+        paths = sorted(root / entry.name for entry in entries if entry.is_dir())
+        links = sorted(root / each.name for each in entries if each.is_symlink() and not os.path.exists(each))
     for name in own_names:
         layouts[name].append(ExportLayout(root, name))
-    other_paths, warnings = [], []
+    warnings = [
+        f"{path} is omitted, because it links to an absent path" for path in links if path.suffix != WEDGE_SUFFIX
+    ]
+    other_paths, is_archive = [], os.path.exists(root / MARKER_NAME)
     for path in paths:
         try:
             names = _list_run_names(path)
@@ -70,17 +74,19 @@ def scan_directories(root: Path) -> DirectoryScan:
             names = {path.name.partition("@")[0]} - {"lost+found"}  # Only root can read that of a file system.
         for name in names:
             layouts[name].append(ExportLayout(path, name))
-        if not names and os.path.exists(path / MARKER_NAME) and not os.path.exists(root / MARKER_NAME):
-            nested_scan = scan_directories(path)
+        if not names and os.path.exists(path / MARKER_NAME) and not is_archive:
+            nested_scan = scan_directories(path, lists_omissions)
             warnings += nested_scan.warnings
             for name, nested_layouts in nested_scan.layouts.items():
                 layouts[name] += nested_layouts
-        elif not names:
-            other_paths.append(path)
+        elif not (names and is_archive):  # An archive can have thousands of runs, and archivers nest none.
+            other_paths.append((path, bool(names)))
+    if not lists_omissions:
+        return DirectoryScan(dict(layouts), [])
     run_names = set(layouts)
-    for path in other_paths:
+    for path, has_run in other_paths:
         try:
-            warnings += filter(None, [_describe_omission(path, run_names)])
+            warnings += filter(None, [_describe_omission(path, has_run, run_names)])
         except OSError as error:
             warnings.append(f"{path} is omitted, because it cannot be read: {error}")
     return DirectoryScan(dict(layouts), warnings)

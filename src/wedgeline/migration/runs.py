@@ -75,7 +75,9 @@ def _describe_absent_records(layout: ExportLayout, manifest: Manifest, derived: 
     frames -= get_gap_frames([*manifest.lost_frames, *manifest.earlier_frames])
     frames -= get_interval_numbers([*manifest.discarded_frames, *manifest.conflicting_frames])
     problems = [f"no file has the frames {format_numbers(frames)}, which the manifest lists"] if frames else []
-    paths = (layout.attachment_directory / name for name in manifest.descriptor.attachments)
+    # The manifest does not record which attachments were released into an earlier archive with the other records.
+    names = () if manifest.earlier_frames or manifest.earlier_wedges else manifest.descriptor.attachments
+    paths = (layout.attachment_directory / name for name in names)
     problems += [f"attachment {path.name} is absent" for path in paths if not path.exists()]
     result_wedges = get_interval_numbers(manifest.accepted_wedges) - get_interval_numbers(manifest.earlier_wedges)
     if not derived.has_all_objects or (result_wedges and not layout.batch_directory.is_dir()):

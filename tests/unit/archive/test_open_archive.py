@@ -681,6 +681,28 @@ def test_runs_in_a_subdirectory_without_a_marker_are_named_by_a_merge(directory)
     assert f"the runs below {directory.path.with_name('rejected')} are omitted" in warning
 
 
+@pytest.mark.parametrize(("parent_name", "named_name"), [("2027/day2", "2027"), ("run", "run")])
+def test_run_that_is_nested_deeper_or_in_another_run_is_named(directory, parent_name, named_name):
+    root = directory.path.parent
+    assert wedgeline.open_archive(root).warnings == []
+    (root / parent_name).mkdir(parents=True, exist_ok=True)
+    create_run(root / parent_name / "other", "other", 2)
+    (warning,) = wedgeline.open_archive(root).warnings
+    assert f"the runs below {root / named_name} are omitted" in warning
+
+
+def test_link_to_an_absent_directory_is_named(directory):
+    (path := directory.path.with_name("other")).symlink_to("/unmounted/other")
+    assert wedgeline.open_archive(path.parent).warnings == [f"{path} is omitted, because it links to an absent path"]
+
+
+def test_migrate_does_not_expect_the_attachments_of_a_run_that_an_earlier_archive_has(directory):
+    write_manifest(directory, earlier_frames=[Gap(3, 5, "only in an earlier archive, at /old")])
+    directory.layout.get_wedge_path(1).unlink()
+    shutil.rmtree(directory.layout.attachment_directory)
+    run_cli("migrate", directory.path, "--jobs", 1)
+
+
 def test_partial_export_does_not_hide_a_whole_copy(directory):
     export = create_empty_run(directory.path.with_name("export"))
     for wedge_index in range(3):
