@@ -9,6 +9,7 @@ import os
 import msgspec
 from pyroaring import BitMap
 
+from wedgeline.migration.registry import DECLARED_BY_DEFAULT_VERSION
 from wedgeline.protocol.control import HostPath
 from wedgeline.protocol.records import decode_bitmap
 from wedgeline.registry import bitmaps, schema
@@ -69,6 +70,15 @@ def decode_summary_frames(summary: schema.FrameSummaryRecord) -> BitMap:
     return bitmaps.compute_union(
         records.decode_numbers() for records, _ in summary.required if records.series.holds_frames
     )
+
+
+def reset_directory_identity(record: schema.Record, format_version: int) -> None:
+    """Make the next archiver cancel the unreleased discards, as it does for an archive from before format 6.
+
+    Format 6 can have made or kept them on the word of a result that declares no frames.
+    """
+    if format_version == DECLARED_BY_DEFAULT_VERSION and isinstance(record, schema.ArchiveRecord):
+        record.directory_identity = ""
 
 
 def migrate_records(

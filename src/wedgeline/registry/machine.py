@@ -284,7 +284,9 @@ class StateMachine:
             if damaged_records.errors and damaged_records.is_skipped(key, record_type):
                 continue
             try:
-                self._restore_record(record := schema.decode_stored(value, record_type))
+                record = schema.decode_stored(value, record_type)
+                registry_state.reset_directory_identity(record, value[0])
+                self._restore_record(record)
                 if value[0] <= LAST_CONVERTED_VERSION and record.KIND in CONVERSIONS:
                     self._converted_records.append(record)
                 if is_retry:

@@ -11,7 +11,7 @@ from tests.unit.registry.test_retention import list_titles, release_frames
 from wedgeline.protocol import control
 from wedgeline.protocol.gaps import get_gap_frames
 from wedgeline.protocol.records import decode_bitmap
-from wedgeline.registry import schema
+from wedgeline.registry import batches, schema
 from wedgeline.registry.archive.generations import compute_version
 from wedgeline.registry.model.run import PackedWedges
 from wedgeline.registry.retention.discards import DiscardPolicy
@@ -113,6 +113,39 @@ def test_result_from_before_declarations_were_stored_permits_no_discard(harness,
     assert get_counts(admin, run) == (10, 10, 0)
 
 
+def store_in_format(monkeypatch, format_version, *value_types):
+    def encode_stored(value, encode=schema.encode_stored):
+        return bytes([format_version]) + encode(value)[1:] if isinstance(value, value_types) else encode(value)
+
+    for module in (schema, batches):
+        monkeypatch.setattr(module, "encode_stored", encode_stored)
+
+
+@pytest.mark.parametrize(("is_declared", "expected_frames"), [(False, list(range(10))), (True, [3])])
+def test_discards_of_format_6_are_decided_again_once(harness, admin, run, monkeypatch, is_declared, expected_frames):
+    def restart_archiver():
+        harness.nodes.remove(node := harness.active_node)  # `restart_coordinator` expects an unchanged state.
+        harness.start_node(node.name)
+        archiver.client.connect(harness.active_node)
+        archiver.settings = archiver.client.wait_for_reply(options)
+
+    store_in_format(monkeypatch, 6, schema.ArchiveRecord)
+    commit_marks(admin, [3])
+    archiver = ModelArchiver(harness, keeps_only_hits=True)
+    options = msgspec.structs.replace(archiver.settings.options, marker_inode=1, directory_identity="host:1:1")
+    archiver.settings = archiver.client.wait_for_reply(options)
+    assert archiver.complete_jobs() == [[3]]
+    monkeypatch.undo()
+    restart_archiver()
+    if not is_declared:
+        remove_declaration(harness, run)
+    assert not admin.get_status(run).is_archived
+    assert archiver.complete_jobs() == [expected_frames]
+    assert admin.get_status(run).is_archived
+    restart_archiver()
+    assert archiver.complete_jobs() == []
+
+
 @pytest.mark.parametrize(
     ("format_version", "has_takeover", "expected_frames"),
     [(6, True, list(range(10))), (6, False, [3]), (7, True, [3])],
@@ -121,11 +154,7 @@ def test_result_that_format_6_has_packed_after_a_takeover_permits_no_discard(
     harness, admin, run, monkeypatch, format_version, has_takeover, expected_frames
 ):
     """Format 6 packed a result of version 0.4.1 with the bytes of a declaration. An upgrade is a takeover."""
-
-    def encode_stored(value, encode=schema.encode_stored):
-        return bytes([format_version]) + encode(value)[1:] if isinstance(value, PackedWedges) else encode(value)
-
-    monkeypatch.setattr(schema, "encode_stored", encode_stored)
+    store_in_format(monkeypatch, format_version, PackedWedges)
     commit_marks(admin, [3])
     if has_takeover:
         harness.restart_coordinator()

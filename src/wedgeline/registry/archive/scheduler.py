@@ -141,7 +141,7 @@ class ArchiveScheduler:
             self._failures.clear()
             self._marker_conflicts.clear()
         elif archive and request.directory_identity and not archive.directory_identity:
-            self._retention.cancel_discards()  # No archiver since version 0.4.2 has run, so none had a declaration.
+            self._retention.cancel_discards()  # No archiver since version 0.4.4 has run, so any can lack evidence.
         if not self._list_archivers():
             self._progress_time = state.clock.service
         releases_frames = any(options.may_release for options in (request, *self._list_archivers()))
