@@ -19,6 +19,7 @@ from wedgeline.errors import PreconditionError
 from wedgeline.formats.export_layout import ExportLayout
 from wedgeline.formats.link_stamp import read_stamp
 from wedgeline.formats.manifest import read_manifest
+from wedgeline.protocol import control
 
 archive, client, cluster = test_archive.archive, test_archive.client, test_archive.cluster
 start_archiver = test_archive.start_archiver
@@ -91,6 +92,10 @@ def test_run_that_shares_its_frames_needs_a_current_manifest(client, archive, st
     test_archive.send_frames(original, range(5))
     again = original.reprocess("again", processor="processor")
     wait_until(lambda: (manifest := read_manifest(ExportLayout(archive / "again", "again"))) and manifest.frame_count)
+    request = control.GetExports(again.info.run_id)  # The registry learns of a directory when its first job commits.
+    wait_until(
+        lambda: "again" in {each.run_name for each in client.registry.call(request, control.ExportList).frame_locations}
+    )
     stop_archiver(client, archiver)
     again.exclude_frames([3], "ice rings") if change == "exclusion" else original.finish()
     with pytest.raises(PreconditionError, match=r"the frame count, exclusions or pause in .*/again are out of date"):

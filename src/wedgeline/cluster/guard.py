@@ -393,9 +393,18 @@ class LaunchGuard:
         self._binary.check_compatible(min(versions), "the running quorum")
 
     async def _supervise_member(self, process: "subprocess.Popen[bytes]") -> None:
-        await run_until_first_ends(
-            self._maintain_member(), self._wait_for_halt(), self._wait_for_rollback(), self._wait_for_later_reset()
-        )
+        """Kill `process` when the member must stop. An error restarts the supervision, and leaves the member running.
+
+        A cause such as a shared file system can affect every node at once, so stopping would cost the quorum.
+        """
+        watchers = self._maintain_member, self._wait_for_halt, self._wait_for_rollback, self._wait_for_later_reset
+        while True:
+            try:
+                await run_until_first_ends(*(watch() for watch in watchers))
+                break
+            except Exception:
+                logger.exception("the supervision of etcd failed, and is restarted")
+                await asyncio.sleep(WATCH_INTERVAL)
         self._is_stopping_etcd = True
         process.kill()
 
