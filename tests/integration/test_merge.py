@@ -11,6 +11,7 @@ from tests.support import run_cli
 from tests.support.crystals import create_random_crystals, encode_stream
 from wedgeline import Stage, open_archive
 from wedgeline.client.archive_reader import ArchiveReadError
+from wedgeline.client.commits import Commit
 from wedgeline.errors import InvalidRequestError, StorageError, UnavailableError
 from wedgeline.formats.run_descriptor import RunDescriptor
 from wedgeline.merging import Merger, follow_runs
@@ -277,6 +278,27 @@ def test_result_that_appears_with_an_earlier_cursor_is_merged(client, create_run
         assert next(reports).total.crystal_count == WEDGE_SIZE
     commit_crystals(leases[2], 2)
     assert list(reports)[-1].total.crystal_count == 3 * WEDGE_SIZE
+
+
+def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(client, monkeypatch):
+    def create_commit(request, *arguments):
+        return Commit(replace(request, observed_digests={"finder": bytes([request.wedge_index])}), *arguments)
+
+    monkeypatch.setattr("wedgeline.client.lease.Commit", create_commit)
+    name = uuid.uuid4().hex
+    run = client.create_run(name, name, WEDGE_SIZE, stages=[Stage("index", f"{name}-index")])
+    with run.open_sender() as sender:
+        sender.send_frames(0, [b"frame"] * 2 * WEDGE_SIZE)
+    run.finish()
+    reports = follow_runs(client, [f"{name}.index"], Merger("P43212"))
+    for _ in range(2):
+        assert not any("two programs" in warning for warning in next(reports).warnings)
+        lease = client.claim_wedge(name, timeout=60, lease_duration=600)
+        lease.commit(b"hits", hit_frames=lease.frame_numbers)
+    (warning,) = [warning for warning in next(reports).warnings if "two programs" in warning]
+    assert warning.startswith(f"the parent of run {name}.index") and warning.endswith("earlier ones in the finder")
+    run.delete(force=True)
+    assert warning in next(reports).warnings
 
 
 @pytest.mark.parametrize("labeled_suffix", ["", ".index"])

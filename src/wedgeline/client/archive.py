@@ -5,12 +5,13 @@ import functools
 import logging
 import os
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
 from wedgeline.client.archive_directories import scan_directories, select_copy
 from wedgeline.client.archived_run import ArchivedRun, load_manifest
+from wedgeline.client.readable_run import ReadableRun
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError
 from wedgeline.formats.export_layout import MARKER_NAME, ExportLayout
 from wedgeline.formats.file_version import require_present_format
@@ -164,6 +165,20 @@ class Archive:
             known_names = ", ".join(sorted(self._layouts)) or "none"
             raise RunNotFoundError(f"{self.path} has no run {name!r:.200}; its runs are: {known_names:.300}")
         return runs[0]
+
+    def select_current_copies(self, runs: Sequence[ReadableRun]) -> list[ReadableRun]:
+        """Return each of `runs` from the copy that counts now, or unchanged if it is gone or has an unreadable copy."""
+
+        def select_current_copy(run: ReadableRun) -> ReadableRun:
+            with contextlib.suppress(StorageError):  # A directory that is being copied can still lack its manifest.
+                for copy, _ in self._load_runs(run.info.name):
+                    if (copy.registry_id, copy.info.run_id) == (run.registry_id, run.info.run_id):
+                        return copy
+            return run
+
+        with contextlib.suppress(StorageError):  # The next read of a run reports whether that error concerns it.
+            self._layouts = self._scan_directories()
+        return list(map(select_current_copy, runs))
 
     def list_runs(
         self, timeout: float = DEFAULT_TIMEOUT, *, where: Mapping[str, str] | None = None

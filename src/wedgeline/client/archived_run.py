@@ -201,6 +201,12 @@ class ArchivedRun(ReadableRun):
         names = (control.format_stage_run_name(self.info.name, name) for name in self.info.stage_names)
         return [run for name in names if (run := self._find_run(name, is_stage))]
 
+    def get_parent_code_difference(self, timeout: float = DEFAULT_TIMEOUT) -> str | None:
+        if self.info.parent_run_id is None:
+            return None
+        manifests = {each.descriptor.run_id: each for _, each in self._list_sources(self._get_snapshot().manifest)}
+        return (parent.code_difference or None) if (parent := manifests.get(self.info.parent_run_id)) else None
+
     def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
         snapshot = self._get_snapshot()
         frames = snapshot.discarded_frames.copy()

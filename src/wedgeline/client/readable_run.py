@@ -99,6 +99,10 @@ class ReadableRun(ABC):
         """Return the stages of this run that the source has."""
 
     @abstractmethod
+    def get_parent_code_difference(self, timeout: float = DEFAULT_TIMEOUT) -> str | None:
+        """Return the `code_difference` of this stage's parent, or None if the source has no such run."""
+
+    @abstractmethod
     def get_discarded_frames(self, timeout: float = DEFAULT_TIMEOUT) -> list[int]:
         """Return the sorted numbers of the frames that `wedgeline archive --keep hits` has left out."""
 

@@ -17,6 +17,7 @@ from wedgeline.client.readable_run import LOSS_QUERY_TIMEOUT, ReadableRun
 from wedgeline.client.status_lists import complete_lists, fetch_wedge_map
 from wedgeline.errors import (
     IncompleteRunError,
+    RunNotFoundError,
     UnavailableError,
 )
 from wedgeline.protocol import control
@@ -80,6 +81,15 @@ class RunReader(ReadableRun):
         names = self.get_status(0, timeout).stages if self.info.stage_names else []
         infos = [self._call(control.GetRun(name), control.RunInfo, timeout) for name in names]
         return [type(self)(self.registry, self._records, info) for info in infos]
+
+    def get_parent_code_difference(self, timeout: float = DEFAULT_TIMEOUT) -> str | None:
+        if self.info.parent_run_id is None:
+            return None
+        request = control.GetRunStatus(self.info.parent_run_id, 0)
+        try:
+            return self._call(request, control.RunStatusReply, timeout).status.code_difference
+        except RunNotFoundError:
+            return None
 
     def get_status(self, gap_limit: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> RunStatus:
         """Return the status with whole lists, also for the stages, or with `gap_limit` entries in each."""

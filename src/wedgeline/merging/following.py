@@ -3,6 +3,7 @@
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -10,6 +11,7 @@ from pyroaring import BitMap
 
 from wedgeline.archive.losses import LostRecords, iter_readable
 from wedgeline.client.archive_reader import ArchiveReadError, NoResultsError
+from wedgeline.client.archived_run import ArchivedRun
 from wedgeline.client.client import Client
 from wedgeline.client.readable_run import ReadableRun, Result
 from wedgeline.client.result_groups import Groups, ResultGrouper
@@ -36,6 +38,8 @@ POLL_INTERVAL = 0.5
 CONCURRENT_POLL_COUNT = 32  # A poll takes several round trips to the registry, so those of many runs overlap.
 BACKLOG_REPORT_INTERVAL = 2.0  # Seconds of merging between two reports while results are waiting.
 HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. A million crystals give under 100.
+
+_RunKey = tuple[str, str, int, Path | None]
 
 
 class _RunCursor:
@@ -67,6 +71,7 @@ class _RunCursor:
         self._late_frame_count = 0
         self._pause_reason: str | None = None
         self._code_difference: str | None = None
+        self._parent_code_difference: str | None = None
         self._settings_error = get_settings_error(run.info)
         self._is_short_of_armed_count = False
         self._status: RunStatus | ArchivedRunStatus | None = None  # This is the status of the last `poll_run`.
@@ -84,6 +89,7 @@ class _RunCursor:
             self._code_difference,
             self._settings_error,
             self._is_short_of_armed_count,
+            self._parent_code_difference,
         )
 
     def poll_run(self) -> None:
@@ -96,6 +102,8 @@ class _RunCursor:
             self._status = status = self.run.get_status(0)
             self._is_drained &= status.is_drained and status.completed_wedge_count == self._completed_wedge_count
             self._update_gaps(status)
+            if not (self._is_drained and isinstance(self._source, Client)):  # A parent's copy can arrive at any time.
+                self._parent_code_difference = self.run.get_parent_code_difference() or self._parent_code_difference
             self._list_moved_entries()
             if self._may_have_unread_results():
                 self._list_new_entries(status.completed_wedge_count)
@@ -212,7 +220,7 @@ class _Merge:
         self._group_by = group_by
         self._follows = follows
         self._detector = DuplicateDetector(selection.duplicate_remedy)
-        self._cursors: dict[tuple[str, str, int], _RunCursor] = {}  # The keys are those of `_get_run_key`.
+        self._cursors: dict[_RunKey, _RunCursor] = {}
         self._grouped_run: tuple[ReadableRun, list[str]] | None = None  # This is the first run with keys, and those.
         # No merged frame has a value for these keys. This is None until a result with groups is merged.
         self._unknown_keys: list[str] | None = None
@@ -328,8 +336,9 @@ class _Merge:
             time.sleep(POLL_INTERVAL)
 
 
-def _get_run_key(run: ReadableRun) -> tuple[str, str, int]:
-    return run.name, run.registry_id, run.info.run_id
+def _get_run_key(run: ReadableRun) -> _RunKey:
+    """The key has the run's directory, so that a merge starts again when another copy of that run counts."""
+    return run.name, run.registry_id, run.info.run_id, run.path if isinstance(run, ArchivedRun) else None
 
 
 def follow_runs(
@@ -385,6 +394,8 @@ def _iter_run_warnings(name: str, progress: RunProgress) -> Iterator[str]:
         yield f"run {name} is paused: {progress.pause_reason}"
     if progress.code_difference:
         yield f"run {name} may mix the results of two programs: {progress.code_difference}"
+    if progress.parent_code_difference:
+        yield f"the parent of run {name} may have found its hits with two programs: {progress.parent_code_difference}"
 
 
 class _Reporter:

@@ -1,5 +1,6 @@
 """Decides which runs a merge covers: those that are named, or those whose labels match at the moment."""
 
+import time
 from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
 
@@ -11,6 +12,7 @@ from wedgeline.formats.peakfinder_parameters import PEAKFINDER
 from wedgeline.protocol.labels import validate_labels
 
 MAX_LISTED_NAME_COUNT = 10
+COPY_SCAN_INTERVAL = 10.0  # Seconds between two searches for newer copies of named runs, which list every directory.
 
 
 def format_run_names(names: Sequence[str]) -> str:
@@ -32,6 +34,7 @@ class RunSelection:
         if exclude and not self.where:
             raise InvalidRequestError("--exclude omits runs that --where selects, so it needs --where")
         self._named_runs = [source.get_run(name) for name in run_names]
+        self._scan_time = time.monotonic()
         for run in self._named_runs:
             if run.processor is None:
                 raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
@@ -43,6 +46,9 @@ class RunSelection:
     def list_runs(self) -> list[ReadableRun]:
         """Return the runs to merge. A run with stages finds hits for them, so its stages are merged in its place."""
         if not self.where:
+            if isinstance(self._source, Archive) and time.monotonic() >= self._scan_time + COPY_SCAN_INTERVAL:
+                self._named_runs = self._source.select_current_copies(self._named_runs)
+                self._scan_time = time.monotonic()
             return self._named_runs
         matches = list(self._source.list_runs(where=self.where))
         runs_by_pattern = {pattern: _select_by_name(matches, pattern) for pattern in self._exclude}

@@ -58,6 +58,7 @@ class RunProgress(msgspec.Struct, frozen=True):
     code_difference: str | None = None  # This names the packages and programs in which the run's results differ.
     settings_error: str | None = None  # This says why the run may have the wrong labels, geometry and processor.
     is_short_of_armed_count: bool = False  # The detector was stopped early, or has dropped the last frames.
+    parent_code_difference: str | None = None  # This is the `code_difference` of a stage's parent.
 
 
 class MergeStatistics(msgspec.Struct, frozen=True, kw_only=True):

@@ -282,6 +282,42 @@ def test_following_merge_takes_a_batch_that_is_copied_after_a_later_one(director
     assert (statistics.total.crystal_count, statistics.runs["run"].lost_wedges) == (6, [])
 
 
+@pytest.mark.parametrize(("names", "where"), [(["run"], None), ([], {"sample": "lyso"})])
+def test_following_merge_changes_to_a_newer_copy(tmp_path, monkeypatch, names, where):
+    monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
+    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
+    monkeypatch.setattr("wedgeline.merging.selection.COPY_SCAN_INTERVAL", 0)
+    directory, labels = create_empty_run(tmp_path / "archive/run"), {"sample": "lyso"}
+    add_wedge(directory, 0)
+    write_manifest(directory, labels=labels, is_finished=False, frame_count=3, accepted_wedges=[(0, 0)])
+    shutil.copytree(directory.path, tmp_path / "copies/monday")
+    reports = follow_runs(wedgeline.open_archive(tmp_path / "copies"), names, Merger("P43212"), where=where)
+    assert next(reports).total.crystal_count == 2
+    add_wedge(directory, 1)
+    add_wedge(directory, 2)
+    write_manifest(directory, labels=labels)
+    (path := tmp_path / "copies/tuesday").mkdir()
+    shutil.copy(directory.layout.description_path, path)
+    assert next(reports).total.crystal_count == 2  # The new copy has no manifest yet.
+    shutil.copytree(directory.path, path, dirs_exist_ok=True)
+    statistics = next(reports)
+    assert statistics.total == merge_directory(directory).total and statistics.total.crystal_count == 6
+    assert statistics.runs["run"].is_drained
+
+
+def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(tmp_path):
+    def list_code_warnings():
+        (statistics,) = follow_runs(wedgeline.open_archive(tmp_path), ["run.index"], Merger("P43212"), follow=False)
+        return [warning for warning in statistics.warnings if "two programs" in warning]
+
+    create_run(tmp_path / "run.index", "run.index", 2, parent_run_id=1, frame_set_id=1)
+    assert list_code_warnings() == []
+    parent = create_run(tmp_path / "run", stage_names=["index"])
+    assert list_code_warnings() == []
+    write_manifest(parent, code_difference="in numpy")
+    assert list_code_warnings() == ["the parent of run run.index may have found its hits with two programs: in numpy"]
+
+
 def test_damaged_manifest_fails_the_listing_but_not_the_other_runs(directory):
     create_run(directory.path.with_name("other"), "other", 2)
     flip_byte(directory.layout.list_manifest_paths()[0], 50)
