@@ -33,6 +33,6 @@ a standing load for each sender, and trials on capped links. The second case of 
 
 **Later.** The audit's case became [a deliberate limit](../../decisions/slow-receiver-trials.md), whose test passes, but no later entry has a fix for the backlog beside a slow link.
 
-A second reader (a model) looked for a quick test of that backlog. In the model of one receiver, with a fifth of the rate and a load of 1 to 4, the reads kept up with the frames that the receiver took, with either kind of sender. So the issue still has no test.
+A second reader (a model) looked for a quick test of that backlog. In the model of one receiver, with a fifth of the rate and a load of 1 to 4, the reads kept up with the frames that the receiver took, with either kind of sender.
 
 `test_receiver_on_a_slow_link_serves_reads_while_the_buffer_of_the_sender_is_nearly_empty` shows its first cause on a virtual clock, and is expected to fail. It does not model the backlog itself.
