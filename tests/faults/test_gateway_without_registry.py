@@ -458,7 +458,8 @@ def test_export_after_a_reset_finds_series_without_a_run(cluster, start_gateway,
     gateway.wait_for_events("run_finished")
     kill_registry(cluster, gateway)
     detector.send_series(series_list[1])
-    gateway.wait_for_events("saved_without_registry")
+    # The first series has this event too, if it has ended before the registry had created its run.
+    wait_until(lambda: "b" in [each["series_unique_id"] for each in gateway.list_events("saved_without_registry")], 60)
     if is_killed:
         gateway.kill()
     reset_registry(cluster)
