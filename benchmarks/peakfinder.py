@@ -72,6 +72,7 @@ def compare_peaks(image, is_valid, radii, spot_centers=None):
     peaks |= {mode: Peakfinder8(is_valid, radii, mode == "fast").find_peaks(image) for mode in ("fast", "default")}
     counts = {name: len(positions) for name, positions in peaks.items()}
     counts["possible"] = len(spots.peaks) + spots.possible_spots.total() + len(spots.narrow_sites)
+    counts["possible"] = max(counts["possible"], len({site for patch in spots.patches for site in patch.sites}))
     if spot_centers is not None:
         counts |= {f"true_{name}": count_matches(positions, spot_centers) for name, positions in peaks.items()}
     return counts | {"shared": count_matches(peaks["fast"], peaks["own"])}

@@ -460,10 +460,56 @@ def test_frame_of_dense_spots_between_the_pixels_is_kept(dtype, offset, read_noi
     assert (classify_image(blank)["is_hit"], classify_image(image)["is_hit"]) == (False, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no single spot stands out from its neighbors' photons")
-def test_frame_of_faint_overlapping_spots_is_kept():
-    centers = [(row, column) for row in range(116, 140, 4) for column in range(116, 140, 4)]
-    assert classify_image(draw_counts(0.1 + compute_spots(10, 1, centers)))["is_hit"]
+def compute_patch(height, width=1, spacing=4, count=6, corner=(116, 116)):
+    return compute_spots(height, width, np.indices((count, count)).reshape(2, -1).T * spacing + corner)
+
+
+@pytest.mark.parametrize(
+    ("background", "height", "width", "spacing", "count", "corner"),
+    [
+        (0.1, 10, 1, 4, 6, (116, 116)),
+        (0.05, 3, 1.4, 3.7, 17, (60.5, 200)),
+        (3, 18, 1.5, 5.7, 7, (0, 140)),
+        (40, 45, 1.4, 3.9, 9, (250, 130.3)),
+        (1.5, 8, 1.2, 5, 24, (90, 100)),
+    ],
+)
+def test_frame_of_faint_overlapping_spots_is_kept(background, height, width, spacing, count, corner):
+    photons = background * (1 + COLUMNS / 1000) + compute_patch(height, width, spacing, count, corner)
+    assert "dense" in classify_image(draw_counts(photons))["unclassified_reason"]
+
+
+@pytest.mark.parametrize(("dtype", "gain", "offset"), [("i4", 1, 1000), ("f4", 12.4, -50), ("f8", 0.01, 0)])
+def test_patch_is_kept_in_any_panel_with_any_gain_offset_and_invalid_pixels(dtype, gain, offset):
+    blank, image = (draw_counts(0.5 + spots, dtype) * gain + offset for spots in (0, compute_patch(5)))
+    for each in (blank, image):
+        each[5::59, 3::61] = 200 * gain + offset
+    options = {"pixel_mask": np.stack([(ROWS * 7 + COLUMNS) % 50 == 0] * 2)}
+    records = [classify_image(np.stack([blank, each]), {"gain": max(gain, 1)}, **options) for each in (blank, image)]
+    assert [record["is_hit"] for record in records] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring crosses the border of every window")
+def test_frame_of_faint_overlapping_spots_on_a_ring_is_kept():
+    ring = 10 * np.exp(-(((np.hypot(ROWS + 100, COLUMNS - 126) - 226) / 3) ** 2) / 2)
+    assert classify_image(draw_counts(0.1 + ring + compute_patch(8, 1.2)))["is_hit"]
+
+
+@pytest.mark.parametrize("wedge_size", [1, 80])
+def test_scatter_that_most_frames_have_is_no_patch_but_a_crystal_of_many_consecutive_frames_is(wedge_size):
+    generator, run_name, kept_frames = np.random.default_rng(0), uuid.uuid4().hex, []
+    background, patch = 2 + 6 * (np.hypot(ROWS - 220, COLUMNS - 250) < 15), compute_patch(8, 1.2)
+    images = [
+        generator.poisson(background * generator.uniform(0.6, 1.4) + patch * (number >= 60)).astype("u2")
+        for number in range(80)
+    ]
+    assert classify_image(images[0])["is_hit"]
+    for first in range(0, 80, wedge_size):
+        payloads = [encode_run(image)[0] for image in images[first : first + wedge_size]]
+        kept_frames += [
+            each["frame"] for each in process_payloads(payloads, None, run_name, first)[1] if each["is_hit"]
+        ]
+    assert kept_frames == [*range(8 if wedge_size == 1 else 0), *range(60, 80)]
 
 
 def draw_sharp_spots(generator, height, spot_count):

@@ -19,4 +19,4 @@ The constants were chosen on the first 700 dense frames and on those blanks. The
 
 **The marginal frames.** The five that a reviewer had noted were not recorded. The comparison found six such frames, and all have hundreds of unmasked hot pixels and 5 to 9 peaks. 0.4.2 had kept them by counting chance peaks on hot pixels as possible spots. Without the hot pixels, each is a non-hit too, and with those masked, peakfinder8 finds 0 to 8 peaks in five and 11 in one. So they are at the threshold of a hit, and nothing was changed for them.
 
-**Tests.** `test_frame_of_dense_spots_between_the_pixels_is_kept`. `test_frame_of_faint_overlapping_spots_is_kept` is expected to fail.
+**Tests.** `test_frame_of_dense_spots_between_the_pixels_is_kept`. Faint overlapping spots had [a later fix](peakfinder-faint-patches.md).

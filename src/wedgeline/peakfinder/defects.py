@@ -8,16 +8,23 @@ Rules:
   one mask to a whole run, so the first frame that this process has searched must also have a marker at or beside it.
 - A maximum is a *hot pixel* if it is isolated in `MIN_HOT_FRACTION` of the other reference frames. In the rest, noise
   can have given it a neighbor.
+- A patch is *background* if its window has `MIN_BACKGROUND_CONTRAST` of its contrast in `MIN_HOT_FRACTION` of the other
+  *sampled frames*, of which there must be half of `REFERENCE_FRAME_COUNT`. One crystal can last for many consecutive
+  frames, so the sample is spread over all frames of the run that this process has searched.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from wedgeline.peakfinder.patches import Cells, Patch, compute_scales, measure_contrasts
+
 REFERENCE_FRAME_COUNT = 16
 MIN_HOT_FRACTION = 0.75
+MIN_BACKGROUND_CONTRAST = 1 / 3  # The intensity of the beam differs between frames.
 
 
 class Features(NamedTuple):
@@ -32,6 +39,8 @@ class RunEvidence:
     """What outlasts a wedge."""
 
     reference_frames: dict[int, Features] = field(default_factory=dict)  # They are keyed by frame number.
+    # The scales of the cells of each sampled frame are keyed by its number.
+    sampled_frames: dict[int, list[Cells]] = field(default_factory=dict)
     # The first frame is above the valid range in these pixels. It is None while there is none, or if the mask is known.
     first_markers: NDArray[np.bool_] | None = None
 
@@ -43,13 +52,31 @@ class DefectFinder:
         self.evidence, self._references = evidence, evidence.reference_frames
         self._shared_markers: frozenset[int] | None = None  # None means that no frame was added.
 
-    def add_frame(self, frame_number: int, features: Features) -> None:
+    def add_frame(self, frame_number: int, features: Features, cells: Cells) -> None:
         markers = features.marker_sites
         self._shared_markers = markers if self._shared_markers is None else self._shared_markers & markers
         self._references.pop(frame_number, None)  # An earlier attempt can have added it.
         self._references[frame_number] = features._replace(isolated_sites=np.sort(features.isolated_sites))
         if len(self._references) > REFERENCE_FRAME_COUNT:
             del self._references[next(iter(self._references))]
+        samples = self.evidence.sampled_frames
+        numbers = sorted({frame_number, *samples}, key=_hash_frame_number)
+        if frame_number in numbers[:REFERENCE_FRAME_COUNT] and frame_number not in samples:
+            samples[frame_number] = compute_scales(cells)
+        for number in numbers[REFERENCE_FRAME_COUNT:]:
+            samples.pop(number, None)
+
+    def count_patch_spots(self, frame_number: int, patches: Sequence[Patch]) -> int:
+        """Return the number of possible spots in those `patches` of the frame `frame_number` that are no background."""
+        others = [scales for number, scales in self.evidence.sampled_frames.items() if number != frame_number]
+        sites: set[int] = set()
+        for patch in patches:
+            if len(others) >= REFERENCE_FRAME_COUNT // 2:
+                is_similar = measure_contrasts(patch, others) >= MIN_BACKGROUND_CONTRAST * patch.contrast
+                if np.count_nonzero(is_similar) >= MIN_HOT_FRACTION * len(others):
+                    continue
+            sites |= patch.sites
+        return len(sites)
 
     def find_dead_pixels(self) -> frozenset[int]:
         if not self._shared_markers or len(self._references) < 2 or (markers := self.evidence.first_markers) is None:
@@ -67,3 +94,8 @@ class DefectFinder:
         indexes = np.fromiter(sites, np.int64)
         counts = np.sum([each.searchsorted(indexes, "right") - each.searchsorted(indexes) for each in others], axis=0)
         return int(np.count_nonzero(counts >= MIN_HOT_FRACTION * len(others)))
+
+
+def _hash_frame_number(frame_number: int) -> int:
+    """Return a Fibonacci hash. The smallest hashes of any range of numbers are spread evenly over it."""
+    return frame_number * 0x9E3779B9 % (1 << 32)

@@ -5,7 +5,7 @@ A stage skips a non-hit, and `archive --keep hits` may discard it. So a frame is
 - It has fewer peaks than `min_peak_count`, after that number is scaled by the fraction of the unmasked pixels that were
   searched, because a frame with lost rows or modules shows fewer of its peaks.
 - It has too few even with its possible spots, which spot_count.py defines. Those that other frames show to be dead or
-  hot pixels do not count: see defects.py.
+  hot pixels, or background, do not count: see defects.py.
 
 Any frame that fails the first or the last rule is *unclassified*. It is in `unclassified_frames`, and its line has the
 reason.
@@ -16,6 +16,7 @@ Importing this module compiles every kernel that a frame can need, so a slot is 
 import functools
 import math
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -32,9 +33,10 @@ from wedgeline.formats.peakfinder_parameters import PeakfinderParameters, parse_
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.formats.stream_v2 import START_ATTACHMENT, StartMessage, parse_cached_start, parse_image
 from wedgeline.peakfinder.defects import DefectFinder, RunEvidence
+from wedgeline.peakfinder.patches import Patch
 from wedgeline.peakfinder.resolution import ResolutionModel
 from wedgeline.peakfinder.search import MAX_COLUMN_COUNT, compile_kernels
-from wedgeline.peakfinder.spot_count import NARROW_KIND, SATURATED_KIND, SpotCounter
+from wedgeline.peakfinder.spot_count import DENSE_KIND, NARROW_KIND, SATURATED_KIND, SpotCounter
 from wedgeline.worker.wedge import Wedge
 
 MIN_SEARCHED_FRACTION = 0.5
@@ -60,9 +62,10 @@ class _Candidate(NamedTuple):
 
     result: FrameResult
     missing_peak_count: int
-    possible_spots: Counter[str]  # This field and the next two are those of `SpotCount`.
+    possible_spots: Counter[str]  # This field and the following ones are those of `SpotCount`.
     marker_sites: frozenset[int]
     narrow_sites: frozenset[int]
+    patches: Sequence[Patch]
 
 
 def compute_source_digest() -> str:
@@ -105,7 +108,7 @@ def _search_frame(
     resolution = detector.resolution_model.compute_resolution(spots.peaks)
     result = FrameResult(frame.number, True, peak_count, resolution and round(resolution, 2))
     if searched_count >= (min_count := math.ceil(MIN_SEARCHED_FRACTION * image.size)):
-        defects.add_frame(frame.number, spots.features)
+        defects.add_frame(frame.number, spots.features, spots.cells)
         if defects.evidence.first_markers is None:
             defects.evidence.first_markers = detector.spot_counter.find_marker_pixels(image)
     if peak_count >= parameters.min_peak_count:
@@ -116,14 +119,18 @@ def _search_frame(
     min_peak_count = -(-parameters.min_peak_count * searched_count // detector.spot_counter.unmasked_pixel_count)
     if peak_count >= min_peak_count:
         return result
-    return _Candidate(result, min_peak_count - peak_count, spots.possible_spots, spots.marker_sites, spots.narrow_sites)
+    return _Candidate(
+        result, min_peak_count - peak_count, spots.possible_spots, spots.marker_sites, spots.narrow_sites, spots.patches
+    )
 
 
 def _classify_frames(wedge: Wedge, start: StartMessage, parameters: PeakfinderParameters) -> list[FrameResult]:
     defects = DefectFinder(_get_run_evidence(wedge.run_name, start))
     outcomes = [_search_frame(frame, start, parameters, defects) for frame in wedge.iter_frames()]
     candidates, dead_sites = (each for each in outcomes if isinstance(each, _Candidate)), defects.find_dead_pixels()
-    for result, missing_peak_count, possible_spots, marker_sites, narrow_sites in candidates:
+    for result, missing_peak_count, possible_spots, marker_sites, narrow_sites, patches in candidates:
+        patch_spot_count = defects.count_patch_spots(result.frame, patches) - (result.peak_count or 0)
+        possible_spots[DENSE_KIND] = max(possible_spots[DENSE_KIND], patch_spot_count)
         possible_spots[SATURATED_KIND] += len(marker_sites - dead_sites)
         possible_spots[NARROW_KIND] = len(narrow_sites) - defects.count_hot_pixels(result.frame, narrow_sites)
         result.is_hit = possible_spots.total() >= missing_peak_count

@@ -1,9 +1,8 @@
 """Counts spots that are so dense that they hide each other from every test of search_kernel.py.
 
 Rules:
-- Noise has the variance of photon counts, plus the median of what the tiles have beyond that. The second term covers an
-  offset and read noise.
-- A tile is *rough* if it has `MIN_VARIANCE_RATIO` times that variance, or `MIN_OUTLIER_COUNT` pairs that are outliers.
+- A tile is *rough* if it has `MIN_VARIANCE_RATIO` times the variance of noise, or `MIN_OUTLIER_COUNT` pairs that are
+  outliers.
 - A maximum is *prominent* if it exceeds the mean of its tile significantly, and each path from it to the border of its
   5 x 5 pixels descends significantly, and by `MIN_DESCENT` of its height above the lowest of them. The crest of a ring
   or a streak is a path that does not.
@@ -17,7 +16,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from wedgeline.formats.peakfinder_parameters import PeakfinderParameters
+from wedgeline.peakfinder.noise import NoiseModel
 from wedgeline.peakfinder.saturation import SaturationRule
 from wedgeline.peakfinder.search_kernel import MAXIMUM_RADIUS, TILE_SIZE
 
@@ -40,24 +39,17 @@ _EXIT_INDEXES = np.array(
 
 
 @np.errstate(all="ignore")
-def count_dense_spots(
-    panels: NDArray[Any], tiles: NDArray[np.float32], rule: SaturationRule, parameters: PeakfinderParameters
-) -> int:
+def count_dense_spots(panels: NDArray[Any], tiles: NDArray[np.float32], rule: SaturationRule, noise: NoiseModel) -> int:
     """Return the number of prominent maxima in the rough tiles. `tiles` is that field of `SearchResult`."""
-    (means, variances, outlier_counts), gain = np.moveaxis(tiles, -1, 0), parameters.gain
-    residuals = (variances - gain * means)[variances >= 0]  # A tile without a valid pair has NaN.
-    if not len(residuals) or min(panels.shape[1:]) < WINDOW_SIZE:
+    if min(panels.shape[1:]) < WINDOW_SIZE:
         return 0
-    extra_variance = np.partition(residuals, len(residuals) // 2)[len(residuals) // 2]
-
-    def compute_noise_variance(levels: NDArray[np.float32]) -> Any:
-        return np.maximum(gain * levels + extra_variance, gain * gain)
+    means, variances, outlier_counts = np.moveaxis(tiles, -1, 0)
+    noise = noise._replace(min_photon_count=1)  # These tests are of single pixels, which hold whole photons.
 
     def compute_margins(levels: NDArray[np.float32]) -> Any:
-        snr = DESCENT_SNR_FACTOR * parameters.min_snr
-        return snr * np.sqrt(compute_noise_variance(levels)) + gain * snr * snr / 6
+        return noise.compute_margin(levels, DESCENT_SNR_FACTOR * noise.min_snr)
 
-    is_rough = (variances > MIN_VARIANCE_RATIO * compute_noise_variance(means)) | (outlier_counts >= MIN_OUTLIER_COUNT)
+    is_rough = (variances > MIN_VARIANCE_RATIO * noise.compute_variance(means)) | (outlier_counts >= MIN_OUTLIER_COUNT)
     if not is_rough.any():
         return 0
     windows = _read_windows(panels, np.argwhere(is_rough), rule)

@@ -13,7 +13,7 @@ from wedgeline.formats.kernels.builder import CACHE_LINE_SIZE
 from wedgeline.formats.peakfinder_parameters import MAX_PEAK_COUNT, PeakfinderParameters
 from wedgeline.formats.pixels import DTYPES
 from wedgeline.peakfinder import row_kernel, search_kernel
-from wedgeline.peakfinder.search_kernel import MAX_SITE_COUNT, TILE_SIZE
+from wedgeline.peakfinder.search_kernel import CELLS_PER_TILE, MAX_SITE_COUNT, TILE_SIZE
 
 MAX_COLUMN_COUNT = 1 << 16  # The ring buffer then has 17 MB.
 NEIGHBOR_SNR_FACTOR = 0.55  # By default, the neighbors of a maximum are significant at this fraction of `min_snr`.
@@ -27,6 +27,7 @@ class SearchResult(NamedTuple):
     site_count: int
     rim_count: int  # This many peaks have a saturated neighbor.
     tiles: NDArray[np.float32]  # That output of `search_kernel.search_panel`, by panel, row, column and field.
+    cells: NDArray[np.float32]  # That output too, by panel, row and column. A cell that was not searched is NaN.
     # These are the first `MAX_SITE_COUNT` isolated maxima and saturated sites, as indexes into the flattened image.
     isolated_sites: NDArray[np.int64]
     sites: NDArray[np.int64]
@@ -112,8 +113,9 @@ class PeakSearch:
         )
         self._positions = np.empty((MAX_PEAK_COUNT, 2), np.int32)
         self._sites = np.empty((2, MAX_SITE_COUNT), np.int64)  # The saturated sites precede the isolated maxima.
-        tile_counts = (-(-size // TILE_SIZE) for size in shape[-2:])
-        self._tiles = np.zeros((math.prod(shape[:-2]), *tile_counts, search_kernel.TILE_FIELD_COUNT), np.float32)
+        panel_count, tile_counts = math.prod(shape[:-2]), [-(-size // TILE_SIZE) for size in shape[-2:]]
+        self._tiles = np.zeros((panel_count, *tile_counts, search_kernel.TILE_FIELD_COUNT), np.float32)
+        self._cells_shape = (panel_count, *(count * CELLS_PER_TILE for count in tile_counts))
         self._neighbor_snr = float(np.float32(parameters.min_snr) * np.float32(NEIGHBOR_SNR_FACTOR))
         self._gain = parameters.gain
         self._addresses = ctypes.cast(convert_row, ctypes.c_void_p).value, *(a.ctypes.data for a in self._arrays)
@@ -146,7 +148,7 @@ class PeakSearch:
         height, width = self._shape[-2:]
         row_size, mask_row_size = width * image.itemsize, self._mask_row_size
         self._arrays[-1][1:3] = max(self._neighbor_snr, min_neighbor_snr), gain or self._gain
-        counters = (ctypes.c_int64 * 5)()
+        counters, cells = (ctypes.c_int64 * 5)(), np.full(self._cells_shape, math.nan, np.float32)
         image_address, mask_address, output_address, sites_address = (
             array.ctypes.data for array in (image, self._mask, self._positions, self._sites)
         )
@@ -167,6 +169,7 @@ class PeakSearch:
                 sites_address,
                 sites_address + self._sites.strides[0],
                 self._tiles.ctypes.data + panel * self._tiles.strides[0],
+                cells.ctypes.data + panel * cells.strides[0],
                 first_row * width,
                 *bounds,
             )
@@ -183,6 +186,7 @@ class PeakSearch:
             site_count,
             rim_count,
             self._tiles.copy(),
+            cells,
             isolated_sites,
             sites,
         )

@@ -51,6 +51,9 @@ FLOATS = ir.VectorType(F32, LANE_COUNT)
 TILE_SHIFT = 5
 TILE_SIZE = 1 << TILE_SHIFT  # A multiple of `row_kernel.STEP_LENGTH`.
 TILE_FIELD_COUNT = 3
+CELL_SHIFT = 3
+CELL_SIZE = 1 << CELL_SHIFT
+CELLS_PER_TILE = TILE_SIZE // CELL_SIZE  # This many cells span one side of a tile.
 PAIR_DISTANCE = 2  # Rows. Adjacent pixels share charge or light, so their difference would understate the noise.
 MAX_MEASUREMENT_COUNT = 4
 MAXIMUM_RADIUS = 2
@@ -98,6 +101,13 @@ def _reduce_vector(vector: Value, combine: Callable[[Value, Value], Value]) -> V
     while (count := vector.type.count) > 1:
         vector = combine(vector.shuffle(vector, range(count // 2)), vector.shuffle(vector, range(count // 2, count)))
     return vector.get_element(0)
+
+
+def _reduce_cells(vector: Value, combine: Callable[[Value, Value], Value]) -> Value:
+    """Combine adjacent elements of `vector`, which is a row of a tile, until one remains for each cell."""
+    while (count := vector.type.count) > CELLS_PER_TILE:
+        vector = combine(vector.shuffle(vector, range(0, count, 2)), vector.shuffle(vector, range(1, count, 2)))
+    return vector
 
 
 class _Background(NamedTuple):
@@ -195,6 +205,26 @@ class _Search:
             is_final = (background.maximum <= background.threshold) & (background.max_square <= background.square_limit)
             break_if(is_final | (measurement_count == MAX_MEASUREMENT_COUNT))
         return background
+
+    def measure_cells(self, row: Value, column: Value) -> Value:
+        """Return the means of a row of cells of a tile, each without its brightest pixel, which may be a hot one.
+
+        The mean is NaN if fewer than half of the cell's pixels are valid.
+        """
+        code = self._code
+        rows = [code.load(self.get_address(row + step, column), _TILE_ROW) for step in range(CELL_SIZE)]
+        zeros = code.create_constant(0, _TILE_ROW)
+        sums, counts = (
+            _reduce_cells(functools.reduce(operator.add, terms), operator.add)
+            for terms in zip(
+                *([code.select(each == each, term, zeros) for term in (each, 1)] for each in rows), strict=True
+            )
+        )
+        maxima = code.create_constant(-math.inf, _TILE_ROW)
+        for values in rows:
+            maxima = code.select_maximum(values, maxima)
+        means = (sums - _reduce_cells(maxima, code.select_maximum)) / (counts - 1)
+        return code.select(counts >= CELL_SIZE**2 // 2, means, math.nan)
 
     def find_bright_threshold(self, row: Value, column: Value, background: _Background) -> Value:
         """Return the value that the bright pixels of a crowded tile exceed, or infinity for any other tile."""
@@ -360,6 +390,7 @@ def search_panel(
     sites: Value,
     isolated_sites: Value,
     tiles: Value,
+    cells: Value,
     first_index: Value,
     top: Value,
     bottom: Value,
@@ -379,6 +410,7 @@ def search_panel(
       `MAX_SITE_COUNT`. The first pixel of the panel has the index `first_index`.
     - `tiles` gets the `TILE_FIELD_COUNT` floats of each searched tile of the panel, in row-major order: its mean, its
       variance, and the number of pairs that were omitted from those as outliers.
+    - `cells` gets the mean of each cell of `CELL_SIZE` x `CELL_SIZE` pixels of those tiles, in row-major order.
     - The tiles are searched from the row `top` and the column `left`, which are multiples of `TILE_SIZE`, up to but
       excluding `bottom` and `right`, which are at most `height` and `width`.
     """
@@ -411,6 +443,7 @@ def search_panel(
             increment_counter(CLUSTER_COUNT, search.exceeds_circle(row, column, is_above ^ 1).extend())
 
     search = _Search(code, buffer, get_buffer_stride(width), ray_offsets, parameters)
+    tiles_per_row = width + (TILE_SIZE - 1) >> TILE_SHIFT
     peak_count, next_row = code.create_variable(0), code.create_variable(top - MARGIN)
     with code.loop_range(top, bottom, TILE_SIZE) as tile_row:
         with code.loop_range(next_row, tile_row + (TILE_SIZE + MARGIN), 1) as row:
@@ -432,9 +465,10 @@ def search_panel(
                 add_site(row, column)
             has_outlier, pair_count = background.has_outlier(), background.pair_count
             background = search.clip_background(tile_row, tile_column, background)
-            tile_index = (tile_row >> TILE_SHIFT) * (width + (TILE_SIZE - 1) >> TILE_SHIFT) + (
-                tile_column >> TILE_SHIFT
-            )
+            with code.loop_range(tile_row, tile_row + TILE_SIZE, CELL_SIZE) as row:
+                cell_index = (row >> CELL_SHIFT) * tiles_per_row * CELLS_PER_TILE + (tile_column >> CELL_SHIFT)
+                code.store(cells + cell_index * FLOAT_SIZE, search.measure_cells(row, tile_column))
+            tile_index = (tile_row >> TILE_SHIFT) * tiles_per_row + (tile_column >> TILE_SHIFT)
             for index, value in enumerate((background.mean, background.variance, pair_count - background.pair_count)):
                 code.store(tiles + (tile_index * TILE_FIELD_COUNT + index) * FLOAT_SIZE, value)
             bright_threshold = search.find_bright_threshold(tile_row, tile_column, background)

@@ -8,14 +8,17 @@ Rules:
   a maximum that was joined to another across invalid pixels, a *narrow* peak that fails the higher threshold, or a
   further peak that appears with the gain that the image itself shows.
 - A narrow peak may be a hot pixel. If the detector has applied a mask that it has not sent, a saturated site with a
-  marker value may be a dead pixel. Only other frames can tell (defects.py), so the caller gets both kinds apart.
+  marker value may be a dead pixel. A patch (patches.py) may be part of the background. Only other frames can tell
+  (defects.py), so the caller gets these three kinds apart.
 """
 
 from collections import Counter
+from collections.abc import Sequence
 from statistics import NormalDist
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from wedgeline.formats import pixel_validity
@@ -24,6 +27,8 @@ from wedgeline.formats.stream_v2 import StartMessage
 from wedgeline.peakfinder.cut_spots import merge_cut_peaks
 from wedgeline.peakfinder.defects import Features
 from wedgeline.peakfinder.gain import find_lower_gain
+from wedgeline.peakfinder.noise import estimate_noise
+from wedgeline.peakfinder.patches import Cells, Patch, find_patches
 from wedgeline.peakfinder.rough_tiles import count_dense_spots
 from wedgeline.peakfinder.saturation import WINDOW_RADIUS, SaturationRule, merge_saturated_peaks
 from wedgeline.peakfinder.search import NEIGHBOR_SNR_FACTOR, PeakSearch, SearchResult
@@ -32,17 +37,19 @@ NEIGHBOR_COUNT = 8
 MAX_CHANCE_PEAK_COUNT = 1.0
 MAX_CHANCE_PEAK_FRACTION = 0.05  # The peaks of an image with many are not tested again for this share of them.
 MIN_GAIN_RATIO = 0.6  # An image whose own gain is a smaller fraction of the parameter is searched again.
-SATURATED_KIND, NARROW_KIND = "saturated", "narrow"
+SATURATED_KIND, NARROW_KIND, DENSE_KIND = "saturated", "narrow", "dense"
 
 
 class SpotCount(NamedTuple):
     peaks: NDArray[np.int32]
     searched_pixel_count: int
     features: Features
+    cells: Cells
     # The following fields are empty if there are at least `min_peak_count` peaks.
     possible_spots: Counter[str]  # The counts are keyed by kind.
     marker_sites: frozenset[int] = frozenset()  # These are possible spots unless they are dead pixels.
     narrow_sites: frozenset[int] = frozenset()  # These are possible spots unless they are hot pixels.
+    patches: Sequence[Patch] = ()  # Their sites are spots, of which some can be peaks, unless they are background.
 
 
 class SpotCounter:
@@ -75,11 +82,12 @@ class SpotCounter:
             peaks = merge_cut_peaks(maxima, panels, self._rule)
         features = Features(self._select_markers(image, result.sites), result.isolated_sites)
         if len(peaks) >= self._parameters.min_peak_count:
-            return SpotCount(peaks, result.searched_pixel_count, features, Counter())
+            return SpotCount(peaks, result.searched_pixel_count, features, result.cells, Counter())
         sites = self._remove_sites_of_peaks(result.sites, maxima, panels)
         marker_sites = features.marker_sites.intersection(sites.tolist())
-        dense_count = count_dense_spots(panels, result.tiles, self._rule, self._parameters) - len(maxima)
-        possible_spots = Counter(dense=max(result.cluster_count, dense_count), cut=len(maxima) - len(peaks))
+        noise = estimate_noise(result.tiles, self._parameters)
+        dense_count = count_dense_spots(panels, result.tiles, self._rule, noise) - len(maxima)
+        possible_spots = Counter({DENSE_KIND: max(result.cluster_count, dense_count), "cut": len(maxima) - len(peaks)})
         possible_spots[SATURATED_KIND] = len(sites) - len(marker_sites) + result.site_count - len(result.sites)
         if (gain := self._find_lower_gain(panels)) is not None:
             other, other_narrow_sites = self._search_image(image, gain)
@@ -87,7 +95,18 @@ class SpotCounter:
             possible_spots[f"visible only with a gain of {gain:.2g}"] = faint_count
             narrow_sites |= other_narrow_sites
             features = features._replace(isolated_sites=other.isolated_sites)
-        return SpotCount(peaks, result.searched_pixel_count, features, +possible_spots, marker_sites, narrow_sites)
+            noise = estimate_noise(other.tiles, replace(self._parameters, gain=gain))
+        patches = find_patches(panels, result.cells, self._rule, noise)
+        return SpotCount(
+            peaks,
+            result.searched_pixel_count,
+            features,
+            result.cells,
+            +possible_spots,
+            marker_sites,
+            narrow_sites,
+            patches,
+        )
 
     def _search_image(self, image: NDArray[Any], gain: float | None = None) -> tuple[SearchResult, frozenset[int]]:
         """Also return the narrow peaks, which the result lacks, as indexes into the flattened image."""
