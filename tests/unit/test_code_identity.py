@@ -690,19 +690,122 @@ def test_launcher_has_no_digest_only_in_a_python_environment(marker, name):
     assert any(digests.values()) == (marker == "other")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The worker does not trace which files a program reads")
+def write_input(name, text):
+    """A file that is as new as the start of an attempt counts as its output, so this one is older."""
+    Path(name).parent.mkdir(parents=True, exist_ok=True)
+    Path(name).write_text(text)
+    os.utime(name, (len(text), len(text)))
+
+
+def create_function(source, body="pass"):
+    write_input("reader.py", f"import os, subprocess\n{source}\ndef process(wedge):\n    {body}\n    return b''\n")
+    return FunctionProcessor("reader:process")
+
+
+def list_input_names(digests):
+    return sorted(name.removeprefix("input ") for name in digests.observed if name.startswith("input "))
+
+
+UNTRACED_READ = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Python reports the files it opens")
+
+
 @pytest.mark.parametrize(
     ("command", "name"),
     [
         ("python -c \"open('settings' + '.json').read()\"", "settings.json"),
         ("sh -c 'cat settings.json'", "settings.json"),
-        ("cat progress.log", "progress.log"),
-        ("sh -c 'cp cutoffs.p? {scratch}/{wedge}.py; python {scratch}/{wedge}.py'", "cutoffs.py"),
+        ("python -c 'import sys; open(sys.argv[1]).read()' progress.log", "progress.log"),
+        ("python -c \"import runpy; runpy.run_path('cut' + 'offs.py')\"", "cutoffs.py"),
+        pytest.param("cat progress.log", "progress.log", marks=UNTRACED_READ),
+        pytest.param(
+            "sh -c 'cp cutoffs.p? {scratch}/{wedge}.py; python {scratch}/{wedge}.py'", "cutoffs.py", marks=UNTRACED_READ
+        ),
     ],
-    ids=["opened", "in a script", "suffix of a log", "copied for a wedge"],
+    ids=["opened", "in a script", "opened log", "run_path", "suffix of a log", "copied for a wedge"],
 )
 def test_edit_of_an_input_that_no_rule_names_refuses_or_marks_the_result(command, name):
+    write_input(name, "")
     _, digests = process_wedge(CommandProcessor(command))
-    append_line(name)
+    write_input(name, "# edited")
     _, later_digests = process_wedge(CommandProcessor(command))
     assert has_conflict(digests, later_digests) or has_conflict(digests.observed, later_digests.observed)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "open('data/mask').read()",
+        "import pathlib; pathlib.Path('data/mask').read_bytes()",
+        "os.close(os.open(b'data/mask', os.O_RDONLY))",
+        "subprocess.run(['cat', 'mask'], cwd='data')",
+        "os.system('cat <data/mask >/dev/null')",
+        "os.waitpid(os.fork() or os._exit(not open('data/mask')), 0)",
+    ],
+)
+def test_edit_of_a_file_that_a_processor_reads_marks_the_run_and_a_copy_does_not(body):
+    with start_slot(create_function("", body)) as process:
+        results = []
+        for text in ("1", "1", "22"):
+            Path("data/mask").unlink(missing_ok=True)
+            write_input("data/mask", text)
+            results.append(process()[1])
+    assert results[0] == results[1] == results[2] and list_input_names(results[0]) == ["data/mask"]
+    assert results[0].observed == results[1].observed and has_conflict(results[0].observed, results[2].observed)
+
+
+def test_file_that_the_import_has_read_keeps_its_digest_until_it_is_read_again():
+    write_input("mask", "1")
+    settings = create_function("open('mask').read()", "os.path.exists('reload') and open('mask').read()")
+    with start_slot(settings) as process:
+        observed = process()[1].observed
+        write_input("mask", "22")
+        new_observed = process_wedge(settings)[1].observed
+        assert process("second")[1].observed == observed and has_conflict(observed, new_observed)
+        Path("reload").touch()
+        assert process("third")[1].observed == new_observed
+        Path("reload").unlink()
+        assert not has_conflict(process("third")[1].observed, new_observed)
+
+
+@pytest.mark.parametrize("steps", ["{read}; {edit}", "{edit}; {read}"])
+def test_edit_of_an_input_during_an_attempt_gives_the_digest_of_what_was_read(steps):
+    edit = "os.path.exists('edit') and os.system('echo 2 >> m$(echo ask)')"
+    write_input("mask", "1")
+    with start_slot(create_function("", steps.format(read="open('mask').read()", edit=edit))) as process:
+        observed = process()[1].observed
+        Path("edit").touch()
+        assert (process()[1].observed["input mask"] != observed["input mask"]) == steps.startswith("{edit}")
+
+
+@pytest.mark.parametrize(
+    ("name", "body"),
+    [
+        ("counter", "count = open('counter').read(); open('counter', 'w').write(count + '1')"),
+        ("counter", "open('counter').read(); open('new', 'w').close(); os.replace('new', 'counter')"),
+        ("output", "subprocess.run(['touch', 'output']); open('output').read()"),
+        ("failures", "os.system('true || echo failure 2>&1 >>failures')"),
+        ("program.err", "subprocess.run(['true', '--log=program.err'])"),
+        (".local/fonts", "open('.local/fonts').read()"),
+        ("numba_cache/index", "open('numba_cache/index').read()"),
+        ("../scratch/input", "open('../scratch/input').read()"),
+        ("source.py", "import linecache; linecache.getline('source.py', 1)"),
+        ("unused", "open('/proc/self/stat').read(); open('/etc/passwd').read()"),
+    ],
+)
+def test_output_cache_or_file_of_a_host_is_no_input(name, body):
+    write_input(name, "1")
+    with start_slot(create_function("", body)) as process:
+        assert [list_input_names(process()[1]) for _ in range(2)] == [[], []]
+
+
+def test_inputs_of_single_wedges_are_bounded_and_displace_no_shared_one():
+    for name in ("mask", *(f"aux/{index}" for index in range(100))):
+        write_input(name, "1")
+    body = "[open(name).read() for name in ('mask', *(f'aux/{next(indexes)}' for _ in range(25)))]"
+    with start_slot(create_function("indexes = iter(range(100))", body)) as process:
+        names = [list_input_names(process()[1]) for _ in range(4)]
+    assert [len(each) for each in names] == [26, 26, 14, 1] and names[-1] == ["mask"]
+
+
+def test_package_that_the_worker_has_loaded_is_not_compared_without_an_import():
+    assert "package msgspec" not in process_wedge(create_function("msgspec = 'no module'"))[1].observed

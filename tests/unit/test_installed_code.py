@@ -62,7 +62,6 @@ def test_other_version_of_a_package_differs(name, is_subprocess):
     assert list_differences(digests, process_wedge(settings)[1]) == ["package solver"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A module that is in memory passes through no loader")
 def test_package_that_the_worker_has_loaded_before_the_processor_has_a_digest():
     _, digests = process_wedge(write_processor("import solver, xxhash"))
     assert {"package solver", "package xxhash"} <= digests.observed.keys()
@@ -141,7 +140,10 @@ def test_running_program_differs_although_only_a_changed_path_finds_it():
         assert list_differences(digests, process()[1]) == ["program indexer"]
 
 
-@pytest.mark.parametrize("command", ['"$(dirname "$0")/helper"', 'name=helper; bash -e "module/$name"'])
+@pytest.mark.parametrize(
+    "command",
+    ['"$(dirname "$0")/helper"', 'name=helper; bash -e "module/$name"', 'name=helper; bash -o pipefail "module/$name"'],
+)
 def test_running_shell_script_differs_although_no_word_names_it(command):
     Path("module").mkdir()
     wait_for_record = (
@@ -153,6 +155,19 @@ def test_running_shell_script_differs_although_no_word_names_it(command):
         _, digests = process()
         append_line("module/helper")
         assert list_differences(digests, process()[1]) == ["program helper"]
+
+
+def test_running_shell_script_differs_after_its_symbolic_link_is_switched():
+    wait_for_record = 'until grep -q "program current" "$WEDGELINE_MODULE_REPORT"; do sleep 0.02; done'
+    for version in (1, 2):
+        write_program(f"version-{version}", f"#!/bin/sh\ncd /\n{wait_for_record}\n: {version}\n")
+    write_program("steps", '#!/bin/sh\nname=current; timeout 60 "./$name"\n')
+    Path("current").symlink_to("version-1")
+    with start_slot(CommandProcessor("./steps")) as process:
+        _, digests = process()
+        Path("current").unlink()
+        Path("current").symlink_to("version-2")
+        assert list_differences(digests, process()[1]) == ["program current"]
 
 
 @pytest.mark.parametrize("first_line", ["#!/bin/sh", ""])

@@ -73,9 +73,10 @@ class CodeTracker:
         for name, path in modules.paths_to_verify.items():
             if self._cache.compute_current_digest(path) != modules.digests[name].digest:
                 raise create_change_error(name)
-        installed_digests = self._modules.installed_code.list_digests()
+        used_digests = self._modules.installed_code.list_digests()
+        used_digests |= self._modules.input_files.finish_attempt(run_name)
         self.observed_digests = modules.observed_digests | {
-            escape_name(name): digest for name, digest in installed_digests.items()
+            escape_name(name): digest for name, digest in used_digests.items()
         }
         return result, last_snapshot.digests | modules.digests
 

@@ -17,6 +17,7 @@ Rules:
 """
 
 import contextlib
+import itertools
 import os
 import re
 import time
@@ -44,7 +45,7 @@ _COMMENT = re.compile(r"(^|\s)#.*")
 
 class Use(NamedTuple):
     pid: int
-    name: str  # It starts with one of `recorder.USE_PREFIXES`.
+    name: str  # It starts with one of `recorder.USE_PREFIXES` or `recorder.FILE_USE_NAMES`.
     path: str
     signature: bytes
 
@@ -95,7 +96,7 @@ class InstalledCode:
             by_name.setdefault(name, {}).setdefault(path, set()).update(digests)
         result = {}
         for name, by_path in by_name.items():
-            for index, digest in enumerate(dict.fromkeys(map(_combine_digests, by_path.values()))):
+            for index, digest in enumerate(dict.fromkeys(map(combine_digests, by_path.values()))):
                 result[f"{name} (copy {index + 1} of that name)" if index else name] = digest
         return result
 
@@ -148,11 +149,12 @@ class ProgramSampler:
             pids += list_child_pids(pid)
             try:
                 path = os.readlink(link := f"/proc/{pid}/exe")
-                if _SHELL_NAME.fullmatch(os.path.basename(path)):
-                    path = os.readlink(link := _find_script_link(pid) or link)
+                if _SHELL_NAME.fullmatch(name := os.path.basename(path)):
+                    name, link = _find_script(pid) or (name, link)
+                    path = os.readlink(link)
             except OSError:  # The process has exited, or is another user's.
                 continue
-            name, signature = os.path.basename(path), recorder.read_signature(link)
+            signature = recorder.read_signature(link)
             if (path, signature) in self._recorded or _INTERPRETER_NAME.fullmatch(name):
                 continue
             self._recorded.add((path, signature))
@@ -160,15 +162,22 @@ class ProgramSampler:
                 recorder.append_record(self._report_path, recorder.PROGRAM_PREFIX + name, path, signature)
 
 
-def _find_script_link(pid: int) -> str | None:
-    """Return the descriptor through which the shell `pid` reads its script. Its directory may have changed since."""
+def _find_script(pid: int) -> tuple[str, str] | None:
+    """Return the name by which the shell `pid` got its script, and the descriptor through which it reads that.
+
+    An argument can be a symbolic link. A relative one is also matched by name, because the directory may have changed.
+    """
     with open(f"/proc/{pid}/cmdline", "rb") as file:
         arguments = os.fsdecode(file.read()).split("\0")[1:]
-    name = os.path.basename(next((each for each in arguments if not each.startswith("-")), ""))
     links = (f"/proc/{pid}/fd/{descriptor}" for descriptor in os.listdir(f"/proc/{pid}/fd"))
-    links = (link for link in links if os.path.basename(os.readlink(link)) == name and os.path.isfile(link))
-    # Only a file with words counts as a script, and so as the attempt's output if that has written it.
-    return next((link for link in links if _read_program(os.readlink(link)).words), None)
+    paths = {link: os.readlink(link) for link in links if os.path.isfile(link)}
+    for argument, (link, path) in itertools.product(arguments, paths.items()):
+        name = os.path.basename(argument)
+        targets = [os.path.realpath(os.path.join(directory, argument)) for directory in (f"/proc/{pid}/cwd", "")]
+        # Only a file with words counts as a script, and so as the attempt's output if that has written it.
+        if (path in targets or os.path.basename(path) == name) and _read_program(path).words:
+            return name, link
+    return None
 
 
 def _compute_digest(parts: Iterable[bytes]) -> bytes:
@@ -178,7 +187,7 @@ def _compute_digest(parts: Iterable[bytes]) -> bytes:
     return hasher.digest()
 
 
-def _combine_digests(digests: set[bytes]) -> bytes:
+def combine_digests(digests: set[bytes]) -> bytes:
     return next(iter(digests)) if len(digests) == 1 else _compute_digest(sorted(digests))
 
 

@@ -30,6 +30,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from wedgeline.worker.file_digests import StaleCodeError
+from wedgeline.worker.input_files import InputFiles
 from wedgeline.worker.installed_code import InstalledCode, Use
 from wedgeline.worker.messages import CodeDigest, FileSet
 from wedgeline.worker.named_files import CommandFiles
@@ -83,6 +84,7 @@ class LoadedModules:
 
     def __init__(self, scratch_directory: Path, own_package: str | None, runs_user_code: bool = True) -> None:
         self.installed_code = InstalledCode()
+        self.input_files = InputFiles()
         self._pid = os.getpid()
         self._working_directory = os.getcwd()
         self._scratch_prefixes = f"{scratch_directory}/", f"{scratch_directory.resolve()}/"
@@ -94,7 +96,7 @@ class LoadedModules:
         self._other_pids: set[int] = set()  # The other processes that have an entry in those tables.
         # The digests of a run's last attempt, with the loads that it added. Any change of the tables clears this.
         self._cache: dict[str, tuple[list[_Load], ModuleDigests]] = {}
-        recorder.install_recorder(self._add_record, own_package, records_packages=runs_user_code)
+        recorder.install_recorder(self._add_record, self._report_path, own_package, records_packages=runs_user_code)
         os.environ[recorder.REPORT_VARIABLE] = self._report_path
         os.environ[recorder.PACKAGE_VARIABLE] = own_package or ""
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [HOOK_DIRECTORY, os.environ.get("PYTHONPATH")]))
@@ -102,6 +104,7 @@ class LoadedModules:
     def remove_exited_processes(self) -> None:
         """Call this before an attempt, because a process that exits during one may have contributed to it."""
         self.installed_code.start_attempt()
+        self.input_files.start_attempt()
         if self._other_pids and (exited_pids := self._other_pids - _select_live_pids(self._other_pids)):
             self._other_pids -= exited_pids
             self._cache.clear()
@@ -111,6 +114,7 @@ class LoadedModules:
 
     def finish_import(self) -> None:
         self._add_loads(None, self._take_loads())
+        self.input_files.finish_import()
 
     def finish_failed_attempt(self, run_name: str) -> None:
         loads = [
@@ -188,14 +192,17 @@ class LoadedModules:
             recorder.append_record(self._report_path, name, path, digest)
 
     def _take_loads(self, command_files: CommandFiles | None = None) -> list[_Load]:
-        """Return the new loads, and pass the new uses of installed code to `installed_code`."""
+        """Return the new loads, and pass the other new records to `installed_code` and `input_files`."""
         if not (records := self._take_records()):
             return records
-        uses = [record for record in records if record.name.startswith(recorder.USE_PREFIXES)]
-        self.installed_code.add_uses(
-            (Use(use.pid, use.name, os.fsdecode(use.path), use.digest) for use in uses), command_files
-        )
-        return [record for record in records if not record.name.startswith(recorder.USE_PREFIXES)]
+        for prefixes, add_uses in (
+            (recorder.USE_PREFIXES, self.installed_code.add_uses),
+            (recorder.FILE_USE_NAMES, self.input_files.add_uses),
+        ):
+            uses = dict.fromkeys(record for record in records if record.name.startswith(prefixes))
+            add_uses((Use(use.pid, use.name, os.fsdecode(use.path), use.digest) for use in uses), command_files)
+            records = [record for record in records if record not in uses]
+        return records
 
     def _take_records(self) -> list[_Load]:
         loads, self._own_loads = self._own_loads, []

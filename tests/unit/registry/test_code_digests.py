@@ -7,7 +7,12 @@ from msgspec.structs import replace
 from wedgeline.migration.registry import convert_value
 from wedgeline.protocol import control, limits
 from wedgeline.protocol.records import decode_bitmap
-from wedgeline.registry.runs.code_identity import MAX_DIFFERING_WEDGES_SIZE, record_code_digests
+from wedgeline.registry.runs.code_identity import (
+    MAX_DIFFERING_WEDGES_SIZE,
+    MAX_INPUT_COUNT,
+    describe_code_difference,
+    record_code_digests,
+)
 from wedgeline.registry.schema import RunRecord
 
 
@@ -83,3 +88,16 @@ def test_run_of_format_3_is_pinned_to_its_fingerprint_without_the_digest(run, ol
     body = convert_value(memoryview(msgspec.msgpack.encode([run.run_id, run, 0.0, *old_fields])), "run")
     record = msgspec.msgpack.decode(body, type=RunRecord)
     assert (record.fingerprint, record.code_digests) == (fingerprint, {})
+
+
+def test_input_files_of_single_wedges_neither_mark_the_run_nor_displace_other_names(run):
+    record = RunRecord(run.run_id, run, 0.0)
+
+    def record_digests(index, digests):
+        return record_code_digests(record, control.CommitResult(index, None, observed_digests=digests))
+
+    changes = [record_digests(index, {"input mask": b"1", f"input {index:0200}": b"1"}) for index in range(2000)]
+    assert sum(changes) == MAX_INPUT_COUNT - 1 and describe_code_difference(record) is None
+    record_digests(2000, {"package solver": b"1"})
+    record_digests(2001, {"package solver": b"2", "input mask": b"2"})
+    assert record.differing_code_names == ["package solver", "input mask"]

@@ -8,6 +8,7 @@ Rules:
 - Hosts differ in their packages and programs, so a refusal would block wedges for ever. Such digests are only
   *observed*: the run keeps the first one of each name, and lists the names and the wedges that had another.
 - A run keeps a bounded number of names. It accepts a result with further ones, and says that they are not compared.
+- A healthy run can have an input file for each wedge. So it keeps only its first `MAX_INPUT_COUNT`, and is not marked.
 """
 
 from collections.abc import Mapping
@@ -17,6 +18,8 @@ from wedgeline.protocol.records import decode_optional_bitmap, format_numbers
 from wedgeline.registry import bitmaps
 from wedgeline.registry.schema import RunRecord
 
+INPUT_PREFIX = "input "  # The observed name of a file that the processor has read starts with this.
+MAX_INPUT_COUNT = 256
 MAX_DESCRIBED_NAME_LENGTH = 300
 MAX_DIFFERING_NAME_COUNT = 10
 MAX_DIFFERING_WEDGES_SIZE = 4096  # A larger bitmap is replaced by one range that includes it.
@@ -87,11 +90,14 @@ def _record_difference(record: RunRecord, names: list[str], wedge_index: int) ->
 
 def _add_new_names(record: RunRecord, digests: dict[str, bytes], new_digests: Mapping[str, bytes]) -> bool:
     """Add to `digests`, which is a table of `record`, the new names that fit. Return whether `record` has changed."""
-    if new_digests.keys() <= digests.keys():
+    if not (new_names := [name for name in new_digests if name not in digests]):
         return False
+    if input_names := [name for name in new_names if name.startswith(INPUT_PREFIX)]:
+        free_count = MAX_INPUT_COUNT - sum(name.startswith(INPUT_PREFIX) for name in digests)
+        new_names = [name for name in new_names if not name.startswith(INPUT_PREFIX)] + input_names[:free_count]
     old_state = len(digests), record.has_uncompared_code
     size = sum(len(name.encode()) + len(digest) for name, digest in digests.items())
-    for name in [name for name in new_digests if name not in digests]:
+    for name in new_names:
         size += len(name.encode()) + len(new_digests[name])
         if size > limits.MAX_CODE_DIGESTS_SIZE:
             record.has_uncompared_code = True

@@ -1,7 +1,8 @@
 """Records the digest of each Python module that this process loads from outside the installed packages.
 
 It also records each *use* of an installed module or of a program, with the file's signature in place of a digest.
-installed_code.py computes those digests, so that each is computed once for a slot.
+installed_code.py computes those digests, so that each is computed once for a slot. input_files.py does the same for the
+other files that this process opens, or names in a command.
 
 The digest is that of the very bytes that are compiled. Ordinary cached bytecode would break that: Python accepts it if
 the size and the whole seconds of the source's modification time match, and an edit can keep both. So only bytecode that
@@ -42,11 +43,22 @@ IMPORT_SYSTEM_PREFIXES = ("importlib", "_frozen_importlib")
 SEARCH_SEPARATOR = "\1"
 PACKAGE_DIRECTORY_NAMES = frozenset(("site-packages", "dist-packages"))
 USE_PREFIXES = PACKAGE_PREFIX, PROGRAM_PREFIX = "package ", "program "
+FILE_USE_NAMES = INPUT_PREFIX, OUTPUT_NAME = "input ", "output"
+# The files below these directories describe a host or a process, so they are no inputs.
+HOST_PREFIXES = (*VIRTUAL_PREFIXES, "/etc/", "/run/user/", "/run/secrets/", "/var/run/", "/usr/share/", "/usr/lib")
+# These modules read the files of modules, which the loaders record, or their source for a traceback.
+SOURCE_READERS = ("_frozen_importlib_external", "importlib._bootstrap_external", "linecache")
 SHELL_SUFFIXES = (".sh", ".bash", ".csh")
 MAX_WORD_LENGTH = 1024
-# Each audit event that starts a program has the indexes of its command and of its environment among its arguments.
-SPAWN_EVENTS = {"subprocess.Popen": (1, 3), "os.exec": (1, 2), "os.posix_spawn": (1, 2), "os.system": (0, None)}
+# Each audit event that starts a program has the indexes of its command, environment and directory among its arguments.
+SPAWN_EVENTS = {
+    "subprocess.Popen": (1, 3, 2),
+    "os.exec": (1, 2, None),
+    "os.posix_spawn": (1, 2, None),
+    "os.system": (0, None, None),
+}
 _WORD_SEPARATORS = str.maketrans(dict.fromkeys("=;|&<>()'\"`,\0", " "))
+_NAME_SEPARATORS = bytes.maketrans(b".,;()'\"", b" " * 7)
 # The standard library, the launchers of installed packages, and wedgeline even as an editable installation.
 INSTALLED_PREFIXES = (
     os.path.dirname(os.__file__) + "/",
@@ -101,6 +113,10 @@ def read_signature(path: str) -> bytes:
     return b"%d %d %d" % (status.st_ino, status.st_size, status.st_mtime_ns) if stat.S_ISREG(status.st_mode) else b""
 
 
+def get_modification_time(signature: bytes) -> int:
+    return int(signature.split()[-1])
+
+
 def split_words(text: str) -> list[str]:
     words = dict.fromkeys(text.translate(_WORD_SEPARATORS).split())
     return [word for word in words if len(word) <= MAX_WORD_LENGTH and not word.startswith("-")]
@@ -125,21 +141,70 @@ def find_programs(words: Iterable[str], search_path: list[str], program: str = "
                 break
 
 
-def install_program_recorder(add_record: Callable[[str, str, bytes], None]) -> None:
-    """Call `add_record` for the programs of each command that this process starts. Python 3.7 has no audit hooks."""
+def _is_user_call(frame: Any) -> bool:
+    """Return whether the first caller outside the standard library is neither wedgeline nor a reader of source."""
+    while frame:
+        name = str(frame.f_globals.get("__name__"))
+        if name in SOURCE_READERS or name.partition(".")[0] in ("wedgeline", __name__):
+            return False
+        path = frame.f_code.co_filename
+        if not path.startswith(("<frozen ", INSTALLED_PREFIXES[0])) or find_package_root(path):
+            return True
+        frame = frame.f_back
+    return False
 
-    events = SPAWN_EVENTS  # The hook also runs while the interpreter exits and clears its modules.
+
+def install_audit_hook(add_record: Callable[[str, str, bytes], None], scratch_directory: str) -> None:
+    """Call `add_record` for the programs and files of each command that this process starts, and for each file that it
+    opens. An input that is only named has no signature. Python 3.7 has no audit hooks.
+    """
+    excluded_prefixes = (*HOST_PREFIXES, *(get(scratch_directory) + "/" for get in (os.path.abspath, os.path.realpath)))
+    working_prefix = "".join(_resolve_directories([""])) + "/"
+
+    def resolve_path(path: Any) -> str | None:
+        """Return None for a path that is not compared. Hidden files and caches differ between hosts."""
+        if isinstance(path, int) or "\0" in os.fsdecode(path):
+            return None
+        text = "".join(_resolve_directories([os.fsdecode(path)]))
+        own_part = text[len(working_prefix) - 1 :] if text.startswith(working_prefix) else text
+        is_excluded = text.startswith(excluded_prefixes) or "/." in own_part or "cache" in own_part.lower()
+        return None if is_excluded or not text or is_installed(text) else text
+
+    def record_open(path: Any, _: Any, flags: int) -> None:
+        path = resolve_path(path)
+        if path and flags & (os.O_WRONLY | os.O_RDWR):
+            add_record(OUTPUT_NAME, path, b"")
+        elif path and _is_user_call(sys._getframe(1).f_back):
+            signature = read_signature(path)
+            if signature:
+                add_record(INPUT_PREFIX, path, signature)
+
+    def record_command(command: Any, environment: Any, directory: Any) -> None:
+        arguments = [os.fsdecode(item) for item in (command if isinstance(command, (list, tuple)) else [command])]
+        text = " ".join(arguments)
+        words = dict.fromkeys([*arguments[:1], *split_words(text)])
+        if not arguments or "\0" in text:  # The call itself reports such a mistake.
+            return
+        programs = list(find_programs(words, os.get_exec_path(environment), arguments[0]))
+        for use in programs:
+            add_record(*use)
+        targets = {word for part in text.split(">")[1:] for word in split_words(part)[:1]}
+        for word in {**words, **dict.fromkeys(each for each in arguments if len(each) <= MAX_WORD_LENGTH)}:
+            path = resolve_path(os.path.join(os.fsdecode(directory or ""), word))
+            if path and os.path.isfile(path) and all(path != program[1] for program in programs):
+                add_record(OUTPUT_NAME if word in targets else INPUT_PREFIX, path, b"")
+
+    events, is_finalizing = {*SPAWN_EVENTS, "open", "os.rename"}, sys.is_finalizing
 
     def handle_event(event: str, values: tuple[Any, ...]) -> None:
-        if event in events:
-            command_index, environment_index = events[event]
-            command = values[command_index]
-            arguments = [os.fsdecode(item) for item in (command if isinstance(command, (list, tuple)) else [command])]
-            search_path = os.get_exec_path(values[environment_index] if environment_index else None)
-            words = [*arguments[:1], *split_words(" ".join(arguments))]
-            if words and "\0" not in words[0]:  # The call itself reports such a mistake.
-                for use in find_programs(dict.fromkeys(words), search_path, words[0]):
-                    add_record(*use)
+        if event not in events or is_finalizing():  # The hook also runs while the interpreter clears its modules.
+            return
+        if event == "open":
+            record_open(*values)
+        elif event == "os.rename":
+            record_open(values[1], None, os.O_WRONLY)
+        else:
+            record_command(*(None if index is None else values[index] for index in SPAWN_EVENTS[event]))
 
     if hasattr(sys, "addaudithook"):
         sys.addaudithook(handle_event)
@@ -159,7 +224,10 @@ def append_record(report_path: str, name: str, path: str, digest: bytes) -> None
 
 
 def install_recorder(
-    add_record: Callable[[str, str, bytes], None], own_package: str | None = None, records_packages: bool = True
+    add_record: Callable[[str, str, bytes], None],
+    report_path: str,
+    own_package: str | None = None,
+    records_packages: bool = True,
 ) -> None:
     """Call `add_record` with the name, path and digest of each module. `own_package` counts even if it is installed.
 
@@ -186,12 +254,27 @@ def install_recorder(
 
     def record_content(loader: Any, content: bytes) -> None:
         add_record(f"module {loader.name}", os.path.abspath(loader.path), compute_digest(content))
+        for package, uses in preloaded_uses.items():  # No loader sees their imports.
+            for use in uses if _has_import(content, package) else ():
+                add_record(*use)
+
+    def list_package_uses(module_name: str, module_path: str) -> list[tuple[str, str, bytes]]:
+        path = os.path.abspath(module_path)
+        root = find_package_root(path)
+        if not (root and records_packages) or module_name.partition(".")[0] == "wedgeline":
+            return []
+        return [(PACKAGE_PREFIX + os.path.basename(root).partition(".")[0], path, read_signature(path))]
 
     def record_package_use(loader: Any) -> None:
-        path, package = os.path.abspath(loader.path), loader.name.partition(".")[0]
-        root = find_package_root(path)
-        if root and records_packages and package != "wedgeline":
-            add_record(PACKAGE_PREFIX + os.path.basename(root).partition(".")[0], path, read_signature(path))
+        for use in list_package_uses(loader.name, loader.path):
+            add_record(*use)
+
+    preloaded_uses = {
+        os.fsencode(name): list_package_uses(name, path)
+        for name, module in list(sys.modules.items())
+        for path in [getattr(module, "__file__", None) if "." not in name else None]
+        if path and find_package_root(path)
+    }
 
     def get_source_code(loader: Any, name: str) -> Any:
         def read_file(path: str) -> bytes:
@@ -228,7 +311,7 @@ def install_recorder(
     ):
         setattr(loader_type, method_name, method)
     sys.meta_path.append(AbsenceRecorder())
-    install_program_recorder(add_record)
+    install_audit_hook(add_record, os.path.dirname(report_path))
 
 
 def record_subprocess() -> None:
@@ -237,12 +320,19 @@ def record_subprocess() -> None:
     if not report_path:
         return
     own_package = os.environ.get(PACKAGE_VARIABLE) or None
-    install_recorder(lambda name, path, digest: append_record(report_path, name, path, digest), own_package)
+    install_recorder(
+        lambda name, path, digest: append_record(report_path, name, path, digest), report_path, own_package
+    )
     script_path = os.path.abspath(getattr(sys, "argv", [""])[0])
     if os.path.isfile(script_path) and not is_installed(script_path) and not script_path.startswith(VIRTUAL_PREFIXES):
         with open(script_path, "rb") as script:
             digest = compute_digest(script.read())
         append_record(report_path, f"script {os.path.basename(script_path)}", script_path, digest)
+
+
+def _has_import(source: bytes, package: bytes) -> bool:
+    lines = (line for line in source.splitlines() if b"import" in line) if package in source else ()
+    return any(package in line.translate(_NAME_SEPARATORS).split() for line in lines)
 
 
 def _resolve_directories(entries: list[str]) -> list[str]:
