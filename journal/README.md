@@ -185,6 +185,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [archiver-resumes-in-old-copy](bugs/archive/archiver-resumes-in-old-copy.md): A paused archiver resumed in the old copy of a moved archive
 - [archiver-unlinks-unfinished-copy](bugs/archive/archiver-unlinks-unfinished-copy.md): An archiver unlinked a results file that was being put back
 - [background-checks-stopped](bugs/archive/background-checks-stopped.md): A hung probe, or one run's error, ended a background check
+- [checks-skip-the-own-directory](bugs/archive/checks-skip-the-own-directory.md): `run delete` and `verify` passed without reading the run's own directory
 - [confirmed-count-not-rearchived](bugs/archive/confirmed-count-not-rearchived.md): A confirmed frame count did not reach the archive until the scrub
 - [copies-green-with-lost-archive-file](bugs/archive/copies-green-with-lost-archive-file.md): "Copies" was green while released frames were lost
 - [copy-at-the-same-path](bugs/archive/copy-at-the-same-path.md): Archivers wrote to two copies of one archive
@@ -245,6 +246,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lost-stub-file-not-rewritten](bugs/archive/lost-stub-file-not-rewritten.md): A lost wedge file without hits was not written again from an export
 - [lost-stubs-block-release](bugs/archive/lost-stubs-block-release.md): Hits that were sent again after the loss of the archive were never released
 - [master-takes-foreign-checksum](bugs/archive/master-takes-foreign-checksum.md): The master file took the checksum of a foreign file of 0.2.0
+- [migrate-expects-attachments-of-an-earlier-archive](bugs/archive/migrate-expects-attachments-of-an-earlier-archive.md): `migrate` called an intact archive damaged if an attachment was in an earlier archive
 - [migrate-hid-damage](bugs/archive/migrate-hid-damage.md): `migrate` exited with 0 on a damaged directory, and readers took an outdated manifest
 - [mount-point-with-a-file](bugs/archive/mount-point-with-a-file.md): Frames were released below a mount point that held a file, with the health ok
 - [new-archive-omits-stub-files](bugs/archive/new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
@@ -256,6 +258,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [older-copy-outranked-an-export](bugs/archive/older-copy-outranked-an-export.md): An old copy of a run outranked its newer export
 - [one-read-error-repeats-a-whole-job](bugs/archive/one-read-error-repeats-a-whole-job.md): Frequent transient read errors stopped the archive, and the receivers refused frames
 - [open-archive-kept-a-deleted-run](bugs/archive/open-archive-kept-a-deleted-run.md): An open archive returned a deleted run after its name was used again
+- [open-archive-omits-nested-runs](bugs/archive/open-archive-omits-nested-runs.md): `open_archive` omitted some directories of runs without a warning
 - [open-archive-skipped-directories](bugs/archive/open-archive-skipped-directories.md): A listing of copies skipped two kinds of directory
 - [outdated-backup-erases-frames](bugs/archive/outdated-backup-erases-frames.md): An outdated backup of a wedge file erased frames
 - [outdated-discards](bugs/archive/outdated-discards.md): Outdated discards survived a restore and the upgrade
@@ -263,6 +266,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [put-back-file-replaces-releases](bugs/archive/put-back-file-replaces-releases.md): Putting a lost file back destroyed what had been released since
 - [put-under-deleted-prefix](bugs/archive/put-under-deleted-prefix.md): One transaction that etcd refuses stopped the registry for good
 - [read-errors-were-final](bugs/archive/read-errors-were-final.md): A read error stopped a run's jobs, or masked its frames, for good
+- [readers-omit-doubts-of-a-gateway](bugs/archive/readers-omit-doubts-of-a-gateway.md): `merge` and the frame table omitted "Settings lost" and "Fewer frames than armed"
 - [refused-deletion-reports-false-loss](bugs/archive/refused-deletion-reports-false-loss.md): A refused deletion made intact frames count as lost
 - [refused-frames-of-returned-sender](bugs/archive/refused-frames-of-returned-sender.md): A run stayed complete after it had refused the frames of a returning sender
 - [release-drops-crashed-senders-repeat](bugs/archive/release-drops-crashed-senders-repeat.md): A release destroyed the repeats of a crashed sender
@@ -291,6 +295,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [stubs-wait-for-dead-receiver](bugs/archive/stubs-wait-for-dead-receiver.md): After a restore, one dead receiver blocked a run with discards for ever
 - [tiny-wedges-released-first](bugs/archive/tiny-wedges-released-first.md): The tiny wedges of short runs kept the slots from freeing space
 - [two-unexplained-refusals](bugs/archive/two-unexplained-refusals.md): A refused deletion and refused drafts, which a soak test of 0.3.3 left unexplained
+- [two-upgrades-block-deletion](bugs/archive/two-upgrades-block-deletion.md): After upgrades from 0.4.1 over 0.4.3, an archived run could not be deleted
 - [unclassified-frame-counted-as-a-hit](bugs/archive/unclassified-frame-counted-as-a-hit.md): One unclassified frame got a run without hits discarded
 - [unconfirmed-discard-blocks-deletion](bugs/archive/unconfirmed-discard-blocks-deletion.md): A discard that no result confirmed any more blocked the run's deletion for good
 - [unexamined-frames-discarded](bugs/archive/unexamined-frames-discarded.md): Frames that no processor had examined were discarded
@@ -323,12 +328,14 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [corrupt-upload-is-final](bugs/clients/corrupt-upload-is-final.md): One corrupted packet failed a commit or `create_run`
 - [csv-lines-that-may-be-rows](bugs/clients/csv-lines-that-may-be-rows.md): Five timing files were stored wrongly
 - [csv-row-equal-to-header](bugs/clients/csv-row-equal-to-header.md): A row of a timing file that equalled the header was skipped
+- [csv-skipped-lines-and-blank-cells](bugs/clients/csv-skipped-lines-and-blank-cells.md): A timing file's blank cell, comment or second header shifted its values
 - [csv-trailing-comment](bugs/clients/csv-trailing-comment.md): A comment at the end of a row was stored as part of a text
 - [default-channel-mask](bugs/clients/default-channel-mask.md): The default channel got another channel's mask
 - [destructor-at-exit-times-out](bugs/clients/destructor-at-exit-times-out.md): A call after the last exit handler timed out
 - [documented-signatures](bugs/clients/documented-signatures.md): The manual gave `commit` another order of parameters
 - [exist-ok-fails-after-stage-deletion](bugs/clients/exist-ok-fails-after-stage-deletion.md): `create_run(exist_ok=True)` failed after a stage was deleted
 - [fetches-stayed-slow-after-a-loss](bugs/clients/fetches-stayed-slow-after-a-loss.md): Fetches stayed slow after the loss of a failure domain
+- [following-merge-keeps-older-copy](bugs/clients/following-merge-keeps-older-copy.md): `merge --follow --archive` kept reading an older copy of a run
 - [fork-during-first-send](bugs/clients/fork-during-first-send.md): A child that was forked during another thread's first `send_image` hung
 - [frame-table-differs-from-groups](bugs/clients/frame-table-differs-from-groups.md): The frame table and the groups disagreed about a frame's value
 - [frame-table-dropped-result-values](bugs/clients/frame-table-dropped-result-values.md): The frame table dropped a result's values without a warning
@@ -340,6 +347,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [iterator-stops-at-loss](bugs/clients/iterator-stops-at-loss.md): An iterator stopped at one bad frame and omitted the intact ones
 - [json-with-byte-order-mark](bugs/clients/json-with-byte-order-mark.md): JSON with a byte order mark was not parsed
 - [malformed-arguments](bugs/clients/malformed-arguments.md): Malformed arguments were stored, or raised the wrong errors
+- [merge-omits-mixed-code-of-parent](bugs/clients/merge-omits-mixed-code-of-parent.md): `merge` of a stage did not warn that its parent had mixed code
 - [metadata-block-overflow](bugs/clients/metadata-block-overflow.md): A long archive path or many retired receivers made every receiver's metadata unreadable
 - [metadata-values-change](bugs/clients/metadata-values-change.md): Metadata lost its unit, or had two group names
 - [mixed-metadata-text](bugs/clients/mixed-metadata-text.md): Equal metadata values had different texts in a master file
@@ -485,9 +493,10 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [high-gain-converted-with-g0](bugs/gateway/high-gain-converted-with-g0.md): High-gain frames were converted with G0
 - [idle-endpoint-drops-series](bugs/gateway/idle-endpoint-drops-series.md): An idle endpoint made the gateway drop whole series
 - [import-loses-incomplete-count](bugs/gateway/import-loses-incomplete-count.md): An imported JUNGFRAU run had no incomplete frames
-- [incomplete-count-after-a-kill](bugs/gateway/incomplete-count-after-a-kill.md): Status counts too few incomplete frames after a gateway has ended (open)
+- [incomplete-count-after-a-kill](bugs/gateway/incomplete-count-after-a-kill.md): Status counted too few incomplete frames after a gateway had ended (fixed in part)
 - [inherited-pause-never-ended](bugs/gateway/inherited-pause-never-ended.md): A successor never ended the pause for a lost first frame
 - [interrupt-at-start-of-close](bugs/gateway/interrupt-at-start-of-close.md): One interrupt at the start of `close` skipped the flush
+- [killed-assembler-loses-its-reference](bugs/gateway/killed-assembler-loses-its-reference.md): A killed assembler took the checked timestamps with it
 - [killed-gateway-loses-series](bugs/gateway/killed-gateway-loses-series.md): A killed gateway's series left no run, gap or warning
 - [killed-gateway-tail](bugs/gateway/killed-gateway-tail.md): A killed gateway's last images were not a gap
 - [late-image-joins-next-series](bugs/gateway/late-image-joins-next-series.md): After a malformed message, a late image was stored in the next series
@@ -500,6 +509,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [lost-start-with-repeated-ids](bugs/gateway/lost-start-with-repeated-ids.md): Two series with the same ids shared a run, unmarked, if a start message was lost
 - [metadata-keys-in-the-log](bugs/gateway/metadata-keys-in-the-log.md): A metadata key such as `filename` made `wait` hang for good
 - [missed-trigger-mixes-exposures](bugs/gateway/missed-trigger-mixes-exposures.md): A missed trigger, or unequal counters, mixed two exposures in frames that looked whole
+- [module-with-a-counter-behind](bugs/gateway/module-with-a-counter-behind.md): A module whose counter was behind mixed every frame of a run that nothing marked
 - [new-assembler-lacks-watermarks](bugs/gateway/new-assembler-lacks-watermarks.md): An assembler that joined after a port's end delayed the finish of its run
 - [next-run-ready-without-subscription](bugs/gateway/next-run-ready-without-subscription.md): `PUT /next-run` reported a JUNGFRAU's gateway as ready before it had subscribed
 - [outlying-frame-number](bugs/gateway/outlying-frame-number.md): One wrong JUNGFRAU header created a run, or cost its port's later pieces
@@ -513,14 +523,17 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [pause-belonged-to-one-run](bugs/gateway/pause-belonged-to-one-run.md): A pause for a check held only one of the runs over the doubted frames
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
 - [pieces-queued-for-a-lost-host](bugs/gateway/pieces-queued-for-a-lost-host.md): Readers kept the pieces for a lost host's assemblers for five minutes
+- [probe-without-ping-ended-at-once](bugs/gateway/probe-without-ping-ended-at-once.md): The probe of a detector without PING ended at once, even during an outage
 - [rebooted-module-takes-settings](bugs/gateway/rebooted-module-takes-settings.md): A rebooted module's run took a scan point's settings
 - [received-pieces-thrown-away](bugs/gateway/received-pieces-thrown-away.md): Received pieces were thrown away
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
 - [repeated-series-ids](bugs/gateway/repeated-series-ids.md): Images were stored in the next series' run
+- [reprocessed-run-counted-as-latest-series](bugs/gateway/reprocessed-run-counted-as-latest-series.md): A reprocessed run counted as a gateway's latest series
 - [restart-excludes-later-triggers](bugs/gateway/restart-excludes-later-triggers.md): A gateway restart between two triggers excluded the rest of the series
 - [restart-loses-shifted-ports](bugs/gateway/restart-loses-shifted-ports.md): The advice of a pause was wrong after a restart of the gateway
 - [restart-marked-the-next-point](bugs/gateway/restart-marked-the-next-point.md): A restart across two points of a scan marked a healthy acquisition as mixed
 - [restart-with-a-host-down](bugs/gateway/restart-with-a-host-down.md): With one registry host down, the restart of a second stops the registry
+- [restarted-count-reported-false-lost-series](bugs/gateway/restarted-count-reported-false-lost-series.md): A restart of `series_id` with a lagging connection reported series that were not lost
 - [restarted-gateway-wrong-run](bugs/gateway/restarted-gateway-wrong-run.md): A restarted gateway stored images without their start message
 - [restarted-numbers-join-acquisitions](bugs/gateway/restarted-numbers-join-acquisitions.md): With restarted numbers, the pieces of two acquisitions were joined
 - [runs-of-a-scan-out-of-order](bugs/gateway/runs-of-a-scan-out-of-order.md): The runs of a JUNGFRAU scan were named and listed out of order
@@ -535,6 +548,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [short-run-without-its-calibration](bugs/gateway/short-run-without-its-calibration.md): The directory of a short JUNGFRAU run lacked its calibration
 - [small-loss-detaches-port](bugs/gateway/small-loss-detaches-port.md): A small loss or a reboot cost whole modules
 - [start-of-an-overload](bugs/gateway/start-of-an-overload.md): The start of an overload cost far more than its share
+- [stop-trusted-an-old-answer-about-its-successor](bugs/gateway/stop-trusted-an-old-answer-about-its-successor.md): A stopping gateway trusted an old answer about its successor
+- [stopped-reader-lost-messages-silently](bugs/gateway/stopped-reader-lost-messages-silently.md): SIGTERM on a joined host lost a series without a report
 - [successor-overtakes-stored-finish](bugs/gateway/successor-overtakes-stored-finish.md): A successor could declare the armed count before the registry had read a stored finish
 - [suspended-reader-misses-end-message](bugs/gateway/suspended-reader-misses-end-message.md): A suspended reader missed the end message of slsReceiver 10.1
 - [swapped-start-messages](bugs/gateway/swapped-start-messages.md): Two short series with the same ids swapped their start messages
@@ -613,6 +628,8 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [busy-coordinator-causes-a-storm-of-routes](bugs/registry/busy-coordinator-causes-a-storm-of-routes.md): A busy coordinator made its clients change routes, until it answered nobody
 - [claims-depose-coordinator](bugs/registry/claims-depose-coordinator.md): A burst of claims on one connection deposed the coordinator
 - [corrupt-database-blocks-restart](bugs/registry/corrupt-database-blocks-restart.md): A corrupt database with the longest log kept the registry down
+- [corrupt-head-was-called-no-quorum](bugs/registry/corrupt-head-was-called-no-quorum.md): A corrupt head was reported as a missing quorum
+- [damaged-key-of-a-mirrored-record](bugs/registry/damaged-key-of-a-mirrored-record.md): A damaged key of one mirrored record stopped the registry
 - [damaged-membership-stops-the-registry](bugs/registry/damaged-membership-stops-the-registry.md): One damaged record of the membership or of an archive kept every coordinator from starting
 - [drain-passes-over-every-series](bugs/registry/drain-passes-over-every-series.md): A drain blocked a coordinator that kept 10,000 runs
 - [dropped-copy-counts-as-a-loss](bugs/registry/dropped-copy-counts-as-a-loss.md): A healthy stream warned "Counting copies"
@@ -629,6 +646,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [full-directory-blocks-registry-state](bugs/registry/full-directory-blocks-registry-state.md): One full directory kept the registry's state from a receiver's other directories
 - [full-receiver-starved-repair](bugs/registry/full-receiver-starved-repair.md): Metadata that waited for a full receiver slowed every repair
 - [garbage-collector-scans-every-run](bugs/registry/garbage-collector-scans-every-run.md): The garbage collector paused a coordinator with 10,000 runs for up to 2.7 s
+- [guard-stopped-supervising](bugs/registry/guard-stopped-supervising.md): One error ended the supervision of an etcd member for good
 - [hidden-errors-and-growth](bugs/registry/hidden-errors-and-growth.md): Background errors were hidden or fatal, and bookkeeping grew without limit
 - [high-frame-numbers-cause-takeovers](bugs/registry/high-frame-numbers-cause-takeovers.md): Frame numbers near 2^28 and one absent sender caused takeovers
 - [hits-only-runs-block-takeover](bugs/registry/hits-only-runs-block-takeover.md): Kept hits-only runs of one-frame wedges stopped the registry for good
@@ -656,6 +674,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [stuck-learner-blocks-rejoins](bugs/registry/stuck-learner-blocks-rejoins.md): One node that could not catch up cost every restarted node its vote
 - [takeover-ends-space-reservation](bugs/registry/takeover-ends-space-reservation.md): Repair takes the space of a sender that is paused across a takeover
 - [takeover-forgets-skipped-frames](bugs/registry/takeover-forgets-skipped-frames.md): A skipping sender that was paused across a takeover stopped repair
+- [takeover-forgot-the-first-part-of-an-acquisition](bugs/registry/takeover-forgot-the-first-part-of-an-acquisition.md): A takeover paused a later point as a duplicate
 - [takeover-keeps-dead-lease](bugs/registry/takeover-keeps-dead-lease.md): A takeover kept the lease of a dead worker
 - [takeover-reads-small-and-large-records-slowly](bugs/registry/takeover-reads-small-and-large-records-slowly.md): A takeover read a stage's 323 records in pages of 64, and failing wedges in pages of 10,000
 - [unbounded-queues-of-the-coordinator](bugs/registry/unbounded-queues-of-the-coordinator.md): The coordinator's queues had limits only for each connection
@@ -685,11 +704,13 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [export-fails-for-good](bugs/restore/export-fails-for-good.md): `export cluster` failed for good, and could export a refused call
 - [export-hides-failed-disks](bugs/restore/export-hides-failed-disks.md): A disk that failed during an export or a purge counted as empty
 - [export-skips-added-receivers](bugs/restore/export-skips-added-receivers.md): `export cluster` skipped receivers that its cluster file lacked
+- [export-without-a-dump-accepts-unmounted-path](bugs/restore/export-without-a-dump-accepts-unmounted-path.md): Without a dump, `export cluster` wrote below an unmounted mount point without a word
 - [foreign-dump](bugs/restore/foreign-dump.md): A restore accepted another cluster's dump
 - [forget-during-adoption](bugs/restore/forget-during-adoption.md): `archive --forget` during an adoption left discarded frames unexcluded
 - [forgotten-repeats-count-as-discarded](bugs/restore/forgotten-repeats-count-as-discarded.md): Forgotten repeats counted as discarded while their archive was unmounted
 - [forgotten-run-reported-as-deleted](bugs/restore/forgotten-run-reported-as-deleted.md): Just after a restore, an open sender was told that its run was deleted
 - [import-hides-what-a-migration-could-not-know](bugs/restore/import-hides-what-a-migration-could-not-know.md): An import said nothing of what a migration could not know
+- [import-ignores-adjacent-directories](bugs/restore/import-ignores-adjacent-directories.md): An import took an outdated label, or dropped added metadata that it could read
 - [import-takes-stage-from-older-export](bugs/restore/import-takes-stage-from-older-export.md): An import took a stage from an older export
 - [import-trusts-the-age-of-a-dump](bugs/restore/import-trusts-the-age-of-a-dump.md): An import did not warn of a run that was paused or had frames excluded after the dump
 - [inherited-label-stayed-outdated](bugs/restore/inherited-label-stayed-outdated.md): A recovered stage kept a label that its parent had corrected
@@ -706,6 +727,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [pause-on-the-receivers-was-not-exported](bugs/restore/pause-on-the-receivers-was-not-exported.md): `export cluster` ignored a pause that a gateway had stored on the receivers
 - [purge-accepts-unnamed-directory](bugs/restore/purge-accepts-unnamed-directory.md): The purge took `unnamed-ID/` for the copy of a named run
 - [recorded-loss-erased](bugs/restore/recorded-loss-erased.md): The export and the import erased a recorded loss
+- [recovered-non-hits-lose-their-reason](bugs/restore/recovered-non-hits-lose-their-reason.md): `export cluster` turned a stage's non-hits into permanent exclusions
 - [recovered-run-attachments](bugs/restore/recovered-run-attachments.md): A recovered run got another run's geometry
 - [recovered-run-lacks-geometry](bugs/restore/recovered-run-lacks-geometry.md): A recovered run was exported without its mask and geometry
 - [refused-metadata-call-is-exported](bugs/restore/refused-metadata-call-is-exported.md): `export cluster` exported a part of a refused call of `add_frame_metadata`
@@ -775,11 +797,13 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 
 ## Bugs: tests
 
+- [archiver-stopped-before-its-first-commit](bugs/tests/archiver-stopped-before-its-first-commit.md): A deletion test stopped the archiver before the registry knew its directory
 - [first-gateway-finished-before-its-kill](bugs/tests/first-gateway-finished-before-its-kill.md): A test's first gateway finished the run before its kill
 - [foreign-client-takes-detector-messages](bugs/tests/foreign-client-takes-detector-messages.md): Any TCP client could take half of a test detector's messages
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random
 - [mutation-check-depends-on-a-race](bugs/tests/mutation-check-depends-on-a-race.md): The check of one mutation failed now and then
 - [mutation-needs-hundreds-of-seeds](bugs/tests/mutation-needs-hundreds-of-seeds.md): Two mutations of the simulation took hundreds of seeds to show
+- [returned-corrupt-copy-failed-the-oracle](bugs/tests/returned-corrupt-copy-failed-the-oracle.md): The simulation took an unreachable result for a known loss
 - [second-reading-of-changed-tests](bugs/tests/second-reading-of-changed-tests.md): A second reading of the changed tests and limits
 - [second-reading-of-later-changes](bugs/tests/second-reading-of-later-changes.md): A second reading of the last changed tests, the limits and three promises
 - [slow-merge-poll-yielded-twice](bugs/tests/slow-merge-poll-yielded-twice.md): Two merge tests took an interim report for the last of its poll
@@ -790,6 +814,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [thread-reused-the-pid-of-a-reader](bugs/tests/thread-reused-the-pid-of-a-reader.md): A test waited for a gateway's process whose id a thread had taken
 - [tooltip-vanished-before-its-measurement](bugs/tests/tooltip-vanished-before-its-measurement.md): The test of the narrow page found no tooltip
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
+- [wait-matched-the-event-of-an-earlier-series](bugs/tests/wait-matched-the-event-of-an-earlier-series.md): A test's wait matched the event of an earlier series
 
 ## Bugs: workers
 
@@ -805,6 +830,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [digest-misses-new-files](bugs/workers/digest-misses-new-files.md): The code digest missed files that appeared, disappeared or had a space in their path
 - [digest-misses-search-path](bugs/workers/digest-misses-search-path.md): The code digest missed modules on `sys.path` and `PYTHONPATH`
 - [dry-run-makes-output-an-input](bugs/workers/dry-run-makes-output-an-input.md): After a dry run, a slot takes its program's output for an input
+- [edited-input-mixed-results](bugs/workers/edited-input-mixed-results.md): An edited input file mixed two results without a mark
 - [edited-processor](bugs/workers/edited-processor.md): An edited processor mixed two programs' results in one run
 - [escaped-dollar-in-command](bugs/workers/escaped-dollar-in-command.md): `--command` kept the backslash of `\$` in double quotes
 - [example-marks-no-hits](bugs/workers/example-marks-no-hits.md): `--keep hits` discarded nothing with the tutorial's processor
@@ -825,6 +851,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [packages-and-programs-mixed-results](bugs/workers/packages-and-programs-mixed-results.md): Two versions of a package or program mixed unnoticed, and two kinds of program were refused for ever
 - [peakfinder-calls-spots-non-hits](bugs/workers/peakfinder-calls-spots-non-hits.md): `peakfinder` took saturated, dense and faint spots for blank frames
 - [peakfinder-dense-spots-between-pixels](bugs/workers/peakfinder-dense-spots-between-pixels.md): `peakfinder` called frames of bright, dense spots non-hits
+- [peakfinder-faint-patches](bugs/workers/peakfinder-faint-patches.md): `peakfinder` called frames of faint, overlapping spots non-hits
 - [peakfinder-false-peaks](bugs/workers/peakfinder-false-peaks.md): Hot pixels and cut spots made false hits
 - [peakfinder-guessed-defects](bugs/workers/peakfinder-guessed-defects.md): `peakfinder` took spots for defects without evidence, and an offset for photons
 - [prefetch-timeout-under-gil](bugs/workers/prefetch-timeout-under-gil.md): Every attempt failed if native code held the GIL for 30 s
