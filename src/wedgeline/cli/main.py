@@ -12,6 +12,7 @@ from wedgeline.cli.common import EXIT_FAILURE, EXIT_USAGE
 from wedgeline.cli.integers import validate_integer_tokens
 from wedgeline.cli.terminal import escape_text, print_diagnostic
 from wedgeline.errors import InvalidRequestError, PreconditionError, WedgelineError
+from wedgeline.thread_limit import THREAD_LIMIT_REASON, is_thread_limit_error
 
 # Each target is a function that returns an exit status or None, or an App with subcommands.
 COMMANDS = {
@@ -83,5 +84,9 @@ def main() -> None:
         sys.exit(EXIT_FAILURE)
     except (WedgelineError, OSError) as error:
         _exit_with_error(error, EXIT_FAILURE)
+    except RuntimeError as error:
+        if not is_thread_limit_error(error):
+            raise
+        _exit_with_error(THREAD_LIMIT_REASON, EXIT_FAILURE)
     except KeyboardInterrupt:
         sys.exit(130)

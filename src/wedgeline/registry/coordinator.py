@@ -30,6 +30,7 @@ from wedgeline.registry.relay import MAX_RELAY_HANDSHAKE_COUNT, relay_connection
 from wedgeline.registry.state import Settings
 from wedgeline.registry.store import Page, ReadHead, ReadPage, StoreRequest, StoreResult
 from wedgeline.rpc.record_client import RecordClient
+from wedgeline.thread_limit import retry_at_thread_limit
 from wedgeline.transport.connection import CONNECTION_ERRORS, Connection
 from wedgeline.transport.listener import Listener
 
@@ -91,9 +92,9 @@ class Coordinator:
                 self._listener.serve_forever(),
                 self._run_ticks(),
                 self._watch_store(),
-                self._watch_standbys(),
+                retry_at_thread_limit(self._watch_standbys),
                 self._watch_readers(),
-                self._watch_guards(probe_guards),
+                retry_at_thread_limit(lambda: self._watch_guards(probe_guards)),
                 self._compact_store(),
             ):
                 self._start_task(coroutine)

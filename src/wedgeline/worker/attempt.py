@@ -26,6 +26,7 @@ from wedgeline.protocol import control
 from wedgeline.protocol.limits import MAX_RENEWED_TOKEN_COUNT
 from wedgeline.protocol.records import ObjectPointer
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.thread_limit import THREAD_LIMIT_REASON, is_thread_limit_error
 from wedgeline.worker.messages import Completed
 
 MAX_STORE_FAILURE_COUNT = 2  # The first may be a registry outage that has just ended.
@@ -202,6 +203,11 @@ class LeaseKeeper:
                     if attempt.fencing_error or is_final or store_failure_count == MAX_STORE_FAILURE_COUNT:
                         commit.set_error(attempt.fencing_error or error)
                 self.log_events("commit_delayed", select_undecided(), logging.WARNING, reason=str(error))
+            except RuntimeError as error:
+                if not is_thread_limit_error(error):
+                    raise
+                for commit in select_undecided().values():
+                    commit.set_error(UnavailableError(THREAD_LIMIT_REASON))
 
     def _probe_registry(self, attempts: Sequence[Attempt]) -> bool:
         """Renew `attempts`, and return whether the registry has answered."""

@@ -37,6 +37,7 @@ from wedgeline.protocol.payloads import get_byte_view
 from wedgeline.protocol.records import CALIBRATION_ATTACHMENT
 from wedgeline.rpc.record_client import PREFETCH_BYTES, RecordClient
 from wedgeline.rpc.registry_client import DEFAULT_TIMEOUT
+from wedgeline.thread_limit import THREAD_LIMIT_REASON, is_thread_limit_error
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.archive_mount import ArchiveMount
@@ -97,6 +98,8 @@ def describe_failure(error: BaseException) -> messages.Failed:
     """Must be called in the frame that caught `error`, which is left out of the traceback."""
     if isinstance(error, WedgelineError):
         return messages.Failed(_limit_text(str(error), MAX_TEXT_LENGTH))
+    if is_thread_limit_error(error):
+        return messages.Failed(THREAD_LIMIT_REASON)
     details = traceback.TracebackException(type(error), error, error.__traceback__ and error.__traceback__.tb_next)
     reason = f"{type(error).__name__}: {details}"
     frame = details.stack[-1] if details.stack else None

@@ -26,6 +26,7 @@ import msgspec
 from wedgeline.config import Credential, Role
 from wedgeline.errors import ConfigurationError, ProtocolError
 from wedgeline.observability import forward_output
+from wedgeline.thread_limit import explain_failed_fork
 from wedgeline.transport.connection import Connection
 from wedgeline.worker import messages
 from wedgeline.worker.child import describe_interruption, run_child
@@ -40,7 +41,7 @@ EXIT_TIMEOUT = 1.0
 
 
 _INHERITED_DESCRIPTOR_LIMITS = resource.getrlimit(resource.RLIMIT_NOFILE)
-_can_call_ptrace = functools.cache(can_call_ptrace)
+_can_call_ptrace = functools.cache(explain_failed_fork()(can_call_ptrace))
 
 
 def _fork_child(socket_descriptor: int, output_descriptor: int) -> int:
@@ -120,7 +121,8 @@ class ChildProcess:
         try:
             # A fork saves a second round of imports, but is safe only before the supervisor has threads.
             start_process = _fork_child if threading.active_count() == 1 else _spawn_child
-            self._pid = start_process(child_socket.fileno(), write_end)
+            with explain_failed_fork():
+                self._pid = start_process(child_socket.fileno(), write_end)
         finally:
             os.close(write_end)
         resources.callback(self._reap_process)
@@ -168,8 +170,10 @@ class ChildProcess:
         """Not part of the construction, because no thread may precede the last fork. Safe to repeat."""
         if not self._is_output_forwarded:
             self._is_output_forwarded = True
-            self._output.pop_all()
-            self._output.enter_context(forward_output(self._output_descriptor))
+            with contextlib.ExitStack() as stack:  # The thread takes over the descriptor only if it starts.
+                stack.enter_context(forward_output(self._output_descriptor))
+                self._output.pop_all()
+                self._output.push(stack.pop_all())
 
     def wait_for_reply(self, is_cancelled: Callable[[], bool]) -> bool:
         """Return True when a receive will not wait for the processor. A reply that is ready wins over cancellation."""

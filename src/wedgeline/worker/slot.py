@@ -21,6 +21,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -152,7 +153,7 @@ class Slot:
             if not self._child.wait_for_reply(self._context.stopping.is_set):
                 return False
             fingerprint = self._child.receive_fingerprint()
-        except (ConfigurationError, OSError) as error:
+        except (ConfigurationError, OSError, RuntimeError) as error:  # The last is raised at the limit of threads.
             self._child.close()
             logger.error("cannot restart the processor", extra={"worker_id": self._worker_id, "reason": str(error)})
             self._context.stopping.wait(MAX_BACKOFF)
@@ -299,8 +300,11 @@ class Slot:
             lone_attempt = attempt if len(output.result) > MAX_GROUP_SIZE else None
             groups.setdefault((COMMIT_DELAY if output.is_interruptible else 0.0, lone_attempt), {})[attempt] = output
         for (delay, _), group in groups.items():
-            task = self._commit_executor.submit(self._commit_outputs, group, self._code_reporter, signal_count, delay)
-            self._commit_times[task] = time.monotonic() + delay
+            commit = partial(self._commit_outputs, group, self._code_reporter, signal_count, delay)
+            try:
+                self._commit_times[self._commit_executor.submit(commit)] = time.monotonic() + delay
+            except RuntimeError:  # The process has its limit of threads.
+                commit()
 
     def _log_warnings(self, attempt: Attempt, output: messages.Completed) -> None:
         if output.hit_frames is not None and not output.is_complete and not self._leases.event_counts["unverified"]:
