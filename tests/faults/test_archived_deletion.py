@@ -133,7 +133,7 @@ def test_no_other_copy_is_a_substitute_for_a_record_file(cluster, client, archiv
     stop_archiver(client, archiver)
     run_cli("export", "frames", "run", tmp_path / "export", "--jobs", 1, cluster=cluster)
     run_cli("export", "results", "run", tmp_path / "results.bin", cluster=cluster)
-    names = "attachments/geometry", "frame_metadata", "results", "results.bin"
+    names = "attachments/geometry", "frame_metadata", "results", "results.bin", "run.json", "data_000001.h5"
     cases = [(path, path) for path in (archive / "run" / f"run_{name}" for name in names)]
     for path, named_path in (*cases, (archive / "run/data/run_data_000001", archive / "run/run_data_000001.h5")):
         moved_path = path.rename(archive / "moved")
@@ -141,6 +141,7 @@ def test_no_other_copy_is_a_substitute_for_a_record_file(cluster, client, archiv
             run.delete()
         moved_path.rename(path)
     run.delete()
+    again.delete()
 
 
 def test_deletion_needs_the_mount_of_the_present_archive(cluster, client, archive, start_archiver, tmp_path):

@@ -396,3 +396,7 @@ def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
         (archive / ".wedgeline-unconfirmed").unlink()
         assert "local file system" not in export_without_dump(archive, 0)
     assert f"{tmp_path}/other is no archive, and is on the local" in export_without_dump(tmp_path / "other", 0)
+    shutil.rmtree(archive)
+    shutil.rmtree((tmp_path / "unmounted").rename(archive) / "run")
+    assert (archive / ".wedgeline-unconfirmed").exists()
+    export_with_dump(0)  # The dump has its marker, so it needs neither a run nor a confirmation.

@@ -10,3 +10,5 @@
 **Cost.** A host without the archive can no longer delete an archived run without `--force`.
 
 **Tests.** `test_deletion_needs_the_mount_of_the_present_archive` and `test_verify_fails_while_only_the_directory_of_another_run_has_a_file`.
+
+A later tester (a model) listed three smaller omissions, which we reproduced. `run delete` accepted an absent or damaged `RUN_run.json`, and an absent link file of a wedge whose frames are all discarded. `migrate` checked only that an attachment exists, and not its checksum. Each is now read. `test_no_other_copy_is_a_substitute_for_a_record_file` and `test_migrate_names_the_damage_of_a_present_directory` have the cases.

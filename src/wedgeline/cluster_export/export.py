@@ -88,8 +88,9 @@ def export_cluster(
     validate_mount(root)
     problems: dict[str, None] = {}
     directories = find_run_directories(root, problems)
+    dumped_marker_id = dump.get_marker_id(root) if dump else ""
     if dump and not directories.get(dump.registry_id):
-        _validate_archive_mount(root, dump.get_marker_id(root))
+        _validate_archive_mount(root, dumped_marker_id)
     survey = survey_receivers(config, dump.receivers if dump else ())
     exported_ids = directories.keys() & {dump.registry_id} if dump else set()
     registry_ids = _select_registry_ids(config, survey, registry_id, exported_ids, is_archive)
@@ -98,7 +99,7 @@ def export_cluster(
             f"{dump_path} is a dump of registry {dump.registry_id}, expected one of registry "
             f"{' or '.join(registry_ids)}; pass a dump from before the reset, or none"
         )
-    if not any(map(directories.get, registry_ids)):
+    if not (dumped_marker_id or any(map(directories.get, registry_ids))):
         _validate_new_root(config, root, is_archive)
     with name_path_in_errors("create", root):
         root.mkdir(parents=True, exist_ok=True)

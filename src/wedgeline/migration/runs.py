@@ -65,22 +65,22 @@ def complete_run(run: RunPlan) -> tuple[list[str], list[Gap]]:
         derived = directory.regenerate_derived_files()
         problems += _describe_damaged_wedge_files(directory, derived.frames | derived.stub_frames)
         if present_manifest and present_manifest.generation != MIGRATED_GENERATION:
-            problems += _describe_absent_records(layout, present_manifest, derived)
+            problems += _describe_absent_records(directory, present_manifest, derived)
     return problems, earlier_gaps
 
 
-def _describe_absent_records(layout: ExportLayout, manifest: Manifest, derived: DerivedFiles) -> list[str]:
+def _describe_absent_records(directory: RunDirectory, manifest: Manifest, derived: DerivedFiles) -> list[str]:
     """`manifest` is not that of a migration, which does not record the frames that were never exported."""
     frames = manifest.get_saved_frames() - derived.frames - derived.stub_frames - manifest.get_pending_frames()
     frames -= get_gap_frames([*manifest.lost_frames, *manifest.earlier_frames])
     frames -= get_interval_numbers([*manifest.discarded_frames, *manifest.conflicting_frames])
     problems = [f"no file has the frames {format_numbers(frames)}, which the manifest lists"] if frames else []
     # The manifest does not record which attachments were released into an earlier archive with the other records.
-    names = () if manifest.earlier_frames or manifest.earlier_wedges else manifest.descriptor.attachments
-    paths = (layout.attachment_directory / name for name in names)
-    problems += [f"attachment {path.name} is absent" for path in paths if not path.exists()]
+    if not (manifest.earlier_frames or manifest.earlier_wedges):
+        names = sorted(manifest.descriptor.attachments.keys() - directory.read_attachments().keys())
+        problems += [f"attachment {name} is absent or damaged" for name in names]
     result_wedges = get_interval_numbers(manifest.accepted_wedges) - get_interval_numbers(manifest.earlier_wedges)
-    if not derived.has_all_objects or (result_wedges and not layout.batch_directory.is_dir()):
+    if not derived.has_all_objects or (result_wedges and not directory.layout.batch_directory.is_dir()):
         problems.append("no intact file has some results or added metadata that the manifest lists")
     return problems
 

@@ -682,8 +682,9 @@ def test_earlier_manifest_does_not_stand_in_for_a_damaged_one(directory, tmp_pat
         (lambda directory, _: find_batch(directory, 1).unlink(), "results or added metadata"),
         (lambda directory, _: shutil.rmtree(directory.layout.batch_directory), "results or added metadata"),
         (lambda directory, _: shutil.rmtree(directory.layout.attachment_directory), "attachment start.cbor is absent"),
+        (lambda directory, _: flip_byte(directory.layout.attachment_directory / "start.cbor", 9), "or damaged"),
     ],
-    ids=["manifest", "wedge file", "batch", "results", "attachments"],
+    ids=["manifest", "wedge file", "batch", "results", "attachments", "corrupt attachment"],
 )
 def test_migrate_names_the_damage_of_a_present_directory(directory, tmp_path, damage, message):
     run_cli("migrate", directory.path, "--jobs", 1)
