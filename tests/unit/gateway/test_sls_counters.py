@@ -12,6 +12,7 @@ from wedgeline.protocol.status import UNVERIFIED_EXPOSURE_REASON
 
 PERIOD_TICKS = 20_000
 BEHIND_FIELDS = {"number_offsets": {1: -3}, "omitted": {(1, 0), (1, 1), (1, 2)}}
+NO_END_FIELDS = {"end_counts": dict.fromkeys(range(3), 0)}
 LOST_FIELDS = {"omitted": {(1, 27), (1, 28), (1, 29)}}
 
 
@@ -33,11 +34,15 @@ def is_unverified(run):
         (LOST_FIELDS, 0, None),
         (LOST_FIELDS | {"first_bunch_id": 70}, 3, None),
         (LOST_FIELDS | {"armed_count": 40}, 5, None),
+        (LOST_FIELDS | {"armed_count": 10**9}, 5, None),
+        (LOST_FIELDS | {"armed_count": 10**9}, 3, "unverified"),
+        (BEHIND_FIELDS | NO_END_FIELDS, 0, "paused"),
+        (BEHIND_FIELDS | NO_END_FIELDS, 5, "unverified"),
         ({}, 3, None),
     ],
 )
 def test_module_that_lacks_the_last_frames_is_judged_by_its_timestamps(fields, start_offset, expected_outcome):
-    """Module 1 has started `start_offset` periods earlier. With 40 armed frames, the detector is stopped early."""
+    """Module 1 has started `start_offset` periods earlier. With over 30 armed frames, the detector is stopped early."""
     simulation = Simulation(3)
     simulation.clocks = [(1000, 1.0), (1000 + round(start_offset * PERIOD_TICKS), 1.0), (1000, 1.0)]
     simulation.add_acquisitions([TrueAcquisition(1000, 30, **{"armed_count": 30} | fields)])
@@ -57,21 +62,50 @@ def test_trigger_that_is_missed_after_a_long_pause_leaves_the_run_unverified():
     assert is_unverified(run) and run.metadata[20]["exposure_check"] == "none"
 
 
+def create_shifted_scan(point_count, missed_indexes, frame_count, pause, port=0):
+    """The module of `port` misses the consecutive acquisitions `missed_indexes`."""
+    acquisitions = [TrueAcquisition(501 + frame_count * index, frame_count, pause) for index in range(point_count)]
+    for index in missed_indexes:
+        omit_port(acquisitions[index], port)
+    for acquisition in acquisitions[missed_indexes.stop :]:
+        acquisition.number_offsets = {port: -frame_count * len(missed_indexes)}
+    return acquisitions
+
+
 @pytest.mark.parametrize("pause", [0.05, 0.6, 3])
 @pytest.mark.parametrize("missed_count", [1, 2])
 @pytest.mark.parametrize("frame_count", [1, 4])
 def test_module_that_has_missed_whole_acquisitions_pauses_exactly_the_mixed_runs(frame_count, missed_count, pause):
-    acquisitions = [TrueAcquisition(501 + frame_count * index, frame_count, pause) for index in range(9)]
-    for acquisition in acquisitions[2 : 2 + missed_count]:
-        omit_port(acquisition, 1)
-    for acquisition in acquisitions[2 + missed_count :]:
-        acquisition.number_offsets = {1: -frame_count * missed_count}
     simulation = Simulation(3, max_lag=0.01)
-    simulation.add_acquisitions(acquisitions)
+    simulation.add_acquisitions(create_shifted_scan(9, range(2, 2 + missed_count), frame_count, pause))
     runs = simulation.run()
     assert sum(bool(run.mixed_ids) for run in runs) == (7 - missed_count if pause < 1 else 0)
-    expected_reasons = [TRAILING_REASON.format(1) if run.mixed_ids else None for run in runs]
+    expected_reasons = [TRAILING_REASON.format(0) if run.mixed_ids else None for run in runs]
     assert [run.series.pause.reason for run in runs] == expected_reasons
+
+
+@pytest.mark.parametrize("pause", [0.04, 0.15, 0.5])
+@pytest.mark.parametrize("delay", [0.1, 0.7, 1.4])
+def test_delay_of_a_healthy_port_clears_no_mixed_run(delay, pause):
+    simulation = Simulation(2, max_lag=0.01)
+    simulation.pause = 12 * pause, 12 * pause + delay
+    simulation.add_acquisitions(create_shifted_scan(20 + round(delay / pause), range(2, 3), 3, pause))
+    mixed_runs = [run for run in simulation.run() if run.mixed_ids]
+    assert len(mixed_runs) > 10 and all(run.is_paused for run in mixed_runs)
+
+
+def test_port_that_lags_by_an_acquisition_and_then_stalls_pauses_no_run():
+    simulation = Simulation(2)
+    simulation.lags[1], simulation.pause = 0.3, (6.2, 9.2)
+    simulation.add_acquisitions([TrueAcquisition(501 + 3 * index, 3, 0.294) for index in range(45)])
+    assert not any(run.is_paused for run in simulation.run()) and simulation.side_pieces
+
+
+def test_aligned_acquisitions_clear_those_in_which_a_port_has_trailed():
+    simulation = Simulation(2)
+    simulation.pause = 0.55, 1.2
+    simulation.add_acquisitions(create_shifted_scan(16, range(10, 11), 3, 0.3, port=1))
+    assert [run.is_paused for run in simulation.run()] == [10 <= index < 15 for index in range(16)]
 
 
 @pytest.mark.parametrize(("lag", "lost_indexes"), [(0, [8]), (0, [4]), (0.3, []), (0.3, [4]), (0.9, [8])])

@@ -9,53 +9,70 @@ Rules:
 - After an early stop, healthy modules end at different numbers too. A module is then unverified if it would otherwise
   be behind, and is never behind.
 - A port *trails* in an acquisition if it has begun that nearer to another port's next one than to the same one.
-- A module is behind if it lacks a whole acquisition that began when its port began its latest one. That concerns each
-  of the consecutive acquisitions in which the port has trailed.
-- Bunch ids make these rules unnecessary, and a lost connection explains the absent frames.
+  It is *aligned* if it has begun that with every other port, to within half of the time until their next ones.
+- A module is behind if it lacks the last acquisition before an idle time, and that began when its port began its latest
+  one. That concerns every acquisition since the port first trailed. A delay of another port or of the leader changes
+  the arrival times, so only `MIN_ALIGNED_COUNT` consecutive aligned acquisitions clear the earlier ones.
+- Bunch ids make these rules unnecessary, and a port whose connection has ended is neither unverified nor trailing.
 """
 
 from wedgeline.gateway.sls.messages import CheckedClocks
 from wedgeline.gateway.sls.sequences import Acquisition, Port, Sequence
 
+MIN_ALIGNED_COUNT = 4
+
 
 def compare_last_frames(acquisition: Acquisition, clocks: CheckedClocks) -> tuple[set[int], set[int]]:
-    """Return the ports that are behind, and those that are unverified. `acquisition` has ended, and is assembled."""
+    """Return the ports that are behind, and those that are unverified. Call once `acquisition` is assembled."""
     members = [each for each in acquisition.members.values() if each.start.origin == acquisition.first_frame_number]
     if not members or _has_bunch_ids(acquisition):
         return set(), set()
     base = max(members, key=lambda each: each.last_frame_number)
+    is_complete = base.has_armed_frames and not base.start.is_unlimited
     behind_ports, unverified_ports = set(), set()
-    for member in members:
+    for member in (each for each in members if each.last_frame_number < base.last_frame_number):
         index, module_members = member.start.port_index, _list_module_members(acquisition, member)
         absent_count = base.last_frame_number - max(each.last_frame_number for each in module_members)
-        if absent_count <= 0 or member.is_interrupted or index in clocks.shift_ids:
+        if absent_count <= 0 or index in clocks.shift_ids:
             continue
         first_offset, last_offset = _measure_offsets(clocks, index, base.start.port_index)
-        if first_offset == absent_count and base.has_armed_frames:
+        if first_offset == absent_count and is_complete:
             behind_ports.add(index)
-        elif first_offset == absent_count or (base.has_armed_frames and (first_offset or last_offset != 0)):
+        elif member.is_interrupted:
+            continue
+        elif first_offset == absent_count or (is_complete and (first_offset or last_offset != 0)):
             unverified_ports.add(index)
     return behind_ports, unverified_ports
 
 
 def record_next_sequence(port: Port) -> None:
     """Call when a sequence of `port` is decided, while `port.acquisition` is still the previous one."""
-    if (acquisition := port.acquisition) and _is_trailing(port, acquisition):
-        port.trailed_doubts.append(acquisition.doubts)
-    else:
+    if (acquisition := port.acquisition) is None or (member := acquisition.members.get(port)) is None:
+        return
+    port.aligned_count = port.aligned_count + 1 if _is_aligned(member, acquisition) else 0
+    if port.aligned_count >= MIN_ALIGNED_COUNT:
         port.trailed_doubts.clear()
+    elif port.trailed_doubts or _is_trailing(member, acquisition):
+        port.trailed_doubts.append(acquisition.doubts)
 
 
-def check_absent_port(port: Port, closed: Acquisition) -> None:
+def check_absent_port(port: Port, closed: Acquisition, timeout: float) -> None:
     """Pause the earlier runs that are mixed if `port`, which `closed` lacks, has had its exposures in one of them."""
     earlier, member = port.acquisition, port.latest
     if not (earlier and member and member.acquisition is earlier and earlier.precedes(closed)):
         return
-    if member.is_interrupted or _list_module_members(closed, member) or not _is_trailing(port, earlier):
+    if member.is_interrupted or _list_module_members(closed, member) or _has_bunch_ids(earlier):
         return
-    if any(_has_begun_with(member, other) for other in closed.members.values()):
+    others = [each for each in closed.members.values() if _precedes_idle_time(each, timeout)]
+    has_begun_together = any(
+        other.is_numbering_continued
+        and abs(member.arrival_time - other.arrival_time) < max(other.interval / 2, timeout / 4)
+        for other in others
+    )
+    if has_begun_together and (port.trailed_doubts or _is_trailing(member, earlier)):
         for doubts in (*port.trailed_doubts, earlier.doubts):
             doubts.record_trailing_port(member.start.port_index)
+        port.trailed_doubts.clear()
 
 
 def _has_bunch_ids(acquisition: Acquisition) -> bool:
@@ -86,15 +103,23 @@ def _measure_offsets(clocks: CheckedClocks, port_index: int, base_index: int) ->
     return None, None
 
 
-def _is_trailing(port: Port, acquisition: Acquisition) -> bool:
-    if (member := acquisition.members.get(port)) is None or _has_bunch_ids(acquisition):
-        return False
-    return any(
+def _is_trailing(member: Sequence, acquisition: Acquisition) -> bool:
+    return not _has_bunch_ids(acquisition) and any(
         other is not member and member.arrival_time > (other.arrival_time + other.next_arrival_time) / 2
         for other in acquisition.members.values()
     )
 
 
-def _has_begun_with(member: Sequence, other: Sequence) -> bool:
-    """Return whether the two have arrived within half of the interval between `other` and its previous sequence."""
-    return other.is_numbering_continued and abs(member.arrival_time - other.arrival_time) < other.interval / 2
+def _is_aligned(member: Sequence, acquisition: Acquisition) -> bool:
+    has_other_module = len(acquisition.members) > len(_list_module_members(acquisition, member))
+    return has_other_module and all(
+        2 * abs(member.arrival_time - other.arrival_time)
+        < min(each.next_arrival_time - each.arrival_time for each in (member, other))
+        for other in acquisition.members.values()
+    )
+
+
+def _precedes_idle_time(sequence: Sequence, timeout: float) -> bool:
+    """Return whether the port of `sequence` has begun no other one within `timeout` seconds of its last message."""
+    next_time = min([sequence.next_arrival_time, *(each.arrival_time for each in sequence.port.pending)])
+    return next_time - sequence.activity_time >= timeout

@@ -84,8 +84,8 @@ class Doubts:
         self._refuted_ports |= offset_ports
         self._update_pause()
 
-    def record_behind_ports(self, port_indexes: set[int]) -> None:
-        self._behind_ports |= port_indexes
+    def set_behind_ports(self, port_indexes: set[int]) -> None:
+        self._behind_ports = port_indexes
         self._update_pause()
 
     def record_trailing_port(self, port_index: int) -> None:

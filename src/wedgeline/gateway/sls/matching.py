@@ -102,7 +102,7 @@ class SequenceMatcher:
         self._history.record_close(acquisition)
         for port in self._ports.values():
             if port not in acquisition.members:
-                check_absent_port(port, acquisition)
+                check_absent_port(port, acquisition, self._timeout)
 
     def list_awaited_ports(self, acquisition: Acquisition) -> list[int]:
         """Return the index of each port with a pending sequence that may yet join `acquisition`."""

@@ -67,6 +67,7 @@ class SegmentStarted(Message, frozen=True, kw_only=True):
     # The remaining fields are those of the first header.
     padded_count: int = 0  # This many images directly before it were slsReceiver's padding.
     armed_counts: tuple[int, int] | None = None  # The armed count is between these two, or equal to them.
+    is_unlimited: bool = False  # `armed_counts` is None because the count is too large to be reached.
     timestamp: int = 0
     bunch_id: int = 0
     daq_info: int = 0

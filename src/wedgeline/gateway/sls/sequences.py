@@ -50,8 +50,9 @@ class Port:
     sequence_count: int = 0
     restart_time: float = -math.inf  # The numbering last restarted at this time.
     is_connected: bool = True
-    # The port has trailed in these consecutive acquisitions, which directly precede `acquisition`. See `counters.py`.
+    # These are of the acquisitions before `acquisition` since the port first trailed. See `counters.py`.
     trailed_doubts: deque[Doubts] = field(default_factory=lambda: deque(maxlen=MAX_TRAILED_COUNT))
+    aligned_count: int = 0  # The port was aligned in this many acquisitions directly before `acquisition`.
 
 
 @dataclass(slots=True, eq=False)

@@ -119,6 +119,9 @@ class TrackedAcquisition:
         """A full buffer can drop a frame after it has taken it."""
         return self.series.incomplete_ids - self.series.queue.missing_frames
 
+    def update_behind_ports(self) -> None:
+        self.acquisition.doubts.set_behind_ports(compare_last_frames(self.acquisition, self.clocks)[0])
+
     def find_port_cuts(self) -> dict[int, int]:
         """Return the next image id of each port that is not past the acquisition, and that no frame has given up."""
         next_ids = dict.fromkeys(range(self.info.layout.port_count), 0)
@@ -290,6 +293,9 @@ class AcquisitionTracker:
         self._announce_acquisitions(0 if is_buffer_full else MAX_ORDER_WAIT_FACTOR * self._settings.reorder_timeout)
         for tracked in list(self.open_acquisitions.values()):
             self._record_gaps(tracked, min(min(tracked.floors.values(), default=0), tracked.extent))
+            is_silent = now - tracked.acquisition.activity_time >= self._settings.reorder_timeout
+            if is_silent and tracked.is_assembled and tracked.extent == tracked.series.armed_count:
+                tracked.update_behind_ports()  # A module that is behind awaits further triggers, so no end may follow.
             if tracked.order_metadata is None or (finish := self._find_finish(tracked, now)) is None:
                 continue
             if finish.frame_count is not FrameCount.UNDECLARED:
@@ -527,11 +533,7 @@ class AcquisitionTracker:
             self._record_gaps(tracked, tracked.series.armed_count or 0)
         if finish and finish.frame_count is not FrameCount.UNDECLARED:
             tracked.acquisition.doubts.record_end(*tracked.acquisition.compare_counters())
-            behind_ports, unverified_ports = compare_last_frames(tracked.acquisition, tracked.clocks)
-            tracked.acquisition.doubts.record_behind_ports(behind_ports)
-            if unverified_ports:
-                suffix = f"; {UNVERIFIED_EXPOSURE_REASON} {format_numbers(sorted(unverified_ports))}"
-                finish = Finish(finish.frame_count, finish.reason + suffix)
+            tracked.update_behind_ports()
         del self.open_acquisitions[tracked.info.number]
         self.matcher.close_acquisition(tracked.acquisition)
         tracked.set_finish(finish)
@@ -562,4 +564,6 @@ def _create_finish(tracked: TrackedAcquisition, frame_count: FrameCount, reason:
             f"; {len(image_ids)} frames lack {tracked.missing_row_count} rows, which are masked: "
             f"{format_numbers(image_ids)}"
         )
+    if unverified_ports := compare_last_frames(tracked.acquisition, tracked.clocks)[1]:
+        reason += f"; {UNVERIFIED_EXPOSURE_REASON} {format_numbers(sorted(unverified_ports))}"
     return Finish(frame_count, reason)
