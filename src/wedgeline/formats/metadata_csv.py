@@ -212,15 +212,20 @@ class _Header:
         if len(cells) != len(self.keys) or not all(_is_text(cells[index]) for index in self._key_indexes):
             return False
         names = [_normalize_name(cells[index]) for index in self._key_indexes]
-        if names != self._names and not set(names).isdisjoint(self._names):
+        is_equal = names == self._names and all(cells[index].strip() == key for index, key in self.columns)
+        if not is_equal and not set(names).isdisjoint(self._names):
             raise InvalidRequestError(
                 f"line {line_number} has the keys in another order, or other keys; add each file by itself. If it is "
                 f"a comment, remove it, and if it has values, give the file a column {FRAME_COLUMNS[1]!r}"
             )
-        return names == self._names
+        return is_equal
 
     def validate_titles(self, titles: list[str], could_be_values: bool) -> None:
         """Refuse a line above the header that could be a row, or the real header if this one `could_be_values`."""
+        last_value_index = -1  # Only a line above the title with this index can be the header of any values.
+        for index, title in enumerate(titles):
+            if not title.startswith("#") and any(cell and not _is_text(cell) for cell in self.split_line(title)):
+                last_value_index = index
         for line_number, title in enumerate(titles, 1):
             cells, is_comment = self.split_line(title), title.startswith("#")
             if self.frame_index is None:
@@ -234,7 +239,7 @@ class _Header:
                     f"line {line_number} may be a row, but is above the header in line {self.line_number}; move the "
                     "header up, or start a title with #"
                 )
-            elif self.is_repeated(line_number, cells) and line_number < len(titles):
+            elif line_number <= last_value_index and self.is_repeated(line_number, cells):
                 raise InvalidRequestError(
                     f"line {line_number} is a header, but line {line_number + 1} is no row with a cell for each key"
                 )

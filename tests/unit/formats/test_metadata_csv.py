@@ -128,7 +128,7 @@ def test_texts_that_equal_a_key_or_have_a_number_sign_are_stored_whole(read_file
         ("delay,on\n5,True\n# 6,True,bad shot\n7,False\n", {}, "line 3 may be a comment or a row"),
         ("delay,on\n5,True\n,,# pause\n7,False\n", {}, "line 3 is empty"),
         ("delay,on\n5,1\n# on,delay\n1,7\n", {}, "line 3 has the keys in another order"),
-        ("state,well\nlight,A1\nState,Well\ndark,A2\n", {}, "line 3 equals the header"),
+        ("state,well\nlight,A1\nState,Well\ndark,A2\n", {}, "line 3 has the keys in"),
         ("state,well\nlight,A1\nstate,sample\ndark,B\n", {}, "line 3 .* or other keys"),
         ("# state,well\n# Run 5\nlight,A1\ndark,A2\n", {}, "line 1 or line 3 may be the header"),
     ],
@@ -152,3 +152,24 @@ def test_line_that_may_or_may_not_be_a_row_is_refused(read_file, content, option
 def test_each_row_keeps_its_frame(read_file, content, options, expected_values):
     metadata = read_file(content, first_frame=0, **options)
     assert metadata.get_values("key", range(len(expected_values) + 1)) == [*expected_values, None]
+
+
+@pytest.mark.parametrize("keys", [("t,T", "T,t"), ("power_mW,a", "power_MW,a"), ("a b,a-b", "a-b,a b")])
+def test_second_header_with_keys_of_another_spelling_is_refused(tmp_path, keys):
+    (path := tmp_path / "timing.csv").write_text("frame,{}\n0,5,293\nframe,{}\n1,293,5\n".format(*keys))
+    with pytest.raises(InvalidRequestError, match="line 3 has the keys in another order, or other keys"):
+        read_csv_chunks(path, CsvOptions())
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# delay in picoseconds\n# frame laser_on delay\n0 1 5\n",
+        "# one frame each\n# of the run\n# frame laser_on delay\n0 1 5\n",
+        "# Columns: frame, laser_on, delay\nframe,laser_on,delay\n0,1,5\n",
+        "Delay,fixed,ps\nSample,lysozyme,a\nframe,laser_on,delay\n0,1,5\n",
+    ],
+)
+def test_title_may_mention_a_key(tmp_path, text):
+    (path := tmp_path / "timing.csv").write_text(text)
+    assert [chunk.columns for chunk in read_csv_chunks(path, CsvOptions())] == [{"laser_on": [1], "delay": [5]}]
