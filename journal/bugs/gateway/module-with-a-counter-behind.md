@@ -18,7 +18,7 @@ In both cases every frame had two exposures and the check `timestamp`, and no ru
 | Pause a run as soon as a port lags by an acquisition | Not built. It pauses healthy fast scans. The rule waits until the port lacks the acquisition that began with its latest one |
 | Give every frame after one with `none` the check `none` | Not built. It would still not cover the first trigger, and would void the check for burst modes. The manual now says what `timestamp` does not prove |
 
-An independent tester (a model) found four faults in the first version:
+An independent tester (a model) found five faults in the first version:
 
 | Fault | Fix |
 |---|---|
@@ -26,6 +26,7 @@ An independent tester (a model) found four faults in the first version:
 | An armed count of 1e9 is unknown, and counted as reached, so an early stop paused a healthy run | A count that is too large counts as not reached |
 | One delay of 0.7 s in another reader cleared the earlier acquisitions, and left 14 of 17 mixed runs green | Only four consecutive acquisitions that begin together on all ports clear them |
 | A port that lagged by one point and then stalled for 3 s paused 20 healthy runs in mid-scan | Only the last acquisition before an idle time is judged |
+| An acquisition whose only whole frame was the first had no period, so a lost last piece gave a false warning | The mean period of the other ports is used then |
 
 **Cost.** A run is paused in error if a module has lost exactly its last k frames and has started k periods earlier, to within half of one. The runs of a scan are paused in error if a port lags by k acquisitions and loses the last k, or delivers them over twice `--reorder-timeout` late. Nothing withdraws that pause.
 The mark comes at the end, so the run can have results by then.

@@ -132,3 +132,12 @@ def test_run_with_mixed_frames_is_paused_or_unverified_unless_the_start_offset_h
         offsets = [(simulation.clocks[port][0] - offset) / 1e7 / period for offset, _ in simulation.clocks]
         is_hidden = any(abs(offset + count) < 0.51 for offset in offsets)
         assert run.mixed_ids and (run.is_paused or is_unverified(run) or is_hidden)
+
+
+@pytest.mark.parametrize(("fields", "is_paused"), [({"omitted": {(1, 1)}}, False), ({"missed_triggers": {1: 0}}, True)])
+def test_only_whole_frame_of_an_acquisition_is_judged_by_the_period_of_the_other_ports(fields, is_paused):
+    simulation = Simulation(2)
+    simulation.clocks = [(1000, 1.0), (1037, 1.0)]
+    simulation.add_acquisitions([TrueAcquisition(1000, 2, armed_count=2, **fields)])
+    (run,) = simulation.run()
+    assert (run.is_paused, is_unverified(run)) == (is_paused, False)

@@ -35,7 +35,7 @@ def compare_last_frames(acquisition: Acquisition, clocks: CheckedClocks) -> tupl
         absent_count = base.last_frame_number - max(each.last_frame_number for each in module_members)
         if absent_count <= 0 or index in clocks.shift_ids:
             continue
-        first_offset, last_offset = _measure_offsets(clocks, index, base.start.port_index)
+        first_offset, last_offset = _measure_offsets(clocks, index, base)
         if first_offset == absent_count and is_complete:
             behind_ports.add(index)
         elif member.is_interrupted:
@@ -86,17 +86,18 @@ def _list_module_members(acquisition: Acquisition, sequence: Sequence) -> list[S
     return [each for each in acquisition.members.values() if each.start.port_index // size == module_index]
 
 
-def _measure_offsets(clocks: CheckedClocks, port_index: int, base_index: int) -> tuple[int | None, int | None]:
-    """Return by how many periods the timestamp of `port_index` exceeds that of `base_index`, or None if unknown.
+def _measure_offsets(clocks: CheckedClocks, port_index: int, base: Sequence) -> tuple[int | None, int | None]:
+    """Return by how many periods the timestamp of `port_index` exceeds that of `base`, or None if unknown.
 
     The two values are for the first frame of the detector's latest start, and for the latest frame with both ports.
     """
+    # A reference has no interval if it is the first frame.
+    step_count = max(base.last_frame_number - base.start.first_frame_number, 1)
+    mean_interval, base_index = (base.last_timestamp - base.start.timestamp) // step_count, base.start.port_index
     for reference in reversed(clocks.references):
         if {port_index, base_index} <= reference.clocks.keys():
-            (timestamp, clock), (base_timestamp, base_clock) = map(
-                reference.clocks.__getitem__, (port_index, base_index)
-            )
-            if interval := base_clock.min_interval:
+            (timestamp, clock), (base_timestamp, base_clock) = (reference.clocks[i] for i in (port_index, base_index))
+            if (interval := base_clock.min_interval or mean_interval) > 0:
                 first_offset = round((clock.start_timestamp - base_clock.start_timestamp) / interval)
                 last_offset = round((timestamp - base_timestamp) / interval)
                 return first_offset if clock.start_id == base_clock.start_id else None, last_offset
