@@ -102,6 +102,7 @@ class SeriesDates:
 class Interruption:
     """A point in the detector's order of messages, before which messages of one connection may have been lost."""
 
+    drain_time: float | None = None  # A reader has ended at this time, on request and with an idle, working link.
     # Any further series that these connections open follows the point.
     passed_connections: set[int] = field(default_factory=set)
 
@@ -159,6 +160,7 @@ class DetectorSeries:
     started_endpoints: set[str] = field(default_factory=set)
     # These connections have delivered an end message of this series.
     ended_connections: set[int] = field(default_factory=set)
+    end_time: float = 0.0  # The latest end message has arrived at this time.
     departed_connections: set[int] = field(default_factory=set)  # These connections have delivered a later series.
     # These connections have been interrupted since their latest image or start message of this series.
     interrupted_connections: set[int] = field(default_factory=set)

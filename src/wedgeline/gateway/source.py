@@ -11,8 +11,9 @@ A *probe* shows that the detector has nothing queued for a connection. A PONG fo
 and the detector's socket holds further messages only while those are full. So a PONG is proof if no message has arrived
 since its PING. A refused connection is proof too, because there is then no socket that could hold a message.
 
-A peer that knows no PING can give no proof. Its probe ends after a silence in which an outage of the link would have
-shown, and after the retransmission that TCP may still owe from an earlier outage.
+A peer that knows no PING can give no proof. Its probe waits for the retransmission that TCP may still owe from an
+earlier outage, and then until an outage of the link would have shown. It ends at the next pause between messages,
+because a backlog arrives without one. Messages do not restart the wait, or a busy detector's probe would never end.
 """
 
 import contextlib
@@ -42,6 +43,7 @@ GREETING_TIMEOUT = 30.0
 KEEPALIVE_INTERVAL = 1
 MAX_USER_TIMEOUT_MS = 2**31 - 1  # This is 24 days. The timeout overrides `TCP_KEEPCNT`, whose maximum is 127 probes.
 LINK_DOWN_SECONDS = 3 * KEEPALIVE_INTERVAL
+OUTAGE_DETECTION_SECONDS = LINK_DOWN_SECONDS + KEEPALIVE_INTERVAL
 MAX_RETRANSMISSION_DELAY = 120.0  # TCP doubles its delay during an outage, and Linux limits it to this.
 CATCH_UP_FACTOR = 10  # A cluster at 90% load needs 9 times the duration of an outage to save its backlog.
 SPACE_POLL_INTERVAL = 0.002
@@ -92,8 +94,9 @@ class Source(threading.Thread):
         self._is_quiet = False  # No message has arrived since the latest PING.
         self._supports_ping = False
         self._retransmission_deadline = 0.0
-        # A peer without PING has been silent since this time, for this probe number and this `read_count`.
-        self._silence_time, self._silence_key = 0.0, (0, 0)
+        self._timed_probe: tuple[socket.socket, int] | None = None  # This connection has no PING for this probe.
+        # That probe ends if the source stays idle from this time on, with this `read_count`.
+        self._pause_time, self._pause_read_count = 0.0, 0
         self._address = parse_endpoint(endpoint)
         self._pool, self._on_messages, self._on_loss = pool, on_messages, on_loss
         self._on_disconnect, self._pattern = on_disconnect, pattern
@@ -146,10 +149,12 @@ class Source(threading.Thread):
         if number <= self.confirmed_probe_number or not self.is_connected or connection is None:
             return
         if not self._supports_ping:
-            now, key = time.monotonic(), (number, self.read_count)
-            if key != self._silence_key or not self.is_idle or now < self._retransmission_deadline:
-                self._silence_time, self._silence_key = now, key
-            elif now - self._silence_time > LINK_DOWN_SECONDS + KEEPALIVE_INTERVAL:
+            now, read_count = time.monotonic(), self.read_count
+            if self._timed_probe != (connection, number) or now < self._retransmission_deadline:
+                self._timed_probe, self._pause_time = (connection, number), now + OUTAGE_DETECTION_SECONDS
+            elif not self.is_idle or read_count != self._pause_read_count:
+                self._pause_time, self._pause_read_count = max(self._pause_time, now), read_count
+            elif now - self._pause_time > DRAIN_IDLE_INTERVAL:
                 self.confirmed_probe_number = number
         elif self.is_idle and (ping is None or ping[0] is not connection):
             self._is_quiet, self._ping = True, (connection, number)

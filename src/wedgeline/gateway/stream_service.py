@@ -55,10 +55,12 @@ class Gateway(GatewayService[SeriesTracker]):
     def remove_source(self, connection: int) -> None:
         """Even a drained reader loses what was in transit to it. At a stop, the next gateway accounts for that."""
         with self._lock:
-            if self._remote_sources.pop(connection).is_drained and self._is_stopping:
+            is_drained, now = self._remote_sources.pop(connection).is_drained, self._advance_clock()
+            if is_drained and self._is_stopping:
                 return
-            self._record_interruption(connection, self._advance_clock(), "a reader ended")
-            self._tracker.close_connection(connection, self._advance_clock())
+            self._tracker.record_interruption(connection, drain_time=now if is_drained else None)
+            self._record_lost_messages(connection, now, "a reader ended")
+            self._tracker.close_connection(connection, now)
             self._missing_series.close_connection(connection)
 
     def offer_events(self, connection: int, events: list[Event], may_wait: bool) -> bool:
@@ -104,10 +106,6 @@ class Gateway(GatewayService[SeriesTracker]):
             source.probe_queue(number)
         pending_sources = [source for source in sources if source.confirmed_probe_number < number]
         return len(pending_sources) < len(sources) and not any(source.is_connected for source in pending_sources)
-
-    def _record_interruption(self, connection: int, now: float, cause: str) -> None:
-        self._tracker.record_interruption(connection)
-        self._record_lost_messages(connection, now, cause)
 
     def _record_lost_messages(self, connection: int, now: float, cause: str) -> None:
         self._missing_series.record_interruption(connection)
@@ -163,4 +161,5 @@ class Gateway(GatewayService[SeriesTracker]):
                 if not self._tracker.list_open_series():  # Otherwise it may be one bad message of the open series.
                     self._record_lost_messages(connection, now, "a message was rejected")
             case ConnectionEnded():
-                self._record_interruption(connection, now, "a connection to the detector ended")
+                self._tracker.record_interruption(connection)
+                self._record_lost_messages(connection, now, "a connection to the detector ended")

@@ -20,6 +20,9 @@ Rules:
 - A connection is *interrupted* when it ends, its reader ends, or one of its messages is rejected. Unless it then
   delivers an image or the start message of a series, the last images of that series may be lost. That does not
   concern a series that is known to follow a message which the connection has delivered since.
+- A reader that is *drained* on a working link loses only what is in transit at that time. If the end message arrives
+  long before or after that, nothing suggests that the series has lost its last images, and nothing proves the opposite.
+  So its count stays undeclared, and the rest of the armed count is no gap.
 
 A connection is an index into `SeriesTracker.endpoints`. The detector deals its messages out to the connections of one
 endpoint, so only one of them gets the start message, and one the end message. See journal/decisions/series-by-ids.md.
@@ -43,6 +46,7 @@ from wedgeline.gateway.series import (
     SeriesStart,
 )
 from wedgeline.gateway.settings import MAX_ENDPOINT_COUNT, GatewaySettings
+from wedgeline.gateway.source import OUTAGE_DETECTION_SECONDS
 from wedgeline.protocol.limits import MAX_FRAME_COUNT, MAX_OBJECT_SIZE
 from wedgeline.units import format_duration
 
@@ -56,6 +60,7 @@ END_REASON = "the detector sent the end message"
 ARMED_REASON = "the armed number of images arrived"
 NEW_START_REASON = "another series started before the end message"
 STOP_REASON = f"{END_REASON}, and the gateway was stopped before every connection was past the series"
+DRAIN_REASON = f"{END_REASON}, and a joined host was stopped before its connections were past the series"
 TRUNCATION_REASON = "a connection was interrupted, so the last images were either lost or never taken"
 
 
@@ -113,9 +118,15 @@ class SeriesTracker:
     def close_connection(self, connection: int, now: float) -> None:
         self._vacancy_times[connection] = now
 
-    def record_interruption(self, connection: int) -> None:
-        """Call when messages that follow the latest one of `connection` may have been lost."""
-        self._interruptions[connection] = Interruption()
+    def record_interruption(self, connection: int, drain_time: float | None = None) -> None:
+        """Call when messages that follow the latest one of `connection` may have been lost.
+
+        `drain_time` is ignored if the connection has delivered nothing since an interruption of another kind.
+        """
+        previous = self._interruptions.get(connection)
+        if previous and previous.drain_time is None and connection not in previous.passed_connections:
+            drain_time = None
+        self._interruptions[connection] = Interruption(drain_time)
         for series in self.list_open_series():
             if connection in self._list_carriers(series):
                 series.interrupted_connections.add(connection)
@@ -178,7 +189,9 @@ class SeriesTracker:
             raise
 
     def add_end(self, connection: int, key: SeriesKey, now: float) -> None:
-        self._select_series(connection, key, now, lambda _: True).ended_connections.add(connection)
+        series = self._select_series(connection, key, now, lambda _: True)
+        series.ended_connections.add(connection)
+        series.end_time = now
 
     def expire_timers(self, now: float) -> None:
         for series in self.list_open_series():
@@ -294,7 +307,7 @@ class SeriesTracker:
         return fills_buffer or now - series.first_message_time >= timeout
 
     def _find_declaration(self, series: DetectorSeries) -> Finish | None:
-        """Return the finish that declares the frame count of `series`, or None if a further image may arrive."""
+        """Return the last finish of `series`, which normally declares its count, or None if an image may arrive."""
         if series.has_armed_images:
             return Finish(FrameCount.RECEIVED, END_REASON if series.ended_connections else ARMED_REASON)
         if self._list_carriers(series):
@@ -311,8 +324,15 @@ class SeriesTracker:
             for connection, endpoint in enumerate(self.endpoints)
         )
         if (series.interrupted_connections or may_follow_restart) and series.extent != series.armed_count:
-            return Finish(FrameCount.ARMED, f"{END_REASON}; {TRUNCATION_REASON}")
+            if may_follow_restart or any(self._is_loss_likely(series, each) for each in series.interrupted_connections):
+                return Finish(FrameCount.ARMED, f"{END_REASON}; {TRUNCATION_REASON}")
+            return Finish(FrameCount.UNDECLARED, DRAIN_REASON)
         return Finish(FrameCount.RECEIVED, END_REASON)
+
+    def _is_loss_likely(self, series: DetectorSeries, connection: int) -> bool:
+        """Return whether the interruption of `connection` was a fault, or a drain at about the end of `series`."""
+        drain_time = self._interruptions[connection].drain_time
+        return drain_time is None or abs(series.end_time - drain_time) <= OUTAGE_DETECTION_SECONDS
 
     def _find_undeclared_finish(self, series: DetectorSeries, silent_seconds: float) -> Finish | None:
         # An armed detector can wait any time for its first trigger.

@@ -112,6 +112,29 @@ def test_last_images_in_transit_to_a_reader_that_ends_are_not_declared_absent(en
     assert describe_runs(schedule, 4, "aA", joined_endpoints="A") == [f"As A0 A1 of {count}"]
 
 
+@pytest.mark.parametrize(
+    ("schedule", "count"),
+    [
+        ("0:As 1:A0 0:A1 0:Ae wait=12 leave=A", "?"),
+        ("0:As 1:A0 0:A1 0:Ae wait=100 leave=A", "?"),
+        ("0:As 1:A0 leave=A wait=12 0:A1 0:Ae", "?"),
+        ("leave=A wait=12 0:As 0:A0 0:A1 0:Ae", "?"),
+        ("leave=A wait=40 0:As 0:A0 0:A1 0:Ae", 2),
+        ("0:As 1:A0 0:A1 1:?A2 leave=A wait=1 0:Ae", 4),
+        ("0:As 1:A0 0:A1 0:Ae wait=12 crash=A", 4),
+        ("0:As 1:A0 0:A1 0:Ae wait=12 1:!A2 leave=A", 4),
+    ],
+)
+def test_reader_that_is_drained_long_before_or_after_an_early_stop_causes_no_gap(schedule, count):
+    assert describe_runs(schedule, 4, "aA", joined_endpoints="A") == [f"As A0 A1 of {count}"]
+
+
+@pytest.mark.parametrize("restart", ["", "stop"])
+def test_later_series_declares_no_count_that_a_drained_reader_has_left_undeclared(restart):
+    schedule = f"0:As 1:A0 0:A1 0:Ae wait=12 leave=A wait=3 {restart} 0:Bs 1:B0 0:B1 1:B2 0:B3 1:Be wait=3"
+    assert describe_runs(schedule, 4, "aA", joined_endpoints="A") == ["As A0 A1 of ?", "Bs B0 B1 B2 B3 of 4"]
+
+
 MISSED_START = "0:?Bs 0:?B0 0:?B1 0:?B2 0:B3 0:B4 0:B5 0:Be"
 
 

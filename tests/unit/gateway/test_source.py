@@ -155,10 +155,11 @@ class PeerWithoutPing:
         self.source.is_connected, self.source._socket = True, Mock()
         self._answer_time = self.now
 
-    def probe_queue(self, seconds, is_link_up=True):
+    def probe_queue(self, seconds, is_link_up=True, has_backlog=False):
         """Return whether the probe is confirmed after `seconds`."""
         for _ in range(2 * seconds):
             self.now += 0.5
+            self.source.read_count += has_backlog
             self._answer_time = self.now if is_link_up else self._answer_time
             idle_ms = round(1000 * (self.now - self._answer_time))
             self.source._socket.getsockopt.return_value = struct.pack("52xII", idle_ms, idle_ms)
@@ -175,11 +176,17 @@ def test_probe_of_a_peer_without_ping_outlasts_an_outage_and_its_retransmission(
     peer.source._socket.send.assert_not_called()
 
 
+def test_probe_of_a_peer_without_ping_ends_between_frequent_series(monkeypatch):
+    peer, confirmations = PeerWithoutPing(monkeypatch), []
+    for _ in range(3):
+        peer.source.read_count += 1
+        confirmations.append(peer.probe_queue(2))
+    assert confirmations == [False, False, True]
+
+
 def test_probe_of_a_peer_without_ping_lasts_while_its_messages_arrive(monkeypatch):
     peer = PeerWithoutPing(monkeypatch)
-    for _ in range(10):
-        peer.source.read_count += 1
-        assert not peer.probe_queue(3)
+    assert not peer.probe_queue(30, has_backlog=True)
     peer.source.is_idle = False
     assert not peer.probe_queue(10)
     peer.source.is_idle = True
