@@ -1,5 +1,6 @@
 """`run import` makes a new run of a run's directory, and names whatever it could not take."""
 
+import itertools
 import os
 import secrets
 import shutil
@@ -337,6 +338,24 @@ def test_import_of_a_deleted_run_has_the_later_labels_and_added_metadata_of_its_
     run = import_run(client, tmp_path / "again", name)
     assert run.get_labels() == {"cell": "small", "sample": "corrected"}
     assert run.get_frame_table()["delay"][:2].tolist() == [0.5, 1.5]
+
+
+def test_stage_that_was_deleted_after_its_parent_inherits_the_latest_label(client, tmp_path, name):
+    def write_labels(directory, version, sample, run_ids):
+        records = [LabelRecord(run_id, 0, source_id, {}) for run_id, source_id in itertools.pairwise(run_ids)]
+        records.append(LabelRecord(1, version, None, {"sample": sample}))
+        values = {"labels": {"sample": sample}, "label_version": version, "label_records": records}
+        manifest = msgspec.structs.replace(directory.read_manifest(), frame_count=10, **values)
+        source_run_id = 1 if run_ids[0] == 3 else None
+        descriptor = msgspec.structs.replace(manifest.descriptor, source_run_id=source_run_id)
+        directory.write_manifest(msgspec.structs.replace(manifest, descriptor=descriptor))
+
+    (stage := RunDirectory(tmp_path / "run.index", create_parent_directory(tmp_path / "run"))).claim()
+    write_labels(RunDirectory.open(tmp_path / "run", "run"), 5, "first", [3, 1])
+    write_labels(stage, 6, "second", [9, 1])
+    write_labels(create_directory(tmp_path / "s", "s"), 7, "third", [1])
+    run = import_run(client, tmp_path / "run", name)
+    assert [each.get_labels() for each in (run, *run.list_stages())] == [{"sample": "third"}] * 2
 
 
 @pytest.mark.parametrize("newer_name", ["a", "z"])

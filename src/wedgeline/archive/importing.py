@@ -71,6 +71,7 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
     # The directory of a deleted run gets no later change, so that is only in those of other runs over its frames.
     ancestors = list_adjacent_sources(path, manifest)
     metadata_sources = [(directory.layout, manifest), *(source[1:] for source in stage_sources), *ancestors]
+    ancestor_manifests = [ancestor for _, ancestor in ancestors]
     descriptor = directory.descriptor
     expected_frame_count = 0 if manifest.is_finished else descriptor.expected_frame_count or 0
     run = client.create_run(
@@ -83,11 +84,13 @@ def import_run(client: Client, path: Path, name: str | None) -> Run:
         on_gap=descriptor.on_gap,
         group_by=descriptor.group_by,
         stages=[stage for stage, _ in stages],
-        labels=inherit_labels(manifest, (ancestor for _, ancestor in ancestors)),
+        labels=inherit_labels(manifest, ancestor_manifests),
         _import_origin=descriptor.to_run_info().format_origin(descriptor.registry_id),
     )
     try:
-        omissions += _fill_run(client, run, directory, manifest, wedge_paths, stages, metadata_sources)
+        omissions += _fill_run(
+            client, run, directory, manifest, wedge_paths, stages, metadata_sources, ancestor_manifests
+        )
     except BaseException:
         names = [run.name, *(control.format_stage_run_name(run.name, stage.name) for stage, _ in stages)]
         commands = " and ".join(f"`wedgeline run delete {each} --force`" for each in names)
@@ -135,6 +138,7 @@ def _fill_run(
     wedge_paths: dict[int, list[Path]],
     stages: list[tuple[Stage, Manifest]],
     metadata_sources: list[tuple[ExportLayout, Manifest]],
+    ancestors: list[Manifest],
 ) -> list[str]:
     """Give the new run its frames, exclusions and count. Return a description of each thing that could not be read.
 
@@ -160,7 +164,7 @@ def _fill_run(
 
     omissions: list[str] = []
     set_pause_reason(INCOMPLETE_REASON)
-    _set_stage_labels(client, run, manifest, stages)
+    _set_stage_labels(client, run, manifest, stages, ancestors)
     exclude_frames(BitMap(range(MAX_FRAME_COUNT)))  # Any gap may yet be filled.
     omissions += _add_frame_metadata(client, run, metadata_sources)
     conflicting_frames = get_interval_numbers(manifest.conflicting_frames)
@@ -181,12 +185,15 @@ def _fill_run(
     return omissions
 
 
-def _set_stage_labels(client: Client, run: Run, manifest: Manifest, stages: list[tuple[Stage, Manifest]]) -> None:
+def _set_stage_labels(
+    client: Client, run: Run, manifest: Manifest, stages: list[tuple[Stage, Manifest]], ancestors: list[Manifest]
+) -> None:
     """Give each stage its own labels, and those in which it differs from its parent unless it lacks a later change."""
     for stage, stage_manifest in stages:
         changes = dict(stage_manifest.label_records[0].changes) if stage_manifest.label_records else {}
         if stage_manifest.labels is not None and stage_manifest.label_version >= manifest.label_version:
-            changes |= find_label_changes(manifest.get_labels(), stage_manifest.labels)
+            stage_labels = inherit_labels(stage_manifest, [manifest, *ancestors])
+            changes |= find_label_changes(inherit_labels(manifest, ancestors), stage_labels)
         if changes:
             client.get_run(control.format_stage_run_name(run.name, stage.name)).set_labels(changes)
 
