@@ -210,12 +210,12 @@ def _add_frame_metadata(client: Client, run: Run, sources: list[tuple[ExportLayo
             with name_path_in_errors("read", source[0].added_metadata_directory):
                 metadata = read_added_metadata(*source)
         except StorageError as error:
-            failures.append((count_chunks(source), f"some or all of its added frame metadata ({error})"))
+            failures.append((count_chunks(source), f"its added frame metadata ({error})"))
             continue
         store, chunks = ChunkStore(client.registry, client.records, run.info), metadata.list_chunks()
         for start in range(0, len(chunks), MAX_CALL_CHUNK_COUNT):
             store.add_chunks(chunks[start : start + MAX_CALL_CHUNK_COUNT])
-        omissions = [text for count, text in failures[:1] if count > count_chunks(source)]
+        omissions = [f"a part of {text}" for count, text in failures[:1] if count > count_chunks(source)]
         if metadata.lost_frames:
             omissions.append(f"added metadata of frames {format_numbers(metadata.lost_frames)}, which was lost")
         return omissions
