@@ -10,6 +10,6 @@
 
 **Cost.** Reading takes about a third more CPU time. Without a frame column, a file of one text column can have no comment below its header, and a text such as `#1` cannot be in the first column. Refusing every comment with a row's number of cells would have been simpler, but `# pause, refill` in a file of two columns is ordinary. Without frame numbers and with only texts, a line of units, or a second header that shares no key, still looks exactly like a row.
 
-**Two regressions of that fix**, found by an independent tester (a model). A second header was compared without regard to case, so `frame,T,t` after `frame,t,T` was skipped and the values were swapped. Keys must now be equal as written. And a title such as `# delay in picoseconds` was refused as a second header. A line above the header now counts as one only if a value lies between the two. Between the rows, `# one frame dropped` in a file of three columns cannot be told from a header, and stays refused. The tests are `test_second_header_with_keys_of_another_spelling_is_refused` and `test_title_may_mention_a_key`.
+**Two regressions of that fix**, found by an independent tester (a model). A second header was compared without regard to case, so `frame,T,t` after `frame,t,T` was skipped and the values were swapped. Keys must now be equal as written. And a title such as `# delay in picoseconds` was refused as a second header. A line above the header now counts as one only if a value lies between the two. Between the rows, `# one frame dropped` in a file of three columns cannot be told from a header, and stays refused. That change in turn let a comment such as `# frame bool ps` below a header become the header, as 0.4.3 does. If the header is a comment, a line above it with the frame column and as many cells is now refused. The tests are `test_comment_below_the_header_does_not_replace_it`, `test_second_header_with_keys_of_another_spelling_is_refused` and `test_title_may_mention_a_key`.
 
 **Tests.** `tests/unit/formats/test_metadata_csv.py`. Three cases that it expected to be read are now expected to be refused, because each is one of the ambiguous lines above.

@@ -167,6 +167,7 @@ class _Header:
 
     def __init__(self, first_lines: list[str], options: CsvOptions) -> None:
         self.line_number, self.delimiter, keys, self.frame_index = _find_header(first_lines, options)
+        self._is_comment = first_lines[self.line_number - 1].startswith("#")
         self.columns = [(index, key) for index, key in enumerate(keys) if key and index != self.frame_index]
         validate_range("the number of columns", len(self.columns), 1, MAX_KEY_COUNT)
         for _, key in self.columns:
@@ -220,6 +221,10 @@ class _Header:
             )
         return is_equal
 
+    def _could_be_other_header(self, cells: list[str], frame_column: str) -> bool:
+        has_frame_column = not {_normalize_name(frame_column), *FRAME_COLUMNS}.isdisjoint(map(_normalize_name, cells))
+        return has_frame_column and len(cells) == len(self.keys) and cells != self.keys
+
     def validate_titles(self, titles: list[str], could_be_values: bool) -> None:
         """Refuse a line above the header that could be a row, or the real header if this one `could_be_values`."""
         last_value_index = -1  # Only a line above the title with this index can be the header of any values.
@@ -242,6 +247,10 @@ class _Header:
             elif line_number <= last_value_index and self.is_repeated(line_number, cells):
                 raise InvalidRequestError(
                     f"line {line_number} is a header, but line {line_number + 1} is no row with a cell for each key"
+                )
+            elif self._is_comment and self._could_be_other_header(cells, self.keys[self.frame_index]):
+                raise InvalidRequestError(
+                    f"line {line_number} or line {self.line_number} may be the header; remove the one that is not"
                 )
 
 

@@ -165,7 +165,7 @@ def test_second_header_with_keys_of_another_spelling_is_refused(tmp_path, keys):
     "text",
     [
         "# delay in picoseconds\n# frame laser_on delay\n0 1 5\n",
-        "# one frame each\n# of the run\n# frame laser_on delay\n0 1 5\n",
+        "# one frame each\n# of the run\nframe laser_on delay\n0 1 5\n",
         "# Columns: frame, laser_on, delay\nframe,laser_on,delay\n0,1,5\n",
         "Delay,fixed,ps\nSample,lysozyme,a\nframe,laser_on,delay\n0,1,5\n",
     ],
@@ -173,3 +173,11 @@ def test_second_header_with_keys_of_another_spelling_is_refused(tmp_path, keys):
 def test_title_may_mention_a_key(tmp_path, text):
     (path := tmp_path / "timing.csv").write_text(text)
     assert [chunk.columns for chunk in read_csv_chunks(path, CsvOptions())] == [{"laser_on": [1], "delay": [5]}]
+
+
+@pytest.mark.parametrize("mark", ["", "# "])
+@pytest.mark.parametrize("comment", ["# frame bool ps", "# first frame dark"])
+def test_comment_below_the_header_does_not_replace_it(tmp_path, mark, comment):
+    (path := tmp_path / "timing.txt").write_text(f"{mark}frame laser_on delay\n{comment}\n0 1 5\n")
+    with pytest.raises(InvalidRequestError, match="line 1 or line 2 may be the header"):
+        read_csv_chunks(path, CsvOptions())
