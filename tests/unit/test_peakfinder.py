@@ -468,7 +468,7 @@ def compute_patch(height, width=1, spacing=4, count=6, corner=(116, 116)):
     ("background", "height", "width", "spacing", "count", "corner"),
     [
         (0.1, 10, 1, 4, 6, (116, 116)),
-        (0.05, 3, 1.4, 3.7, 17, (60.5, 200)),
+        (0.05, 3, 1, 3.7, 17, (60.5, 200)),
         (3, 18, 1.5, 5.7, 7, (0, 140)),
         (40, 45, 1.4, 3.9, 9, (250, 130.3)),
         (1.5, 8, 1.2, 5, 24, (90, 100)),
@@ -489,6 +489,15 @@ def test_patch_is_kept_in_any_panel_with_any_gain_offset_and_invalid_pixels(dtyp
     assert [record["is_hit"] for record in records] == [False, True]
 
 
+@pytest.mark.parametrize("height", [5, 60, 1000])
+def test_smooth_scatter_is_no_patch(height):
+    rows, columns = ROWS - 150, COLUMNS - 160
+    radii = np.hypot(rows, columns)
+    halo, spot = np.exp(-(radii**2) / 648) * (radii > 12), np.exp(-(radii**2) / 128)
+    jet = np.exp(-(((columns + 0.2 * rows) / 10) ** 2) - (radii / 50) ** 2) * (radii > 25)
+    assert not any(classify_image(draw_counts(0.6 + height * each))["is_hit"] for each in (halo, spot, jet))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring crosses the border of every window")
 def test_frame_of_faint_overlapping_spots_on_a_ring_is_kept():
     ring = 10 * np.exp(-(((np.hypot(ROWS + 100, COLUMNS - 126) - 226) / 3) ** 2) / 2)
@@ -498,7 +507,7 @@ def test_frame_of_faint_overlapping_spots_on_a_ring_is_kept():
 @pytest.mark.parametrize("wedge_size", [1, 80])
 def test_scatter_that_most_frames_have_is_no_patch_but_a_crystal_of_many_consecutive_frames_is(wedge_size):
     generator, run_name, kept_frames = np.random.default_rng(0), uuid.uuid4().hex, []
-    background, patch = 2 + 6 * (np.hypot(ROWS - 220, COLUMNS - 250) < 15), compute_patch(8, 1.2)
+    background, patch = 0.1 + compute_patch(3, count=12, corner=(210, 240)), compute_patch(7, 0.9, count=9)
     images = [
         generator.poisson(background * generator.uniform(0.6, 1.4) + patch * (number >= 60)).astype("u2")
         for number in range(80)

@@ -16,6 +16,8 @@ Rules:
 - The possible spots of a patch are its maxima that are significant against the brightest cell of the border. One wide
   spot is no patch, because it has fewer than `MIN_PATCH_SPOT_COUNT`. Nor is a piece of a sharp ring between two
   shadows, because its maxima form a line.
+- The noise of smooth scatter has maxima too. So the inside of a patch must be *rough*: it differs from its own smooth
+  shape by more than noise. Spots that overlap so far that it does not are indistinguishable from scatter.
 - Scatter at the beam stop can be a patch too. Only other frames can tell: see defects.py.
 """
 
@@ -43,6 +45,12 @@ MIN_PATCH_WIDTH = 2  # Pixels. This width and the aspect ratio are those of the 
 MAX_ASPECT_RATIO = 4
 MIN_FILL_CONTRAST = 1 / 3
 MAX_TAIL_CONTRAST = 0.1
+MAX_WINDOW_COUNT = 8  # Of each scale, the pixels of only this many windows with the highest contrast are examined.
+# A pixel is inner if its smooth level is this many standard deviations high, and is no edge, as that of the beam stop.
+MIN_AREA_SIGMAS = 0.4
+EDGE_DISTANCE, MIN_EDGE_RATIO = 4, 0.15
+MAX_SQUARE = 9  # A hot pixel counts with at most this many variances.
+MIN_ROUGHNESS, ROUGHNESS_SNR = 1.0, 4  # Noise gives the residuals 0.93 of its variance.
 _IS_BORDER = np.pad(np.zeros((WINDOW_SIZE - 2,) * 2, bool), 1, constant_values=True)
 _IS_TAIL = np.pad(np.pad(np.zeros((WINDOW_SIZE - 4,) * 2, bool), 1, constant_values=True), 1)
 _PAIR_COUNT = int(_IS_BORDER.sum()) // 2
@@ -94,12 +102,15 @@ def find_patches(panels: NDArray[Any], cells: Cells, rule: SaturationRule, noise
         sigmas = np.sqrt(noise.compute_variance(windows.medians)) / cell_size
         min_contrasts = MIN_CONTRAST_RATIO * (windows.pair_ranges - PAIR_RANGE_SIGMAS * sigmas)
         is_enclosed = windows.contrasts > np.maximum(min_contrasts, noise.min_snr * sigmas / 2)
-        for index in np.flatnonzero(is_enclosed & ~windows.has_tails):
+        indexes, examined_count = np.flatnonzero(is_enclosed & ~windows.has_tails), 0
+        for index in indexes[np.argsort(-windows.contrasts[indexes], kind="stable")]:
             panel, *corner = positions[:, index].tolist()
             contrast, center_size = windows.contrasts[index], 2 << scale
             center = cells[panel, corner[0] << scale :, corner[1] << scale :][:center_size, :center_size]
             if np.count_nonzero(center > windows.medians[index] + MIN_FILL_CONTRAST * contrast) < center.size / 2:
                 continue
+            if (examined_count := examined_count + 1) > MAX_WINDOW_COUNT:
+                break
             rows, columns = (slice(max(0, i + 1 - MARGIN) * cell_size, (i + 1 + MARGIN) * cell_size) for i in corner)
             spots = _find_spots(panels, (panel, rows, columns), windows.brightest_cells[index], rule, noise)
             if len(spots) >= MIN_PATCH_SPOT_COUNT and not _is_linear(spots):
@@ -162,12 +173,17 @@ def _measure_windows(cells: Cells, positions: NDArray[np.intp]) -> _Windows:
 def _find_spots(
     panels: NDArray[Any], region: tuple[int, slice, slice], level: np.float32, rule: SaturationRule, noise: NoiseModel
 ) -> NDArray[np.intp]:
-    """Return the largest of each 3 x 3 pixels in `region` that exceed `level` significantly, also without that one."""
+    """Return the largest of each 3 x 3 pixels in `region` that exceed `level` significantly, also without that one.
+
+    Return none if there are too few, or if the region is not rough.
+    """
     values = panels[region]
     excesses = np.where(
         values > rule.highest_value, np.inf, values.astype(np.float32) - level
     )  # Its rim has no maxima.
-    excesses[~(rule.is_unmasked[region] & (values >= rule.lowest_value))] = 0
+    is_valid = rule.is_unmasked[region] & (values >= rule.lowest_value)
+    excesses[~is_valid] = 0
+    is_valid &= values <= rule.highest_value
     sums = excesses[:-2] + excesses[1:-1] + excesses[2:]
     sums = sums[:, :-2] + sums[:, 1:-1] + sums[:, 2:]
     centers = excesses[1:-1, 1:-1]
@@ -181,7 +197,33 @@ def _find_spots(
     ):  # Of equal pixels, the first in row-major order is the largest.
         is_spot &= centers > excesses[row:, column:][: len(sums), : sums.shape[1]]
         is_spot &= centers >= excesses[2 - row :, 2 - column :][: len(sums), : sums.shape[1]]
+    if np.count_nonzero(is_spot) < MIN_PATCH_SPOT_COUNT or not _is_rough(excesses, is_valid, level, noise):
+        return np.empty((0, 2), np.intp)
     return np.argwhere(is_spot) + np.array([region[1].start + 1, region[2].start + 1], np.intp)
+
+
+def _sum_neighborhoods(values: NDArray[Any]) -> NDArray[np.float32]:
+    """Return the sum of the 5 x 5 values around each one."""
+    padded = np.zeros(np.add(values.shape, 4), np.float32)
+    padded[2:-2, 2:-2] = values
+    sums = padded[:-4] + padded[1:-3] + padded[2:-2] + padded[3:-1] + padded[4:]
+    return np.asarray(sums[:, :-4] + sums[:, 1:-3] + sums[:, 2:-2] + sums[:, 3:-1] + sums[:, 4:])
+
+
+def _is_rough(excesses: NDArray[Any], is_valid: NDArray[np.bool_], level: np.float32, noise: NoiseModel) -> bool:
+    """Return whether the inner pixels of the bright area differ from their own smooth shape by more than noise."""
+    counts = _sum_neighborhoods(is_valid)
+    means = _sum_neighborhoods(np.where(is_valid, excesses, 0)) / counts
+    residuals = np.where(is_valid, excesses - means, 0)
+    residuals -= _sum_neighborhoods(residuals) / counts  # The second pass removes the curvature of a bright, wide spot.
+    variances, step = noise.compute_variance(level + means), EDGE_DISTANCE
+    inner = np.s_[step:-step, step:-step]
+    is_inner = (is_valid & (means > MIN_AREA_SIGMAS * np.sqrt(noise.compute_variance(level))))[inner]
+    height, width = is_inner.shape
+    for row, column in np.ndindex(3, 3):
+        is_inner &= means[row * step :, column * step :][:height, :width] > MIN_EDGE_RATIO * means[inner]
+    squares = np.minimum(residuals[inner][is_inner] ** 2 / variances[inner][is_inner], MAX_SQUARE)
+    return bool(len(squares) and squares.mean() > MIN_ROUGHNESS + ROUGHNESS_SNR * math.sqrt(2 / len(squares)))
 
 
 def _is_linear(spots: NDArray[np.intp]) -> bool:
